@@ -1,0 +1,209 @@
+// Package entry holds the words that every role shares: what the log contains
+// and what running it yields. It has no behaviour beyond encoding.
+//
+// Values of these types are immutable once they have been handed to another
+// goroutine or package.
+package entry
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
+//msgp:ignore Claim Claims
+//msgp:replace common.Address with:[20]byte
+//msgp:replace common.Hash with:[32]byte
+//msgp:limit arrays:1048576 maps:1024
+
+// A Position is an entry's place in the log. The first is 1; 0 is genesis.
+type Position uint64
+
+// A Group is a set of hosts that hold the same contracts.
+type Group uint16
+
+// A Kind says which part of an account a Key names.
+type Kind uint8
+
+const (
+	Storage Kind = iota
+	Balance
+	// Nonce is a contract's nonce. For a sender it is only "has sent", 0 or 1:
+	// the sequencer counts the rest, so that sending stays out of the home group.
+	Nonce
+	// Code is the hash of the account's code, or zero. Once set it never changes.
+	Code
+	// Logs holds no value. Claiming it makes the account's group a participant,
+	// so that each group has all the events of its own contracts.
+	Logs
+)
+
+// A Key is the unit of state, of claims and of dependencies.
+type Key struct {
+	Address common.Address
+	Kind    Kind
+	Slot    common.Hash // zero unless Kind is Storage
+}
+
+// A Witness is a published version of a key: its value after every entry up to AsOf.
+type Witness struct {
+	Value common.Hash
+	AsOf  Position
+}
+
+// Forever is the AsOf of a value that no later entry can change.
+const Forever Position = 1<<63 - 1
+
+// A Claim allows an entry to read a key and, with Write, to change it.
+type Claim struct {
+	Key
+	Write bool
+	Witness
+
+	// The sequencer stamps the rest.
+	Group  Group    // the key's host
+	Writer Position // the last entry that claimed to write the key; 0 if the witness is exact
+}
+
+// Claims lists each key at most once.
+type Claims []Claim
+
+// An Attempt is a transaction with a prediction of what it will touch.
+type Attempt struct {
+	Hash   common.Hash
+	Sender common.Address
+	Nonce  uint64
+	Raw    []byte // as signed
+	Claims Claims
+}
+
+// A Place says where the sequencer put an attempt.
+type Place struct {
+	Position Position
+	Block    uint64
+	Time     uint64  // the block's, in Unix seconds
+	Index    uint32  // Position less the block's first position
+	Groups   []Group // the participants, likeliest to finish first; never empty
+}
+
+// An Entry is an ordered attempt. With the entries before it, it alone decides its outcome.
+type Entry struct {
+	Place
+	Attempt
+	// Previous is the attempt at the sender's previous nonce, if its verdict was
+	// not yet in the log. If that one is void, so is this.
+	Previous      Position
+	PreviousGroup Group // a participant of Previous
+}
+
+// Involves reports whether g is a participant.
+func (p *Place) Involves(g Group) bool { return slices.Contains(p.Groups, g) }
+
+// A Verdict is an entry's fate.
+type Verdict uint8
+
+const (
+	Committed Verdict = iota + 1
+	Reverted
+	// Void means that the attempt stepped outside its claims. It had no effect
+	// and is not the transaction's position.
+	Void
+)
+
+// A Settlement notes an entry's verdict in the log. It decides nothing: it lets
+// the sequencer forget the attempt and lets relays list a block's transactions.
+type Settlement struct {
+	Position Position
+	Sender   common.Address
+	Nonce    uint64
+	Verdict  Verdict
+	GasUsed  uint64
+}
+
+// A Batch is one step of the log. All its entries belong to one block.
+type Batch struct {
+	Seq     uint64   // counts batches from 1, without gaps
+	Block   uint64   // the previous batch's, or one more; block 0 is genesis
+	Time    uint64   // the block's, in Unix seconds; never goes back
+	Last    Position // the highest position so far
+	Entries []*Entry
+	Settled []Settlement // each position once, in a later batch than its entry
+	Code    [][]byte     // code that the log had not seen before
+}
+
+// A Change is a key's value around an entry. Before and After may be equal.
+type Change struct {
+	Key    Key
+	Group  Group
+	Before common.Hash
+	After  common.Hash
+}
+
+// A Log is an EVM event.
+type Log struct {
+	Address common.Address
+	Topics  []common.Hash
+	Data    []byte
+}
+
+// An Outcome is the call result of one entry: a pure function of the log.
+type Outcome struct {
+	Position Position
+	Verdict  Verdict
+	GasUsed  uint64
+	Logs     []Log
+	Output   []byte // what a reverted call returned
+	// Changes has one element for each key that the entry claimed to write, or,
+	// if it is void, for each key that it claimed. A host's disk keeps only
+	// those of its own group.
+	Changes []Change
+	// Code holds the code behind every Code key in Changes.
+	Code [][]byte
+	// Digest covers the whole outcome as it was first computed, so that
+	// participants can compare even the parts that they do not keep.
+	Digest uint64
+}
+
+// Keep returns the part of o that group g may store.
+func (o *Outcome) Keep(g Group) *Outcome {
+	kept := *o
+	kept.Changes, kept.Code = nil, nil
+	for _, c := range o.Changes {
+		if c.Group != g {
+			continue
+		}
+		kept.Changes = append(kept.Changes, c)
+		if c.Key.Kind != Code {
+			continue
+		}
+		for _, code := range o.Code {
+			if crypto.Keccak256Hash(code) == c.After {
+				kept.Code = append(kept.Code, code)
+				break
+			}
+		}
+	}
+	return &kept
+}
+
+// BlockGasLimit is what GASLIMIT and block headers report. Nothing enforces it.
+const BlockGasLimit = 1 << 40
+
+// BlockHash follows from the number alone, so that a receipt need not wait for
+// its block. The number is its last eight bytes.
+func BlockHash(number uint64) common.Hash {
+	n := binary.BigEndian.AppendUint64(nil, number)
+	h := crypto.Keccak256Hash([]byte("weft block"), n)
+	copy(h[24:], n)
+	return h
+}
+
+// BlockNumber inverts BlockHash.
+func BlockNumber(h common.Hash) (uint64, bool) {
+	number := binary.BigEndian.Uint64(h[24:])
+	return number, BlockHash(number) == h
+}

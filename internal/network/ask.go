@@ -1,0 +1,147 @@
+package network
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/wire"
+)
+
+// Patience is the usual wait for one node before the next is asked as well.
+const Patience = 15 * time.Millisecond
+
+// longestPause bounds the wait between rounds when every member fails.
+const longestPause = 100 * time.Millisecond
+
+// Ask calls the members until one answers or the context ends. It starts with
+// the first healthy one, and turns to the next on an error or after patience.
+// The call must be safe to repeat. An Invalid or Denied answer is final, and so
+// is Pruned once every member has been heard or has failed.
+func Ask[Request, Reply any](ctx context.Context, members []*Member, method *wire.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
+	return wire.Wait(ctx, func(done func(*Reply, error)) { Go(ctx, members, method, request, patience, done) })
+}
+
+// Go is Ask with a callback, which must not block. It notices the end of the
+// context only when it would ask again. The request must not change.
+func Go[Request, Reply any](ctx context.Context, members []*Member, method *wire.Method[Request, Reply], request *Request, patience time.Duration, done func(*Reply, error)) {
+	if len(members) == 0 {
+		done(nil, wire.Errorf(wire.NotReady, "there is no node to ask"))
+		return
+	}
+	q := &question[Request, Reply]{ctx: ctx, members: members, method: method, request: request, patience: patience, done: done}
+	q.members = members[:min(len(members), 64)]
+	q.advance()
+}
+
+// A question is one Go in progress. Its sets of members are bit masks.
+type question[Request, Reply any] struct {
+	ctx      context.Context
+	members  []*Member
+	method   *wire.Method[Request, Reply]
+	request  *Request
+	patience time.Duration
+
+	mu      sync.Mutex
+	done    func(*Reply, error) // nil once called
+	timer   *time.Timer
+	open    uint64 // asked, with no answer yet
+	failed  uint64 // in this round
+	pause   time.Duration
+	pruned  error
+	failure error
+}
+
+// advance asks one more member, or arranges to be called again.
+func (q *question[Request, Reply]) advance() {
+	q.mu.Lock()
+	if q.done == nil {
+		q.mu.Unlock()
+		return
+	}
+	if err := q.ctx.Err(); err != nil {
+		if q.failure != nil {
+			err = fmt.Errorf("%w (%v)", err, q.failure)
+		}
+		q.finish(nil, err)
+		return
+	}
+	i := q.pick()
+	if i < 0 {
+		if q.pruned != nil && (q.open == 0 || q.pause >= longestPause) {
+			q.finish(nil, q.pruned)
+			return
+		}
+		q.failed, q.pause = 0, min(2*q.pause+2*time.Millisecond, longestPause)
+		q.wakeAfter(q.pause)
+		q.mu.Unlock()
+		return
+	}
+	earlier := q.open
+	q.open |= 1 << i
+	q.wakeAfter(q.patience)
+	q.mu.Unlock()
+	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, reply, err) })
+}
+
+func (q *question[Request, Reply]) pick() int {
+	suspect := -1
+	for i, m := range q.members {
+		switch {
+		case (q.open|q.failed)&(1<<i) != 0:
+		case !m.Suspect():
+			return i
+		case suspect < 0:
+			suspect = i
+		}
+	}
+	return suspect
+}
+
+func (q *question[Request, Reply]) answered(i int, earlier uint64, reply *Reply, err error) {
+	q.mu.Lock()
+	if q.done == nil {
+		q.mu.Unlock()
+		return
+	}
+	q.open &^= 1 << i
+	switch wire.CodeOf(err) {
+	case 0:
+		for j, m := range q.members {
+			if earlier&q.open&(1<<j) != 0 {
+				m.blame() // it had a head start and still lost
+			}
+		}
+		fallthrough
+	case wire.Invalid, wire.Denied:
+		q.finish(reply, err)
+		return
+	case wire.Pruned:
+		q.pruned = err
+	default:
+		q.members[i].blame()
+	}
+	q.failed, q.failure = q.failed|1<<i, err
+	q.mu.Unlock()
+	q.advance()
+}
+
+func (q *question[Request, Reply]) wakeAfter(d time.Duration) {
+	if q.timer == nil {
+		q.timer = time.AfterFunc(d, q.advance)
+	} else {
+		q.timer.Reset(d)
+	}
+}
+
+// finish is called with the lock held, and releases it.
+func (q *question[Request, Reply]) finish(reply *Reply, err error) {
+	done := q.done
+	q.done = nil
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	q.mu.Unlock()
+	done(reply, err)
+}

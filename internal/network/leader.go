@@ -1,0 +1,90 @@
+package network
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// leaderPatience is how long a sequencer may be silent before the next is tried.
+	leaderPatience = 300 * time.Millisecond
+	leaderPause    = 5 * time.Millisecond
+)
+
+// AskLeader calls sequencers in turn until the leader answers or the context
+// ends. The call must be safe to repeat. doubt reports that an unanswered copy
+// of the request may have run, or may yet.
+func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *wire.Method[Request, Reply], request *Request) (reply *Reply, doubt bool, err error) {
+	for patience := leaderPatience; ; {
+		sequencers, leader := n.WithRole(cluster.Sequencer), n.leader.Load()
+		if len(sequencers) == 0 {
+			return nil, doubt, wire.Errorf(wire.NotReady, "there is no sequencer")
+		}
+		i := max(slices.Index(sequencers, leader), 0)
+		try, cancel := context.WithTimeout(ctx, patience)
+		reply, err = method.Call(try, sequencers[i].Peer, request)
+		if try.Err() != nil {
+			patience = min(patience+patience/4, 5*time.Second) // perhaps it is only slow
+		}
+		cancel()
+		switch wire.CodeOf(err) {
+		case 0, wire.Invalid, wire.Denied:
+			return reply, doubt, err
+		case wire.NotLeader:
+		default:
+			doubt = true
+		}
+		n.leader.CompareAndSwap(leader, sequencers[(i+1)%len(sequencers)])
+		select {
+		case <-time.After(leaderPause):
+		case <-ctx.Done():
+			return nil, doubt, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
+		}
+	}
+}
+
+// heads lets all who wait for the head share one call. Nobody joins a call that
+// has already left, because its answer could be older than their question.
+type heads struct {
+	mu      sync.Mutex
+	waiting []func(*protocol.Head, error)
+	asking  bool
+}
+
+// Latest returns the end of the log: it covers everything saved before the call.
+func (n *Network) Latest(ctx context.Context) (*protocol.Head, error) {
+	return wire.Wait(ctx, func(done func(*protocol.Head, error)) {
+		n.heads.mu.Lock()
+		defer n.heads.mu.Unlock()
+		n.heads.waiting = append(n.heads.waiting, done)
+		if !n.heads.asking {
+			n.heads.asking = true
+			go n.askHeads()
+		}
+	})
+}
+
+func (n *Network) askHeads() {
+	for {
+		n.heads.mu.Lock()
+		waiting := n.heads.waiting
+		n.heads.waiting, n.heads.asking = nil, len(waiting) > 0
+		n.heads.mu.Unlock()
+		if len(waiting) == 0 {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		head, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{})
+		cancel()
+		for _, done := range waiting {
+			done(head, err)
+		}
+	}
+}

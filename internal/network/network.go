@@ -1,0 +1,160 @@
+// Package network finds a node that will answer: any host of a group, any relay,
+// the leading sequencer. It hides slow and dead nodes by asking another.
+package network
+
+import (
+	"crypto/tls"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/wire"
+)
+
+// suspicion is how long a node that failed or was overtaken is asked last.
+const suspicion = time.Second
+
+// A Member is another node, with what this one has learned of its health.
+type Member struct {
+	cluster.Node
+	Peer         *wire.Peer
+	suspectUntil atomic.Int64 // on the clock of now
+}
+
+var started = time.Now()
+
+// now is monotonic, so that a jump of the wall clock changes nothing.
+func now() int64 { return int64(time.Since(started)) }
+
+// Suspect reports whether the member has lately failed or been slow.
+func (m *Member) Suspect() bool { return now() < m.suspectUntil.Load() }
+
+func (m *Member) blame() { m.suspectUntil.Store(now() + int64(suspicion)) }
+
+// A Network is one node's view of the others. Lists of members come in this
+// node's order of preference and must not be changed.
+type Network struct {
+	self string
+	tls  *tls.Config
+
+	update    sync.Mutex
+	directory atomic.Pointer[directory]
+	placement atomic.Pointer[placement.Map]
+	leader    atomic.Pointer[Member]
+	heads     heads
+}
+
+type directory struct {
+	all    []*Member
+	byName map[string]*Member
+	roles  map[cluster.Role][]*Member
+	groups map[entry.Group][]*Member
+	relays []*Member
+}
+
+// New returns the view of the node or operator named self. It connects to nobody yet.
+func New(file *cluster.File, self string, config *tls.Config) *Network {
+	n := &Network{self: self, tls: config}
+	n.directory.Store(&directory{})
+	n.placement.Store(placement.New(file.Groups))
+	n.SetNodes(file.Nodes)
+	return n
+}
+
+// SetNodes replaces the list of nodes, keeping the connections to those that are unchanged.
+func (n *Network) SetNodes(nodes []cluster.Node) {
+	n.update.Lock()
+	defer n.update.Unlock()
+	old := n.directory.Load()
+	d := &directory{byName: map[string]*Member{}, roles: map[cluster.Role][]*Member{}, groups: map[entry.Group][]*Member{}}
+	for _, node := range nodes {
+		m := old.byName[node.Name]
+		if m == nil || m.Node != node {
+			m = &Member{Node: node, Peer: wire.NewPeer(node.Name, node.Addr, n.tls)}
+		}
+		d.all, d.byName[node.Name] = append(d.all, m), m
+		d.roles[node.Role] = append(d.roles[node.Role], m)
+		if node.Role == cluster.Host {
+			d.groups[node.Group] = append(d.groups[node.Group], m)
+		}
+	}
+	rank, zone := d.rankOf(n.self)
+	for g, hosts := range d.groups {
+		d.groups[g] = prefer(hosts, rank, zone)
+	}
+	spread := int(xxhash.Sum64String(n.self) >> 33)
+	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
+	n.directory.Store(d)
+	for name, m := range old.byName {
+		if d.byName[name] != m {
+			m.Peer.Close()
+		}
+	}
+}
+
+// rankOf returns a node's number among its like, and its zone.
+func (d *directory) rankOf(name string) (int, string) {
+	m := d.byName[name]
+	switch {
+	case m == nil:
+		return 0, ""
+	case m.Role == cluster.Host:
+		return slices.Index(d.groups[m.Group], m), m.Zone
+	}
+	return slices.Index(d.roles[m.Role], m), m.Zone
+}
+
+// prefer puts the members of a zone first, and starts each part at a different
+// member for each rank, so that callers spread out but each stays with one.
+func prefer(members []*Member, rank int, zone string) []*Member {
+	var near, far []*Member
+	for _, m := range members {
+		if m.Zone == zone {
+			near = append(near, m)
+		} else {
+			far = append(far, m)
+		}
+	}
+	rotate := func(ms []*Member) []*Member {
+		if len(ms) == 0 {
+			return nil
+		}
+		return slices.Concat(ms[rank%len(ms):], ms[:rank%len(ms)])
+	}
+	return slices.Concat(rotate(near), rotate(far))
+}
+
+// Members returns every node, this one included.
+func (n *Network) Members() []*Member { return n.directory.Load().all }
+
+// Member returns the named node, or nil.
+func (n *Network) Member(name string) *Member { return n.directory.Load().byName[name] }
+
+// WithRole returns the nodes of a role, in the cluster file's order.
+func (n *Network) WithRole(role cluster.Role) []*Member { return n.directory.Load().roles[role] }
+
+// Hosts returns a group's hosts.
+func (n *Network) Hosts(g entry.Group) []*Member { return n.directory.Load().groups[g] }
+
+// Groups is one more than the highest group's number.
+func (n *Network) Groups() int { return len(n.directory.Load().groups) }
+
+// Relays returns the relays and then the sequencers, each of which is one too.
+func (n *Network) Relays() []*Member { return n.directory.Load().relays }
+
+// Others returns members without this node.
+func (n *Network) Others(members []*Member) []*Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Name == n.self })
+}
+
+// Placement returns the newest placement that this node knows.
+func (n *Network) Placement() *placement.Map { return n.placement.Load() }
+
+// Close ends all connections.
+func (n *Network) Close() { n.SetNodes(nil) }

@@ -1,0 +1,47 @@
+// Package node is what every role's process has in common: its identity, its
+// sockets, its logs and its metrics.
+package node
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/wire"
+)
+
+// An Env is a role's surroundings. A role is a function
+//
+//	func Run(ctx context.Context, env *node.Env) error
+//
+// that adds its handlers to Server and returns when the context ends or it cannot go on.
+type Env struct {
+	Self    cluster.Node
+	Cluster *cluster.File
+	FS      vfs.FS // the one seam for the disk
+	Dir     string // the node's own folder, in FS
+	Server  *wire.Server
+	Network *network.Network
+	Log     *slog.Logger
+	Metrics promauto.Factory // names start with weft_
+
+	state atomic.Pointer[string]
+}
+
+// SetReady says that the node does its job.
+func (e *Env) SetReady() { e.SetNotReady("") }
+
+// SetNotReady says why the node does not, in words for an operator.
+func (e *Env) SetNotReady(why string) { e.state.Store(&why) }
+
+// NotReady returns the reason given last, or nothing if the node is ready.
+func (e *Env) NotReady() string {
+	if why := e.state.Load(); why != nil {
+		return *why
+	}
+	return "starting"
+}

@@ -1,0 +1,142 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/wire"
+)
+
+//msgp:tuple Want WitnessRequest WitnessReply ReadRequest ReadReply AwaitRequest
+
+// Hosts answer these. One that lacks a position waits for it, about a second at
+// most, and then says wire.NotReady. What is older than its retention is wire.Pruned.
+var (
+	// Witness returns the newest finished version of each key.
+	Witness = wire.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)
+	// Read returns keys exactly as of a position.
+	Read = wire.Define[ReadRequest, ReadReply](61, "Read", gateway, operator)
+	// Await returns an entry's outcome.
+	Await = wire.Define[AwaitRequest, entry.Outcome](62, "Await", host, gateway, operator)
+	// Logs returns events of the group's own contracts.
+	Logs = wire.Define[LogsRequest, LogsReply](63, "Logs", gateway, operator)
+	// Outcomes returns stored outcomes in log order.
+	Outcomes = wire.Define[OutcomesRequest, OutcomesReply](64, "Outcomes", host, gateway, operator)
+	// Scan pages through the group's state as of a position.
+	Scan = wire.Define[ScanRequest, ScanReply](65, "Scan", host, operator)
+	// Digest sums up the group's state as of a position.
+	Digest = wire.Define[DigestRequest, DigestReply](66, "Digest", host, gateway, operator)
+)
+
+// A Want asks for a version of a key that is no older than After.
+type Want struct {
+	Key   entry.Key
+	After entry.Position
+}
+
+// A WitnessRequest names keys of one group.
+type WitnessRequest struct {
+	Wants []Want
+}
+
+// A WitnessReply has a witness for each key, in order.
+type WitnessReply struct {
+	Witnesses []entry.Witness
+}
+
+// A ReadRequest names keys of one group and a saved position.
+type ReadRequest struct {
+	At   entry.Position
+	Keys []entry.Key
+}
+
+// A ReadReply has a value for each key, in order.
+type ReadReply struct {
+	Values []common.Hash
+}
+
+// An AwaitRequest names a saved position.
+type AwaitRequest struct {
+	Position entry.Position
+	// State asks for Changes and Code, without Logs and Output. Otherwise it is
+	// the other way round, except that a void outcome keeps its Changes.
+	State bool
+	// Recompute asks a host that is no participant to run the entry from the log.
+	Recompute bool
+}
+
+// A Filter selects events as eth_getLogs does.
+type Filter struct {
+	Addresses []common.Address
+	Topics    [][]common.Hash
+}
+
+// A LogsRequest covers the positions from First to Last. More than Limit events is wire.Invalid.
+type LogsRequest struct {
+	First, Last entry.Position
+	Filter      Filter
+	Limit       int
+}
+
+// A LogsReply holds events in log order.
+type LogsReply struct {
+	Events []Event
+}
+
+// An Event is a log with its origin.
+type Event struct {
+	Record Record
+	Index  uint32 // among the transaction's logs
+	Log    entry.Log
+}
+
+// A Record says which transaction an outcome belongs to, and where.
+type Record struct {
+	Position entry.Position
+	Block    uint64
+	Time     uint64
+	Index    uint32
+	Hash     common.Hash
+}
+
+// A Result is an outcome as a host stores it.
+type Result struct {
+	Record  Record
+	Outcome *entry.Outcome
+}
+
+// An OutcomesRequest asks for what follows After. If Last is not 0, the host
+// first waits until it has run everything up to there, and stops there.
+type OutcomesRequest struct {
+	After, Last entry.Position
+}
+
+// An OutcomesReply holds all the group's results after the request's After, up to Through.
+type OutcomesReply struct {
+	Results []Result
+	Through entry.Position
+	Stored  entry.Position // the end of the host's executed prefix
+}
+
+// A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.
+type ScanRequest struct {
+	At    entry.Position
+	Start entry.Key
+}
+
+// A ScanReply holds a page of the keys that are not zero.
+type ScanReply struct {
+	Keys   []entry.Key
+	Values []common.Hash
+	Next   *entry.Key // nil at the end
+}
+
+// A DigestRequest names a saved position.
+type DigestRequest struct {
+	At entry.Position
+}
+
+// A DigestReply is equal on hosts whose states are.
+type DigestReply struct {
+	Digest uint64
+}

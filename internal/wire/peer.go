@@ -1,0 +1,179 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	redialAfter = 50 * time.Millisecond
+	// A connection with open calls is pinged when quiet for one interval and
+	// dropped after several: TCP alone takes minutes to get over a partition.
+	pingInterval   = time.Second
+	quietIntervals = 3
+	// An unused connection is closed, so that their number follows the traffic.
+	idleIntervals = 60
+	maxOpenCalls  = 1 << 18
+)
+
+// A Peer is another node. It connects when first called, and again after a failure.
+type Peer struct {
+	Name string
+	addr string
+	tls  *tls.Config
+
+	mu       sync.Mutex
+	link     *link
+	failedAt time.Time
+	failure  error
+	closed   bool
+}
+
+// A link is one connection and its open calls. The peer's mutex guards it.
+type link struct {
+	out    *outbox
+	nextID uint64
+	open   map[uint64]func([]byte, error)
+	cancel context.CancelFunc
+	heard  atomic.Bool
+}
+
+// NewPeer returns the node at addr. Its certificate must be for the name.
+func NewPeer(name, addr string, config *tls.Config) *Peer {
+	config = config.Clone()
+	config.ServerName = name
+	return &Peer{Name: name, addr: addr, tls: config}
+}
+
+// Close fails all calls, open and future.
+func (p *Peer) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed, p.failure = true, net.ErrClosed
+	if p.link != nil {
+		p.link.cancel()
+	}
+}
+
+// Ping calls done when the peer has answered a call that costs it nothing.
+func (p *Peer) Ping(done func(error)) {
+	p.call(pingMethod, text(""), func(_ []byte, err error) { done(err) })
+}
+
+func (p *Peer) call(method byte, request msgp.Marshaler, done func([]byte, error)) {
+	if err := p.send(method, request, done); err != nil {
+		done(nil, Errorf(Unreachable, "%s: %v", p.Name, err))
+	}
+}
+
+func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error)) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed || p.link == nil && time.Since(p.failedAt) < redialAfter {
+		return p.failure
+	}
+	if p.link == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		p.link = &link{out: newOutbox(), open: map[uint64]func([]byte, error){}, cancel: cancel}
+		go p.run(ctx, p.link)
+	}
+	l := p.link
+	if len(l.open) >= maxOpenCalls {
+		return errors.New("too many open calls")
+	}
+	l.nextID++
+	if err := l.out.put(l.nextID, method, request); err != nil {
+		return err
+	}
+	l.open[l.nextID] = done
+	return nil
+}
+
+// run owns a link from its dial to the failure of its last open call.
+func (p *Peer) run(ctx context.Context, l *link) {
+	err := p.converse(ctx, l)
+	l.cancel()
+	p.mu.Lock()
+	if p.link == l {
+		p.link, p.failedAt, p.failure = nil, time.Now(), err
+	}
+	open := l.open
+	l.open = nil
+	p.mu.Unlock()
+	err = Errorf(Unreachable, "%s: %v", p.Name, err)
+	for _, done := range open {
+		done(nil, err)
+	}
+}
+
+func (p *Peer) converse(ctx context.Context, l *link) error {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: p.tls}
+	conn, err := dialer.DialContext(ctx, "tcp", p.addr)
+	if err != nil {
+		return err
+	}
+	// Closing the TLS layer would first try to write to a peer that may be frozen.
+	context.AfterFunc(ctx, func() { conn.(*tls.Conn).NetConn().Close() })
+	go l.out.drain(conn, ctx.Done())
+	go p.watch(ctx, l)
+	return readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {
+		p.mu.Lock()
+		done := l.open[id]
+		delete(l.open, id)
+		p.mu.Unlock()
+		switch {
+		case done == nil: // a ping's answer
+		case tag == 0:
+			done(body, nil)
+		default:
+			done(nil, &Error{Code(tag), string(body)})
+		}
+	})
+}
+
+// watch ends a link that has gone quiet or is no longer used.
+func (p *Peer) watch(ctx context.Context, l *link) {
+	defer l.cancel()
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for quiet, idle := 0, 0; quiet < quietIntervals; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		p.mu.Lock()
+		switch {
+		case l.heard.Swap(false):
+			quiet, idle = 0, 0
+		case len(l.open) > 0:
+			quiet++
+			_ = l.out.put(0, pingMethod, text("")) // a full outbox is silence too
+		default:
+			if idle++; idle >= idleIntervals && p.link == l {
+				p.link, quiet = nil, quietIntervals
+			}
+		}
+		p.mu.Unlock()
+	}
+}
+
+// noting records that bytes arrived, even if they are only part of a long frame.
+type noting struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (n noting) Read(b []byte) (int, error) {
+	size, err := n.Conn.Read(b)
+	n.heard.Store(true)
+	return size, err
+}

@@ -1,0 +1,143 @@
+// Package wire carries typed calls between nodes over mutual TLS.
+//
+// Any number of calls share one connection, and all that are waiting leave in
+// one write, so the cost of a message falls as load rises. Replies come in any
+// order. Nothing is retried here: an Unreachable call may or may not have run.
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/cluster"
+)
+
+// A Code tells a caller what to do about an error.
+type Code uint8
+
+const (
+	Failed      Code = iota + 1 // the node has a fault of its own: ask another
+	Unreachable                 // no answer: the call may have run
+	NotReady                    // the node lacks the answer for now: ask another, or later
+	NotLeader                   // ask another sequencer; the call did not run
+	Pruned                      // the answer is older than the node's retention
+	Invalid                     // no node will accept this request
+	Denied                      // the caller's role may not make this call
+)
+
+// An Error is the only kind of error that crosses the wire.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an Error with the code.
+func Errorf(code Code, format string, args ...any) error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// CodeOf returns err's code: 0 for nil, and Failed if it has none.
+func CodeOf(err error) Code {
+	if err == nil {
+		return 0
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return Failed
+}
+
+// A Message is a pointer to a type whose encoding was generated from its definition.
+type Message[T any] interface {
+	*T
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// A Method is one call of the protocol.
+type Method[Request, Reply any] struct {
+	id      byte
+	name    string
+	callers []cluster.Role
+}
+
+var methodNames [256]string
+
+// Define declares a method that only the given roles may call.
+func Define[Request, Reply any, _ Message[Request], _ Message[Reply]](id byte, name string, callers ...cluster.Role) *Method[Request, Reply] {
+	if id == pingMethod || methodNames[id] != "" {
+		panic(fmt.Sprintf("wire: method id %d of %s is taken", id, name))
+	}
+	methodNames[id] = name
+	return &Method[Request, Reply]{id, name, callers}
+}
+
+// Go starts a call, having encoded the request by the time it returns. It calls
+// done exactly once, perhaps before returning; done must not block.
+func (m *Method[Request, Reply]) Go(p *Peer, request *Request, done func(*Reply, error)) {
+	p.call(m.id, any(request).(msgp.Marshaler), func(body []byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		reply := new(Reply)
+		if _, err := any(reply).(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
+			done(nil, Errorf(Failed, "%s: malformed reply from %s: %v", m.name, p.Name, err))
+			return
+		}
+		done(reply, nil)
+	})
+}
+
+// Call makes a call and waits for its reply.
+func (m *Method[Request, Reply]) Call(ctx context.Context, p *Peer, request *Request) (*Reply, error) {
+	return Wait(ctx, func(done func(*Reply, error)) { m.Go(p, request, done) })
+}
+
+// Wait turns an operation that ends in a callback into one that blocks.
+func Wait[T any](ctx context.Context, start func(done func(*T, error))) (*T, error) {
+	type result struct {
+		value *T
+		err   error
+	}
+	results := make(chan result, 1)
+	start(func(value *T, err error) { results <- result{value, err} })
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Handle serves the method, each call in a goroutine of its own. The context
+// ends with the connection; a handler that waits must also bound its wait.
+func (m *Method[Request, Reply]) Handle(s *Server, handle func(context.Context, *Request) (*Reply, error)) {
+	m.HandleInline(s, func(ctx context.Context, request *Request, reply func(*Reply, error)) {
+		go func() { reply(handle(ctx, request)) }()
+	})
+}
+
+// HandleInline serves the method on the connection's reader, in the order sent.
+// The handler must not block, and must call reply once, from any goroutine.
+func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context.Context, request *Request, reply func(*Reply, error))) {
+	var h handler = func(c *caller, id uint64, body []byte) {
+		if !slices.Contains(m.callers, c.role) {
+			c.reply(id, nil, Errorf(Denied, "a %s may not call %s", c.role, m.name))
+			return
+		}
+		request := new(Request)
+		if _, err := any(request).(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
+			c.reply(id, nil, Errorf(Invalid, "%s: malformed request: %v", m.name, err))
+			return
+		}
+		handle(c.ctx, request, func(reply *Reply, err error) { c.reply(id, any(reply).(msgp.Marshaler), err) })
+	}
+	s.handlers[m.id].Store(&h)
+}
