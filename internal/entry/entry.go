@@ -131,7 +131,7 @@ type Batch struct {
 	Time    uint64   // the block's, in Unix seconds; never goes back
 	Last    Position // the highest position so far
 	Entries []*Entry
-	Settled []Settlement // each position once, in a later batch than its entry
+	Settled []Settlement // each position once; it may be one of Entries
 	Code    [][]byte     // code that the log had not seen before
 }
 
