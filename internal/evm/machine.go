@@ -1,0 +1,222 @@
+// Package evm runs one message on go-ethereum's EVM, under Osaka's rules, and
+// reports every key that the run used.
+//
+// A run is a pure function of its Env, its Message and the values that State
+// returns. It writes nothing: the caller applies Result.Accesses, or doesn't.
+//
+// Every access is a dependency between transactions, so a run makes as few as
+// Ethereum's semantics allow:
+//
+//   - Gas is metered but free. No fee moves, and a balance change of zero is no access.
+//   - A signer has no code, and its nonce is the message's. Its Nonce key says
+//     only "has sent", and only the transaction with nonce 0 touches it.
+//   - Precompiles have no code to read.
+//   - An account that does not exist is the same as an empty one.
+//
+// Value that the sender lacks makes a failed transaction, not an invalid one:
+// the lack may show only once the transaction has been ordered.
+package evm
+
+import (
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/entry"
+)
+
+// The values of Result.Err that callers tell apart, with errors.Is.
+var (
+	ErrInsufficientFunds = core.ErrInsufficientFunds
+	ErrExecutionReverted = vm.ErrExecutionReverted
+	ErrOutOfGas          = vm.ErrOutOfGas
+	// Check refuses these two, so only a message that skipped it can yield them.
+	ErrIntrinsicGas = core.ErrIntrinsicGas
+	ErrFloorDataGas = core.ErrFloorDataGas
+)
+
+// State supplies a run's inputs. Returning false aborts the run; the Machine stays usable.
+type State interface {
+	// Get is called at most once for each key in a run, and never for a Logs key.
+	Get(entry.Key) (common.Hash, bool)
+	// Code returns the code behind the value of a Code key. The hash is never zero.
+	Code(address common.Address, hash common.Hash) ([]byte, bool)
+}
+
+// Env is the block that a message runs in.
+type Env struct{ Block, Time uint64 }
+
+// A Message is what the EVM needs of a transaction or a call.
+type Message struct {
+	From       common.Address
+	To         *common.Address // nil creates a contract
+	Nonce      uint64
+	Value      uint256.Int
+	Gas        uint64
+	Data       []byte
+	AccessList types.AccessList
+	// Call marks an eth_call: From may be a contract, "has sent" is left alone,
+	// and gas has no cap.
+	Call bool
+}
+
+// An Access is a key that a run got from State, with its first and final values.
+type Access struct {
+	Key           entry.Key
+	Before, After common.Hash
+}
+
+// A Result shares no memory with the Machine that made it.
+type Result struct {
+	// Aborted means that State refused an input. Only Accesses is set, and it
+	// does not include the key that Get refused.
+	Aborted bool
+	Err     error // nil is success
+	GasUsed uint64
+	PeakGas uint64 // before refunds
+	Output  []byte
+	Logs    []entry.Log
+	// Accesses is in order of first use, and includes those of reverted frames.
+	Accesses []Access
+	Code     [][]byte // deployed, and still there at the end
+}
+
+// A Machine runs messages one at a time, and reuses its memory between them.
+type Machine struct {
+	evm   *vm.EVM
+	world world
+}
+
+// jumpDests is keyed by code hash, so sharing it changes no result.
+var jumpDests = core.NewJumpDestCache()
+
+// NewMachine returns a Machine for the given chain.
+func NewMachine(chainID uint64) *Machine {
+	m := new(Machine)
+	m.evm = vm.NewEVM(vm.BlockContext{
+		CanTransfer: canTransfer,
+		Transfer:    core.Transfer,
+		GetHash:     entry.BlockHash,
+		GasLimit:    entry.BlockGasLimit,
+		BlockNumber: new(big.Int),
+		Difficulty:  new(big.Int),
+		BaseFee:     new(big.Int),
+		BlobBaseFee: big.NewInt(1),
+		Random:      new(common.Hash),
+	}, &m.world, ChainConfig(chainID), vm.Config{})
+	m.evm.SetJumpDestCache(jumpDests)
+	return m
+}
+
+func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
+	return value.IsZero() || core.CanTransfer(db, from, value)
+}
+
+// Run runs msg on state.
+func (m *Machine) Run(env Env, msg *Message, state State) *Result {
+	return m.Trace(env, msg, state, nil)
+}
+
+// Trace is Run, observed by one of go-ethereum's tracers. After an aborted run
+// the tracer's output means nothing.
+func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
+	m.evm.Context.BlockNumber.SetUint64(env.Block)
+	m.evm.Context.Time = env.Time
+	m.evm.Config.Tracer = hooks
+	m.world.reset(msg, state, hooks)
+	defer func() {
+		if r := recover(); r != nil {
+			if r != (abort{}) {
+				panic(r)
+			}
+			result = &Result{Aborted: true, Accesses: m.world.copyAccesses()}
+		}
+	}()
+
+	if hooks != nil && hooks.OnTxStart != nil {
+		tx := types.NewTx(&types.LegacyTx{Nonce: msg.Nonce, Gas: msg.Gas, To: msg.To, Value: msg.Value.ToBig(), Data: msg.Data})
+		hooks.OnTxStart(m.evm.GetVMContext(), tx, msg.From)
+	}
+	result, invalid := m.apply(msg)
+	if invalid != nil {
+		result = &Result{Err: invalid}
+	}
+	if hooks != nil && hooks.OnTxEnd != nil {
+		hooks.OnTxEnd(&types.Receipt{GasUsed: result.GasUsed}, invalid)
+	}
+	m.world.finish(result)
+	return result
+}
+
+// apply returns an error only for a message that Check would have refused.
+func (m *Machine) apply(msg *Message) (*Result, error) {
+	if msg.Nonce == 0 && !msg.Call {
+		m.world.markSent()
+	}
+	if !msg.Value.IsZero() && m.world.balance(msg.From).Lt(&msg.Value) {
+		return m.failUnfunded(msg)
+	}
+	var free uint256.Int
+	call := core.Message{
+		From: msg.From, To: msg.To, Nonce: msg.Nonce, Value: &msg.Value, GasLimit: msg.Gas,
+		Data: msg.Data, AccessList: msg.AccessList, GasPrice: &free, GasFeeCap: &free, GasTipCap: &free,
+	}
+	call.SkipNonceCheck().SkipEOACheck()
+	if msg.Call {
+		call.SkipGasLimitCapCheck()
+	}
+	m.world.buyingGas = true
+	ran, err := core.ApplyMessage(m.evm, &call, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Err: ran.Err, GasUsed: ran.UsedGas, PeakGas: ran.MaxUsedGas, Output: ran.ReturnData}, nil
+}
+
+func (m *Machine) failUnfunded(msg *Message) (*Result, error) {
+	gas, err := LeastGas(msg)
+	if err != nil {
+		return nil, err
+	}
+	// Tracers expect every transaction to have a top frame.
+	if hooks := m.evm.Config.Tracer; hooks != nil {
+		op, to := vm.CREATE, common.Address{}
+		if msg.To != nil {
+			op, to = vm.CALL, *msg.To
+		}
+		hooks.EmitEnter(0, byte(op), msg.From, to, msg.Data, tracing.Gas{}, msg.Value.ToBig())
+		hooks.EmitExit(0, nil, tracing.Gas{}, tracing.Gas{}, ErrInsufficientFunds, true)
+	}
+	return &Result{Err: ErrInsufficientFunds, GasUsed: gas, PeakGas: gas}, nil
+}
+
+// LeastGas returns what msg costs if it runs no code: its intrinsic gas or the calldata floor.
+func LeastGas(msg *Message) (uint64, error) {
+	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, &msg.Value, osaka)
+	if err != nil {
+		return 0, err
+	}
+	floor, err := core.FloorDataGas(osaka, msg.From, msg.To, &msg.Value, msg.Data, msg.AccessList)
+	return max(intrinsic, floor), err
+}
+
+var osaka = ChainConfig(0).Rules(new(big.Int), true, 0)
+
+// ChainConfig has every fork up to Osaka active from genesis. It names them one
+// by one, so that a newer go-ethereum can't change what an old log means.
+func ChainConfig(chainID uint64) *params.ChainConfig {
+	block, time := new(big.Int), new(uint64)
+	return &params.ChainConfig{
+		ChainID:        new(big.Int).SetUint64(chainID),
+		HomesteadBlock: block, EIP150Block: block, EIP155Block: block, EIP158Block: block,
+		ByzantiumBlock: block, ConstantinopleBlock: block, PetersburgBlock: block, IstanbulBlock: block,
+		MuirGlacierBlock: block, BerlinBlock: block, LondonBlock: block, TerminalTotalDifficulty: block,
+		ShanghaiTime: time, CancunTime: time, PragueTime: time, OsakaTime: time,
+	}
+}

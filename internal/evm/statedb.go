@@ -1,0 +1,189 @@
+package evm
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/stateless"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/types/bal"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/entry"
+)
+
+var _ vm.StateDB = (*world)(nil)
+
+var boundless = new(uint256.Int).SetAllOne()
+
+func (w *world) GetBalance(a common.Address) *uint256.Int {
+	if w.buyingGas {
+		return boundless // gas is free, and the value has been checked
+	}
+	return w.balance(a)
+}
+
+func (w *world) AddBalance(a common.Address, amount *uint256.Int, _ tracing.BalanceChangeReason) (before uint256.Int) {
+	if !amount.IsZero() {
+		before = *w.balance(a)
+		w.store(w.accounts.row(a).balance, new(uint256.Int).Add(&before, amount).Bytes32())
+	}
+	return before
+}
+
+func (w *world) SubBalance(a common.Address, amount *uint256.Int, why tracing.BalanceChangeReason) uint256.Int {
+	return w.AddBalance(a, new(uint256.Int).Neg(amount), why)
+}
+
+func (w *world) GetNonce(a common.Address) uint64 {
+	if w.hasLocalNonce(a) {
+		return w.senderNonce
+	}
+	return binary.BigEndian.Uint64(w.fetch(&w.accounts.row(a).nonce, a, entry.Nonce, common.Hash{}).After[24:])
+}
+
+func (w *world) SetNonce(a common.Address, nonce uint64, _ tracing.NonceChangeReason) {
+	if w.hasLocalNonce(a) {
+		w.senderNonce = nonce
+		return
+	}
+	row := w.accounts.row(a)
+	w.fetch(&row.nonce, a, entry.Nonce, common.Hash{})
+	w.store(row.nonce, uint256.NewInt(nonce).Bytes32())
+}
+
+func (w *world) GetCodeHash(a common.Address) common.Hash {
+	if hash := w.codeHash(a, w.accounts.row(a)); hash != (common.Hash{}) {
+		return hash
+	}
+	return types.EmptyCodeHash
+}
+
+func (w *world) GetCode(a common.Address) []byte {
+	row := w.accounts.row(a)
+	hash := w.codeHash(a, row)
+	if hash == (common.Hash{}) {
+		return nil
+	}
+	if row.bytecode == nil {
+		code, ok := w.state.Code(a, hash)
+		if !ok {
+			panic(abort{})
+		}
+		row.bytecode = code
+	}
+	return row.bytecode
+}
+
+func (w *world) GetCodeSize(a common.Address) int { return len(w.GetCode(a)) }
+
+// SetCode is only called for a new contract, with code that is not empty.
+func (w *world) SetCode(a common.Address, code []byte, _ tracing.CodeChangeReason) []byte {
+	row := w.accounts.row(a)
+	w.fetch(&row.code, a, entry.Code, common.Hash{})
+	w.store(row.code, crypto.Keccak256Hash(code))
+	row.bytecode = code
+	return nil
+}
+
+// Empty looks at the keys that change least first, and stops as soon as it knows.
+func (w *world) Empty(a common.Address) bool {
+	return a != w.sender && w.codeHash(a, w.accounts.row(a)) == common.Hash{} && w.GetNonce(a) == 0 && w.balance(a).IsZero()
+}
+
+// Exist changes nothing that a contract can see since EIP-161, and an honest answer would cost three reads.
+func (w *world) Exist(common.Address) bool { return true }
+
+func (w *world) GetState(a common.Address, key common.Hash) common.Hash {
+	current, _ := w.GetStateAndCommittedState(a, key)
+	return current
+}
+
+func (w *world) GetStateAndCommittedState(a common.Address, key common.Hash) (current, committed common.Hash) {
+	access := w.fetch(&w.slots.row(slotKey{key, a}).value, a, entry.Storage, key)
+	return access.After, access.Before
+}
+
+func (w *world) SetState(a common.Address, key, value common.Hash) common.Hash {
+	row := w.slots.row(slotKey{key, a})
+	before := w.fetch(&row.value, a, entry.Storage, key).After
+	if value != before {
+		w.store(row.value, value)
+	}
+	return before
+}
+
+func (w *world) GetTransientState(a common.Address, key common.Hash) common.Hash {
+	return w.slots.row(slotKey{key, a}).transient
+}
+
+func (w *world) SetTransientState(a common.Address, key, value common.Hash) {
+	i := w.slots.find(slotKey{key, a})
+	row := &w.slots.rows[i]
+	w.journal = append(w.journal, undo{kind: undoTransient, index: i, value: row.transient})
+	row.transient = value
+}
+
+// Prepare is go-ethereum's first call after it has bought gas.
+func (w *world) Prepare(_ params.Rules, sender, _ common.Address, to *common.Address, _ []common.Address, list types.AccessList) {
+	w.buyingGas = false
+	w.mark(sender, warm)
+	if to != nil {
+		w.mark(*to, warm)
+	}
+	for _, tuple := range list {
+		w.mark(tuple.Address, warm)
+		for _, key := range tuple.StorageKeys {
+			w.AddSlotToAccessList(tuple.Address, key)
+		}
+	}
+}
+
+func (w *world) AddressInAccessList(a common.Address) bool {
+	return w.has(a, warm) || a == common.Address{} /* the coinbase */ || isPrecompile(a)
+}
+
+func (w *world) SlotInAccessList(a common.Address, key common.Hash) (addressWarm, slotWarm bool) {
+	return w.AddressInAccessList(a), w.slots.row(slotKey{key, a}).warm
+}
+
+// AddSlotToAccessList leaves the address alone: it is a running contract's, so it is warm.
+func (w *world) AddSlotToAccessList(a common.Address, key common.Hash) {
+	if i := w.slots.find(slotKey{key, a}); !w.slots.rows[i].warm {
+		w.journal = append(w.journal, undo{kind: undoWarmSlot, index: i})
+		w.slots.rows[i].warm = true
+	}
+}
+
+func (w *world) AddLog(log *types.Log) {
+	if w.hooks != nil && w.hooks.OnLog != nil {
+		traced := *log
+		traced.Index = uint(len(w.logs))
+		w.hooks.OnLog(&traced)
+	}
+	w.logs = append(w.logs, entry.Log{Address: log.Address, Topics: log.Topics, Data: log.Data})
+}
+
+func (w *world) AddAddressToAccessList(a common.Address) { w.mark(a, warm) }
+func (w *world) CreateContract(a common.Address)         { w.mark(a, created) }
+func (w *world) IsNewContract(a common.Address) bool     { return w.has(a, created) }
+func (w *world) SelfDestruct(a common.Address)           { w.mark(a, destructed) }
+func (w *world) HasSelfDestructed(a common.Address) bool { return w.has(a, destructed) }
+func (w *world) AddRefund(gas uint64)                    { w.refund += gas }
+func (w *world) SubRefund(gas uint64)                    { w.refund -= gas }
+func (w *world) GetRefund() uint64                       { return w.refund }
+
+// The rest serves tries, blocks and later forks.
+
+func (w *world) CreateAccount(common.Address)                           {}
+func (w *world) Touch(common.Address)                                   {}
+func (w *world) AddPreimage(common.Hash, []byte)                        {}
+func (w *world) SetTxContext(common.Hash, int, uint32)                  {}
+func (w *world) Witness() *stateless.Witness                            { return nil }
+func (w *world) AccessEvents() *state.AccessEvents                      { return nil }
+func (w *world) Finalise(params.Rules) *bal.ConstructionBlockAccessList { return nil }

@@ -1,0 +1,142 @@
+package evm
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"weft.dev/weft/internal/entry"
+)
+
+// The limits of one transaction.
+const (
+	MaxTxBytes = 128 << 10
+	MaxTxGas   = params.MaxTxGas
+)
+
+// A Tx is a signed message.
+type Tx struct {
+	Message
+	Hash   common.Hash
+	Raw    []byte
+	Signed *types.Transaction
+}
+
+var anyHead = &types.Header{Number: new(big.Int), Difficulty: new(big.Int), GasLimit: entry.BlockGasLimit}
+
+// Check does all the validation that needs no state, and recovers the sender.
+// Its errors have go-ethereum's wording, which clients match on. The Tx keeps raw.
+func Check(raw []byte, chainID uint64) (*Tx, error) {
+	if len(raw) > MaxTxBytes {
+		return nil, fmt.Errorf("%w: transaction size %d, limit %d", txpool.ErrOversizedData, len(raw), MaxTxBytes)
+	}
+	if len(raw) > 0 && (raw[0] == types.BlobTxType || raw[0] == types.SetCodeTxType) {
+		return nil, fmt.Errorf("%w: type %d", core.ErrTxTypeNotSupported, raw[0])
+	}
+	signed := new(types.Transaction)
+	if err := signed.UnmarshalBinary(raw); err != nil {
+		return nil, err
+	}
+	config := ChainConfig(chainID)
+	signer := types.NewLondonSigner(config.ChainID)
+	err := txpool.ValidateTransaction(signed, anyHead, signer, &txpool.ValidationOptions{
+		Config:  config,
+		Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType,
+		MaxSize: MaxTxBytes,
+		MinTip:  common.Big0,
+	})
+	if err != nil {
+		return nil, err
+	}
+	sender, err := types.Sender(signer, signed) // cached by now
+	if err != nil {
+		return nil, err
+	}
+	// Predicting with the decoder that hosts use means that they can't disagree.
+	tx, err := Decode(raw, sender)
+	if err != nil {
+		return nil, err
+	}
+	tx.Hash, tx.Signed = crypto.Keccak256Hash(raw), signed
+	return tx, nil
+}
+
+// Decode reads a transaction that has passed Check, without the cost of its
+// signature. Hash and Signed are left unset, and Data points into raw.
+func Decode(raw []byte, sender common.Address) (*Tx, error) {
+	txType, body := byte(types.LegacyTxType), raw
+	if len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType) {
+		txType, body = raw[0], raw[1:]
+	}
+	var f fields
+	f.rest, _, f.err = rlp.SplitList(body)
+
+	tx := &Tx{Message: Message{From: sender}, Raw: raw}
+	if txType != types.LegacyTxType {
+		f.bytes(32) // chain ID
+	}
+	tx.Nonce = f.uint64()
+	f.bytes(32) // gas price, or tip
+	if txType == types.DynamicFeeTxType {
+		f.bytes(32) // fee cap
+	}
+	tx.Gas = f.uint64()
+	if to := f.bytes(common.AddressLength); len(to) == common.AddressLength {
+		tx.To = new(common.Address(to))
+	} else if len(to) > 0 {
+		f.err = errors.New("recipient is too short")
+	}
+	tx.Value.SetBytes(f.bytes(32))
+	tx.Data = f.bytes(MaxTxBytes)
+	if txType != types.LegacyTxType {
+		tx.AccessList = f.accessList()
+	}
+	if f.err != nil {
+		return nil, fmt.Errorf("malformed transaction: %w", f.err)
+	}
+	return tx, nil
+}
+
+// fields reads the elements of an RLP list, and yields zeros once it has failed.
+type fields struct {
+	rest []byte
+	err  error
+}
+
+func (f *fields) uint64() (v uint64) {
+	if f.err == nil {
+		v, f.rest, f.err = rlp.SplitUint64(f.rest)
+	}
+	return v
+}
+
+func (f *fields) bytes(limit int) (b []byte) {
+	if f.err == nil {
+		b, f.rest, f.err = rlp.SplitString(f.rest)
+	}
+	if len(b) > limit {
+		b, f.err = nil, errors.New("field is too long")
+	}
+	return b[:len(b):len(b)]
+}
+
+func (f *fields) accessList() types.AccessList {
+	if f.err != nil {
+		return nil
+	}
+	var content, rest []byte
+	if content, rest, f.err = rlp.SplitList(f.rest); len(content) == 0 {
+		return nil
+	}
+	var list types.AccessList
+	f.err = rlp.DecodeBytes(f.rest[:len(f.rest)-len(rest)], &list)
+	return list
+}

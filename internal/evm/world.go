@@ -1,0 +1,213 @@
+package evm
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/entry"
+)
+
+// A world is the state of one run, as the EVM sees it (statedb.go). Each key is
+// fetched on first use into accesses, whose After is its current value. A
+// journal undoes the changes of reverted frames; the accesses themselves stay.
+type world struct {
+	state State
+	hooks *tracing.Hooks
+
+	sender      common.Address
+	senderNonce uint64
+	signed      bool
+	// buyingGas is set while go-ethereum checks that the sender can pay for its gas.
+	buyingGas bool
+
+	accesses []Access
+	accounts table[common.Address, account]
+	slots    table[slotKey, slot]
+	logs     []entry.Log
+	refund   uint64
+
+	journal   []undo
+	snapshots []snapshot
+}
+
+// A ref is an index into accesses, plus one. Zero means not fetched yet.
+type ref int32
+
+type account struct {
+	balance, nonce, code ref
+	flags                flags
+	bytecode             []byte // behind the Code key, if that is not zero and has been asked for
+}
+
+type flags uint8
+
+const (
+	warm flags = 1 << iota
+	created
+	destructed
+)
+
+type slotKey struct {
+	slot    common.Hash
+	address common.Address
+}
+
+type slot struct {
+	value     ref
+	warm      bool
+	transient common.Hash
+}
+
+type undo struct {
+	kind  undoKind
+	flags flags
+	index int32
+	value common.Hash
+}
+
+type undoKind uint8
+
+const (
+	undoAccess undoKind = iota
+	undoFlags
+	undoWarmSlot
+	undoTransient
+)
+
+type snapshot struct {
+	journal, logs int
+	refund        uint64
+}
+
+// abort is the panic that unwinds the EVM, whose state interface can't fail.
+type abort struct{}
+
+var precompiles = vm.ActivePrecompiles(osaka)
+
+func isPrecompile(a common.Address) bool {
+	return [18]byte(a[:18]) == [18]byte{} && slices.Contains(precompiles, a)
+}
+
+func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
+	w.state, w.hooks = state, hooks
+	w.sender, w.senderNonce, w.signed, w.buyingGas = msg.From, msg.Nonce, !msg.Call, false
+	w.accounts.reset()
+	w.slots.reset()
+	w.accesses, w.journal, w.snapshots = emptied(w.accesses), emptied(w.journal), emptied(w.snapshots)
+	w.logs, w.refund = emptied(w.logs), 0
+}
+
+// fetch returns the access that r refers to, and asks State if there is none yet.
+func (w *world) fetch(r *ref, address common.Address, kind entry.Kind, slot common.Hash) *Access {
+	if *r == 0 {
+		key := entry.Key{Address: address, Kind: kind, Slot: slot}
+		value, ok := w.state.Get(key)
+		if !ok {
+			panic(abort{})
+		}
+		w.accesses = append(w.accesses, Access{Key: key, Before: value, After: value})
+		*r = ref(len(w.accesses))
+	}
+	return &w.accesses[*r-1]
+}
+
+// store changes a key that has been fetched.
+func (w *world) store(r ref, value common.Hash) {
+	access := &w.accesses[r-1]
+	w.journal = append(w.journal, undo{kind: undoAccess, index: int32(r - 1), value: access.After})
+	access.After = value
+}
+
+func (w *world) balance(a common.Address) *uint256.Int {
+	access := w.fetch(&w.accounts.row(a).balance, a, entry.Balance, common.Hash{})
+	return new(uint256.Int).SetBytes32(access.After[:])
+}
+
+// codeHash is zero for an account without code.
+func (w *world) codeHash(a common.Address, row *account) common.Hash {
+	if row.code == 0 && (w.signed && a == w.sender || isPrecompile(a)) {
+		return common.Hash{}
+	}
+	return w.fetch(&row.code, a, entry.Code, common.Hash{}).After
+}
+
+// hasLocalNonce reports whether a is the sender, and not a contract that a call impersonates.
+// Such a contract needs its nonce only once it runs, by when its code has been fetched.
+func (w *world) hasLocalNonce(a common.Address) bool {
+	if a != w.sender {
+		return false
+	}
+	code := w.accounts.row(a).code
+	return code == 0 || w.accesses[code-1].After == common.Hash{}
+}
+
+// markSent precedes every snapshot, so no revert undoes it.
+func (w *world) markSent() {
+	w.fetch(&w.accounts.row(w.sender).nonce, w.sender, entry.Nonce, common.Hash{}).After = common.Hash{31: 1}
+}
+
+func (w *world) has(a common.Address, f flags) bool { return w.accounts.row(a).flags&f != 0 }
+
+func (w *world) mark(a common.Address, f flags) {
+	i := w.accounts.find(a)
+	if row := &w.accounts.rows[i]; row.flags&f == 0 {
+		w.journal = append(w.journal, undo{kind: undoFlags, index: i, flags: row.flags})
+		row.flags |= f
+	}
+}
+
+func (w *world) Snapshot() int {
+	w.snapshots = append(w.snapshots, snapshot{len(w.journal), len(w.logs), w.refund})
+	return len(w.snapshots) - 1
+}
+
+func (w *world) RevertToSnapshot(id int) {
+	s := w.snapshots[id]
+	for _, u := range slices.Backward(w.journal[s.journal:]) {
+		switch u.kind {
+		case undoAccess:
+			w.accesses[u.index].After = u.value
+		case undoFlags:
+			w.accounts.rows[u.index].flags = u.flags
+		case undoWarmSlot:
+			w.slots.rows[u.index].warm = false
+		case undoTransient:
+			w.slots.rows[u.index].transient = u.value
+		}
+	}
+	w.snapshots, w.journal, w.logs, w.refund = w.snapshots[:id], w.journal[:s.journal], w.logs[:s.logs], s.refund
+}
+
+// finish erases the contracts that destroyed themselves, and copies the run's effects to r.
+func (w *world) finish(r *Result) {
+	anyDestructed := false
+	var deployed map[common.Hash]bool
+	for i := range w.accounts.rows {
+		switch row := &w.accounts.rows[i]; {
+		case row.flags&destructed != 0:
+			anyDestructed = true
+		case row.flags&created != 0:
+			if hash := w.codeHash(w.accounts.keys[i], row); hash != (common.Hash{}) && !deployed[hash] {
+				if deployed == nil {
+					deployed = map[common.Hash]bool{}
+				}
+				deployed[hash] = true
+				r.Code = append(r.Code, row.bytecode)
+			}
+		}
+	}
+	// Only a contract made in this run can go (EIP-6780), so all its keys are here.
+	for i := 0; anyDestructed && i < len(w.accesses); i++ {
+		if access := &w.accesses[i]; w.has(access.Key.Address, destructed) {
+			access.After = common.Hash{}
+		}
+	}
+	r.Accesses = w.copyAccesses()
+	r.Logs = append([]entry.Log(nil), w.logs...)
+}
+
+func (w *world) copyAccesses() []Access { return append([]Access(nil), w.accesses...) }
