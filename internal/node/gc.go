@@ -1,0 +1,51 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"weft.dev/weft/internal/cluster"
+)
+
+const (
+	// collectEvery is the wanted time between garbage collections.
+	collectEvery = 2 * time.Second
+	// The runtime treats a smaller heap as this large.
+	leastHeapBytes = 4 << 20
+)
+
+// mostGarbageBytes bounds the memory that a role spends on collecting less often.
+var mostGarbageBytes = map[cluster.Role]float64{
+	cluster.Sequencer: 512 << 20,
+	cluster.Relay:     256 << 20,
+	cluster.Host:      256 << 20,
+	cluster.Gateway:   768 << 20,
+}
+
+// paceCollector lets garbage grow with the rate at which it is made. No fixed
+// GOGC suits both a busy node with a small heap, which would collect every few
+// milliseconds, and a thousand idle hosts. Setting GOGC turns this off.
+func paceCollector(role cluster.Role) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	var garbage, allocated float64
+	last := time.Now()
+	afterEachCollection(func() {
+		metrics.Read(samples)
+		total, live := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
+		wanted := (total - allocated) * float64(collectEvery) / float64(time.Since(last))
+		// Only doubling keeps a burst, such as the node's start, from passing for a rate.
+		garbage = min(wanted, 2*garbage+leastHeapBytes/2, mostGarbageBytes[role])
+		allocated, last = total, time.Now()
+		debug.SetGCPercent(max(100, int(100*garbage/max(live, leastHeapBytes))))
+	})
+}
+
+func afterEachCollection(f func()) {
+	runtime.AddCleanup(new([64]byte), func(f func()) { f(); afterEachCollection(f) }, f)
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/wire"
+)
+
+// registerMetrics adds what every node reports, whatever its role.
+func registerMetrics(env *Env, registry *prometheus.Registry) {
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	labels := prometheus.Labels{"node": env.Self.Name, "role": string(env.Self.Role), "zone": env.Self.Zone}
+	if env.Self.Role == cluster.Host {
+		labels["group"] = strconv.Itoa(int(env.Self.Group))
+	}
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job.", ConstLabels: labels},
+		func() float64 {
+			if env.NotReady() != "" {
+				return 0
+			}
+			return 1
+		})
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_wire_connections", Help: "Connections from other nodes."},
+		func() float64 { return float64(env.Server.Connections()) })
+	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_sent_bytes_total", Help: "Bytes sent to other nodes."},
+		func() float64 { return float64(wire.Traffic.Sent.Load()) })
+	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_received_bytes_total", Help: "Bytes received from other nodes."},
+		func() float64 { return float64(wire.Traffic.Received.Load()) })
+}
+
+// serveOps serves metrics, profiles and health until the context ends.
+func serveOps(ctx context.Context, listener net.Listener, env *Env, registry *prometheus.Registry) {
+	mux := http.NewServeMux()
+	// A compressor would be one of the largest things in an idle host's memory.
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if why := env.NotReady(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); ctx.Err() == nil {
+		env.Log.Error("the ops port has stopped", "err", err)
+	}
+}

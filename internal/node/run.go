@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/certs"
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/wire"
+)
+
+// A Role is the work of one kind of node. See Env.
+type Role func(context.Context, *Env) error
+
+// Run makes this process the named node, until the context ends or the role fails.
+// WEFT_LOG sets the level of its log: debug, info, warn or error.
+func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
+	file, err := cluster.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	self, err := file.Node(name)
+	if err != nil {
+		return err
+	}
+	var level slog.Level
+	if text := os.Getenv("WEFT_LOG"); text != "" {
+		if err := level.UnmarshalText([]byte(text)); err != nil {
+			return fmt.Errorf("WEFT_LOG: %w", err)
+		}
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	slog.SetDefault(log)
+	paceCollector(self.Role)
+	return Serve(ctx, Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}, role)
+}
+
+// A Config is what Serve makes an Env from.
+type Config struct {
+	Self    cluster.Node
+	Cluster *cluster.File
+	Certs   string // the folder of certificates, on the real disk
+	FS      vfs.FS
+	Dir     string
+	Log     *slog.Logger
+}
+
+// Serve runs a node without touching anything that belongs to the whole process.
+// When it returns, the node's ports and folder are free again.
+func Serve(ctx context.Context, c Config, role Role) error {
+	identity, err := certs.Load(c.Certs, c.Self.Name, c.Self.Role)
+	if err != nil {
+		return err
+	}
+	if err := makeFolder(c.FS, c.Dir); err != nil {
+		return err
+	}
+	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, "node.lock"))
+	if err != nil {
+		return fmt.Errorf("is another node using %s? %w", c.Dir, err)
+	}
+	defer lock.Close()
+	peers, err := Listen(c.Self.Addr)
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+	ops, err := Listen(c.Self.Ops)
+	if err != nil {
+		return err
+	}
+
+	registry := prometheus.NewRegistry()
+	env := &Env{
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log,
+		Server:  new(wire.Server),
+		Network: network.New(c.Cluster, c.Self.Name, identity),
+		Metrics: promauto.With(registry),
+	}
+	defer env.Network.Close()
+	registerMetrics(env, registry)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer cancel()
+	serving.Go(func() { env.Server.Serve(ctx, peers, identity) })
+	serving.Go(func() { serveOps(ctx, ops, env, registry) })
+
+	c.Log.Info("starting", "name", c.Self.Name, "addr", c.Self.Addr, "ops", c.Self.Ops, "dir", c.Dir)
+	if err := role(ctx, env); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return fmt.Errorf("%s: %w", c.Self.Name, err)
+	}
+	c.Log.Info("stopped")
+	return nil
+}
+
+// makeFolder makes a folder that outlasts a loss of power.
+func makeFolder(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := errors.Join(makeFolder(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	folder, err := fs.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Listen listens for those who were told the address: on loopback if that is
+// what it names, and otherwise on every interface.
+func Listen(addr string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		addr = ":" + port
+	}
+	return net.Listen("tcp", addr)
+}
+
+// Dial returns the operator's view of the network that a cluster file describes.
+func Dial(clusterFile string) (*network.Network, error) {
+	file, err := cluster.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := certs.Load(certs.Beside(clusterFile), certs.Operator, cluster.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return network.New(file, certs.Operator, identity), nil
+}
