@@ -50,6 +50,15 @@ func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *wire
 	}
 }
 
+// Leader returns the sequencer that AskLeader would try first, or nil. It is only a guess.
+func (n *Network) Leader() *Member {
+	sequencers := n.WithRole(cluster.Sequencer)
+	if len(sequencers) == 0 {
+		return nil
+	}
+	return sequencers[max(slices.Index(sequencers, n.leader.Load()), 0)]
+}
+
 // heads lets all who wait for the head share one call. Nobody joins a call that
 // has already left, because its answer could be older than their question.
 type heads struct {

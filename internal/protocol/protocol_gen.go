@@ -1224,13 +1224,14 @@ func (z *FollowReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
+	o = msgp.AppendUint64(o, uint64(z.Durable))
 	return
 }
 
@@ -1242,8 +1243,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -1273,13 +1274,22 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Need = entry.Position(zb0004)
 	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Durable")
+			return
+		}
+		z.Durable = entry.Position(zb0005)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *FollowRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -3584,8 +3594,8 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TailReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Batches)))
 	for za0001 := range z.Batches {
 		if z.Batches[za0001] == nil {
@@ -3598,6 +3608,7 @@ func (z *TailReply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendUint64(o, z.End)
 	return
 }
 
@@ -3609,8 +3620,8 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -3646,6 +3657,11 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	z.End, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
 	o = bts
 	return
 }
@@ -3660,6 +3676,7 @@ func (z *TailReply) Msgsize() (s int) {
 			s += z.Batches[za0001].Msgsize()
 		}
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -36,6 +36,9 @@ type FollowRequest struct {
 	Group entry.Group
 	After entry.Position
 	Need  entry.Position
+	// Durable is where the host would start again after a power loss. Relays keep
+	// what a group needs from there on, even beyond their retention.
+	Durable entry.Position
 }
 
 // A FollowReply holds all the group's entries after the request's After, up to Mark.
@@ -53,6 +56,7 @@ type TailRequest struct {
 // A TailReply holds consecutive batches of a bounded size.
 type TailReply struct {
 	Batches []*entry.Batch
+	End     uint64 // the relay's newest Seq
 }
 
 // An EntriesRequest names saved positions.

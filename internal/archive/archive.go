@@ -1,0 +1,144 @@
+// Package archive keeps the stamped log on disk, with the indexes that relays
+// answer from: by position, group, block, hash and sender.
+//
+// The log is cut into eras, and every key starts with its era. So new writes
+// never overlap old files, and pruning an era is one range deletion. Code, each
+// sender's nonce and what stopped groups need to restart outlive their era.
+//
+// There is no write-ahead log: the log is one already. A crash loses what Flush
+// has not covered, and leaves a whole prefix of the batches.
+//
+// One goroutine may Write, another Flush and Prune, and any number Read.
+package archive
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+)
+
+// erasPerRetention sets both the disk's excess over the retention and the
+// number of places in which a hash or a sender has to be looked up.
+const erasPerRetention = 8
+
+// Options say where an archive lives and what it keeps.
+type Options struct {
+	FS        vfs.FS
+	Dir       string
+	Retention time.Duration // 0 keeps everything
+	Nonces    map[common.Address]uint64
+	Log       *slog.Logger
+	// Damaged is told, from any goroutine, that the files can no longer be trusted.
+	Damaged func(error)
+}
+
+// An Archive is a prefix of the log, less what has been pruned.
+type Archive struct {
+	options Options
+	db      *pebble.DB
+
+	mu     sync.RWMutex // makes these two change together with the database
+	head   protocol.Head
+	layout layout
+}
+
+// A layout says what is where. Its slices and maps are replaced, never changed.
+type layout struct {
+	Eras []era // oldest first; the last is being written
+}
+
+// An era is a run of whole blocks, named by where it starts.
+type era struct {
+	Block uint64
+	Seq   uint64
+	First entry.Position
+	Time  uint64
+}
+
+// find returns the index of the last era that is not after what is sought, or -1.
+func (l *layout) find(after func(era) bool) int {
+	return sort.Search(len(l.Eras), func(i int) bool { return after(l.Eras[i]) }) - 1
+}
+
+func (l *layout) eraOf(p entry.Position) int {
+	return l.find(func(e era) bool { return e.First > p })
+}
+
+// Open opens the archive in a folder, or starts an empty one.
+func Open(options Options) (*Archive, error) {
+	tuning := &pebble.Options{
+		FS:                          options.FS,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatNewest,
+		CacheSize:                   128 << 20, // memtables count against it
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       64,
+		Logger:                      logger{options.Log},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { options.Damaged(info.Details) },
+			BackgroundError: func(err error) { options.Log.Error("the archive's disk failed", "error", err) },
+		},
+	}
+	db, err := pebble.Open(options.Dir, tuning)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{options: options, db: db, layout: layout{Eras: []era{{Seq: 1, First: 1}}}}
+	if err := a.load(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return a, nil
+}
+
+func (a *Archive) load() error {
+	return a.Read(func(v *View) error {
+		if b, ok := v.get(headKey); ok {
+			if _, err := a.head.UnmarshalMsg(b); err != nil {
+				return err
+			}
+		}
+		if b, ok := v.get(layoutKey); ok {
+			return json.Unmarshal(b, &a.layout)
+		}
+		return nil
+	})
+}
+
+// Head returns the end of what has been written.
+func (a *Archive) Head() protocol.Head {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.head
+}
+
+// Flush makes all that has been written survive a crash, and returns its Seq.
+func (a *Archive) Flush() (uint64, error) {
+	seq := a.Head().Seq
+	return seq, a.db.Flush()
+}
+
+// DB returns the database, for copying it whole.
+func (a *Archive) DB() *pebble.DB { return a.db }
+
+// Close ends the use of the archive, without flushing it.
+func (a *Archive) Close() error { return a.db.Close() }
+
+// logger passes Pebble's errors on, and drops its chatter.
+type logger struct{ log *slog.Logger }
+
+func (logger) Infof(string, ...any)                {}
+func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (logger) Fatalf(format string, args ...any)   { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+)
+
+// Due reports whether the oldest era is older than the retention, by the log's own time.
+func (a *Archive) Due() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Time+uint64(a.options.Retention.Seconds()) < a.head.Time
+}
+
+// Prune drops the oldest era, which must be Due. It refuses while one of its
+// attempts is unsettled, because that one's sender could no longer be counted.
+func (a *Archive) Prune() error {
+	w := &writer{batch: a.db.NewBatch(), era: lasting}
+	defer w.batch.Close()
+	err := a.Read(func(v *View) error {
+		void, err := v.voids()
+		if err != nil {
+			return err
+		}
+		v.foldSenders(w, void)
+		return w.batch.DeleteRange(key{}.number(v.Eras[0].Block), key{}.number(v.Eras[1].Block), nil)
+	})
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	layout := a.layout
+	layout.Eras = layout.Eras[1:]
+	w.setLayout(layout)
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	a.layout = layout
+	return nil
+}
+
+// voids returns the void positions of the oldest era.
+func (v *View) voids() (map[entry.Position]bool, error) {
+	void, next := map[entry.Position]bool{}, v.Eras[0].First
+	for k, value := range v.ascend(v.Eras[0].table(verdicts), prefixBytes) {
+		if k.lastPosition() != next {
+			break
+		}
+		if entry.Verdict(value[0]) == entry.Void {
+			void[next] = true
+		}
+		next++
+	}
+	if next < v.Eras[1].First {
+		return nil, fmt.Errorf("the attempt at position %d is not settled", next)
+	}
+	return void, nil
+}
+
+// foldSenders adds the oldest era's attempts to their senders' counts.
+func (v *View) foldSenders(w *writer, void map[entry.Position]bool) {
+	var current common.Address
+	var c count
+	store := func() {
+		if c.pending > 0 {
+			w.value = pack(w.value[:0], c.nonce, c.pending)
+			w.set(w.table(nonces).address(current), w.value)
+		}
+	}
+	for k := range v.ascend(v.Eras[0].table(senders), prefixBytes) {
+		sender, nonce, p := k.attempt()
+		if sender != current || c.pending == 0 {
+			store()
+			current, c = sender, v.count(sender)
+		}
+		c.pending = max(c.pending, nonce+1)
+		if !void[p] {
+			c.nonce = max(c.nonce, nonce+1)
+		}
+	}
+	store()
+}

@@ -1,0 +1,162 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// Batches wait this long to be written together, unless a lookup needs them.
+	writeInterval = 100 * time.Millisecond
+	// Under load the archive flushes by itself, well before this.
+	flushInterval = 5 * time.Second
+	pruneInterval = time.Second
+)
+
+func (r *Relay) path(suffix string) string { return r.env.FS.PathJoin(r.env.Dir, "relay"+suffix) }
+
+// open opens the archive, or an empty one in place of a damaged one. The channel reports later damage.
+func (r *Relay) open() (<-chan error, error) {
+	a, damage, err := r.openArchive()
+	if err != nil && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.ENOSPC) { // locked or full is not damaged
+		r.env.Log.Warn("the relay sets its damaged archive aside", "error", err)
+		if err = r.discard(true); err == nil {
+			a, damage, err = r.openArchive()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the relay's archive: %w", err)
+	}
+	r.disk.Lock()
+	defer r.disk.Unlock()
+	r.archive = a
+	r.durable.Store(a.Head().Seq)
+	r.recent.restart(a.Head())
+	return damage, nil
+}
+
+func (r *Relay) openArchive() (*archive.Archive, <-chan error, error) {
+	damage := make(chan error, 1)
+	a, err := archive.Open(archive.Options{
+		FS:        r.env.FS,
+		Dir:       r.path(""),
+		Retention: r.env.Cluster.Retention(),
+		Nonces:    r.env.Cluster.GenesisNonces(),
+		Log:       r.env.Log,
+		Damaged:   func(err error) { offer(damage, err) },
+	})
+	return a, damage, err
+}
+
+// close ends the use of the archive, after saving what is only in memory if asked to.
+func (r *Relay) close(save bool) (err error) {
+	r.disk.Lock()
+	defer r.disk.Unlock()
+	if save {
+		err = errors.Join(r.archive.Write(r.recent.unwritten()), r.flush())
+	}
+	err = errors.Join(err, r.archive.Close())
+	r.archive = nil
+	return err
+}
+
+// discard removes the closed archive. A damaged one is kept for an operator to look at, until the next.
+func (r *Relay) discard(damaged bool) error {
+	aside := r.path(".old")
+	if damaged {
+		aside = r.path(".damaged")
+	}
+	if err := r.env.FS.RemoveAll(aside); err != nil {
+		return err
+	}
+	if err := r.env.FS.Rename(r.path(""), aside); err != nil || damaged {
+		return err
+	}
+	return r.env.FS.RemoveAll(aside)
+}
+
+// write moves batches from memory to the archive.
+func (r *Relay) write(ctx context.Context) error {
+	ticker := time.NewTicker(writeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-r.recent.hurry:
+		case <-ctx.Done():
+			return nil
+		}
+		if batches := r.recent.unwritten(); len(batches) > 0 {
+			if err := r.archive.Write(batches); err != nil {
+				return err
+			}
+			r.recent.wrote(batches)
+		}
+	}
+}
+
+// maintain flushes and prunes the archive.
+func (r *Relay) maintain(ctx context.Context) error {
+	flush, prune := time.NewTicker(flushInterval), time.NewTicker(pruneInterval)
+	defer flush.Stop()
+	defer prune.Stop()
+	for {
+		select {
+		case <-flush.C:
+			if err := r.flush(); err != nil {
+				return err
+			}
+		case <-prune.C:
+			prune.Reset(r.prune(ctx))
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (r *Relay) flush() error {
+	seq, err := r.archive.Flush()
+	if err == nil {
+		r.durable.Store(seq)
+	}
+	return err
+}
+
+// prune drops the eras that are due, and says when to try again.
+func (r *Relay) prune(ctx context.Context) time.Duration {
+	for r.archive.Due() && ctx.Err() == nil {
+		if err := r.archive.Prune(); err != nil {
+			r.env.Log.Warn("the relay keeps more than its retention", "why", err)
+			return 10 * pruneInterval
+		}
+	}
+	return pruneInterval
+}
+
+// read answers from the archive as it is.
+func read[Reply any](r *Relay, answer func(*archive.View) (*Reply, error)) (reply *Reply, err error) {
+	r.disk.RLock()
+	defer r.disk.RUnlock()
+	if r.archive == nil {
+		return nil, wire.Errorf(wire.NotReady, "the relay has no archive now")
+	}
+	err = r.archive.Read(func(v *archive.View) (err error) {
+		reply, err = answer(v)
+		return err
+	})
+	return reply, err
+}
+
+// offer sends unless the channel is full.
+func offer[T any](c chan<- T, value T) {
+	select {
+	case c <- value:
+	default:
+	}
+}

@@ -1,0 +1,134 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// longPoll is how long a request waits for news.
+	longPoll = time.Second
+	// Blocks advance ten times a second, so a log that stands still for this
+	// long is cut off, and its hosts are better off with another relay.
+	stallTime     = 400 * time.Millisecond
+	sweepInterval = 100 * time.Millisecond
+	maxGroupPolls = 1024
+)
+
+// A poll is a Follow that has not been answered.
+type poll struct {
+	*protocol.FollowRequest
+	since time.Time
+	reply func(*protocol.FollowReply, error)
+	// old answers it from the archive.
+	old func(*poll)
+
+	answer  *protocol.FollowReply
+	failure error
+}
+
+// polls are filed so that a batch touches only those that it may concern.
+type polls struct {
+	idle  map[entry.Group][]*poll // waiting for an entry of their group
+	woken []*poll                 // to be looked at when the log has grown; those with a Need stay here
+}
+
+func (ps *polls) wake(g entry.Group) {
+	if idle := ps.idle[g]; len(idle) > 0 {
+		ps.woken, ps.idle[g] = append(ps.woken, idle...), idle[:0]
+		clear(idle)
+	}
+}
+
+func (ps *polls) wakeAll() {
+	for g := range ps.idle {
+		ps.wake(g)
+	}
+}
+
+// follow answers the poll now or later. It does not block.
+func (m *recent) follow(p *poll) {
+	m.mu.Lock()
+	decided := m.decide(p, p.since)
+	m.mu.Unlock()
+	if decided {
+		p.finish()
+	}
+}
+
+// decide either settles how the poll is to be answered, or files it.
+func (m *recent) decide(p *poll, now time.Time) bool {
+	list, last, waited := m.groups[p.Group], m.head.Position, now.Sub(p.since)
+	list = list[sort.Search(len(list), func(i int) bool { return list[i].Position > p.After }):]
+	switch {
+	case m.closed:
+		p.failure = wire.Errorf(wire.NotReady, "the relay has stopped")
+	case p.After < m.before:
+	case len(list) > 0:
+		p.answer = &protocol.FollowReply{Entries: firstPage(list, archive.EntrySize), Mark: last, Last: last}
+		if n := len(p.answer.Entries); n < len(list) {
+			p.answer.Mark = list[n].Position - 1
+		}
+	case p.Need != 0 && p.Need <= last:
+		p.answer = &protocol.FollowReply{Mark: max(p.After, last), Last: last}
+	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
+		waited >= stallTime && p.After > last:
+		p.failure = wire.Errorf(wire.NotReady, "the relay is held up at position %d", last)
+	case waited >= longPoll || len(m.polls.idle[p.Group]) >= maxGroupPolls:
+		p.answer = &protocol.FollowReply{Mark: max(p.After, last), Last: last}
+	case p.Need != 0:
+		m.polls.woken = append(m.polls.woken, p)
+		return false
+	default:
+		m.polls.idle[p.Group] = append(m.polls.idle[p.Group], p)
+		return false
+	}
+	return true
+}
+
+func (p *poll) finish() {
+	if p.answer == nil && p.failure == nil {
+		go p.old(p)
+	} else {
+		p.reply(p.answer, p.failure)
+	}
+}
+
+// deliver answers polls as the log grows, so that whoever appends need not.
+func (m *recent) deliver(ctx context.Context) {
+	sweep := time.NewTicker(sweepInterval)
+	defer sweep.Stop()
+	var due []*poll
+	for closed := false; !closed; {
+		all := true
+		select {
+		case <-m.grew:
+			all = false
+		case <-sweep.C:
+		case <-ctx.Done():
+			closed = true
+		}
+		m.mu.Lock()
+		if m.closed = closed; closed {
+			m.announce()
+		}
+		if all {
+			m.polls.wakeAll()
+		}
+		now := time.Now()
+		due, m.polls.woken = m.polls.woken, due[:0]
+		due = slices.DeleteFunc(due, func(p *poll) bool { return !m.decide(p, now) })
+		m.mu.Unlock()
+		for _, p := range due {
+			p.finish()
+		}
+		clear(due)
+	}
+}

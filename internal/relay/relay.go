@@ -1,0 +1,136 @@
+// Package relay stores the stamped log and hands it out: to each host its
+// group's entries, and to gateways whatever they look up.
+//
+// The newest batches are in memory, and Follow is answered from there. They are
+// written to the archive in the background; a lookup first waits for that.
+//
+// A relay holds nothing that others lack. If its disk is damaged it starts
+// again from nothing, and fills itself from the other relays.
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/node"
+)
+
+// A Relay is a running relay.
+type Relay struct {
+	env        *node.Env
+	standalone bool
+	recent     *recent
+	durable    atomic.Uint64
+
+	disk    sync.RWMutex     // held for reading while the archive is in use
+	archive *archive.Archive // nil while it is being replaced
+
+	stopped chan struct{}
+	failure error
+}
+
+// Run is a relay that follows the sequencers, or other relays.
+func Run(ctx context.Context, env *node.Env) error {
+	r, err := start(ctx, env, true)
+	if err != nil {
+		return err
+	}
+	return r.Wait()
+}
+
+// Embed starts a relay that is fed by Append. It stops when the context ends.
+func Embed(ctx context.Context, env *node.Env) (*Relay, error) { return start(ctx, env, false) }
+
+// Append adds a committed batch, unless the relay has it. If batches before it
+// are missing, the relay fetches those from others. Append waits only if the
+// disk has fallen far behind.
+func (r *Relay) Append(b *entry.Batch) { r.recent.append(b) }
+
+// Durable returns the Seq up to which the log would survive a crash. It goes back if the disk is damaged.
+func (r *Relay) Durable() uint64 { return r.durable.Load() }
+
+// Wait returns when the relay has stopped: with nil if that is because its context ended.
+func (r *Relay) Wait() error {
+	<-r.stopped
+	return r.failure
+}
+
+func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
+	r := &Relay{env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
+	damage, err := r.open()
+	if err != nil {
+		return nil, err
+	}
+	r.serve()
+	r.measure()
+	go func() {
+		defer close(r.stopped)
+		ctx, cancel := context.WithCancel(ctx)
+		var delivery sync.WaitGroup
+		delivery.Go(func() { r.recent.deliver(ctx) })
+		r.failure = r.run(ctx, damage)
+		cancel()
+		delivery.Wait()
+	}()
+	return r, nil
+}
+
+// run uses one archive after another, until the context ends or no archive can be had.
+func (r *Relay) run(ctx context.Context, damage <-chan error) error {
+	for {
+		why := r.use(ctx, damage)
+		if ctx.Err() != nil {
+			return r.close(true)
+		}
+		r.env.Log.Warn("the relay replaces its archive", "why", why)
+		r.durable.Store(0)
+		_ = r.close(false) // it is given up anyway
+		err := r.discard(!errors.Is(why, errLeftBehind))
+		if err == nil {
+			damage, err = r.open()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// use keeps the archive up to date, and returns the reason for stopping.
+func (r *Relay) use(ctx context.Context, damage <-chan error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var workers sync.WaitGroup
+	for _, work := range []func(context.Context) error{r.write, r.maintain, r.tail} {
+		workers.Go(func() { stop(work(ctx)) })
+	}
+	select {
+	case err := <-damage:
+		stop(err)
+	case <-ctx.Done():
+	}
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *Relay) measure() {
+	gauge := func(name, help string, value func() uint64) {
+		r.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_relay_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("position", "The end of the relay's log.", func() uint64 { return uint64(r.recent.end().Position) })
+	gauge("seq", "The relay's newest batch.", func() uint64 { return r.recent.end().Seq })
+	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
+	gauge("disk_bytes", "The size of the relay's archive.", func() uint64 {
+		r.disk.RLock()
+		defer r.disk.RUnlock()
+		if r.archive == nil {
+			return 0
+		}
+		return r.archive.DB().Metrics().DiskSpaceUsage()
+	})
+}

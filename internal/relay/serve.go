@@ -1,0 +1,154 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// lookupWait is how long a lookup waits for the log to be long enough.
+	lookupWait = 500 * time.Millisecond
+	// maxEntriesBytes bounds a reply that cannot be cut into pages.
+	maxEntriesBytes = 48 << 20
+)
+
+func (r *Relay) serve() {
+	s, old := r.env.Server, r.followOld
+	protocol.Follow.HandleInline(s, func(_ context.Context, request *protocol.FollowRequest, reply func(*protocol.FollowReply, error)) {
+		r.recent.follow(&poll{FollowRequest: request, since: time.Now(), reply: reply, old: old})
+	})
+	protocol.Tail.Handle(s, r.batches)
+	protocol.Entries.Handle(s, r.entries)
+	protocol.Find.Handle(s, r.find)
+	protocol.Block.Handle(s, r.block)
+	protocol.Sender.Handle(s, r.sender)
+	protocol.Code.Handle(s, r.code())
+}
+
+func (r *Relay) followOld(p *poll) {
+	p.reply(read(r, func(v *archive.View) (*protocol.FollowReply, error) {
+		entries, mark, err := v.Follow(p.Group, p.After)
+		return &protocol.FollowReply{Entries: entries, Mark: mark, Last: r.recent.end().Position}, err
+	}))
+}
+
+func (r *Relay) batches(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, longPoll)
+	defer cancel()
+	_ = r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Seq > request.After }, false) // no news is an answer too
+	if page, ok := r.recent.after(request.After); ok {
+		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, nil
+	}
+	return read(r, func(v *archive.View) (*protocol.TailReply, error) {
+		page, err := v.Batches(request.After)
+		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, err
+	})
+}
+
+func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
+	var last entry.Position
+	for _, p := range request.Positions {
+		last = max(last, p)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	if err := r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Position >= last }, false); err != nil {
+		return nil, err
+	}
+	reply, size := &protocol.EntriesReply{}, 0
+	for _, p := range request.Positions {
+		e := r.recent.entry(p)
+		if e == nil {
+			var err error
+			if e, err = read(r, func(v *archive.View) (*entry.Entry, error) { return v.Entry(p) }); err != nil {
+				return nil, err
+			}
+		}
+		if size += archive.EntrySize(e); size > maxEntriesBytes {
+			return nil, wire.Errorf(wire.Invalid, "%d entries are too many for one reply", len(request.Positions))
+		}
+		reply.Entries = append(reply.Entries, e)
+	}
+	return reply, nil
+}
+
+// lookUp answers from an archive that is long enough, and has all that was in memory when the request came.
+func lookUp[Reply any](ctx context.Context, r *Relay, enough func(*protocol.Head) bool, answer func(*archive.View) (*Reply, error)) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	if err := r.recent.reach(ctx, enough, true); err != nil {
+		return nil, err
+	}
+	return read(r, func(v *archive.View) (*Reply, error) {
+		if !enough(&v.Head) {
+			return nil, wire.Errorf(wire.NotReady, "the relay has just replaced its archive")
+		}
+		return answer(v)
+	})
+}
+
+func (r *Relay) find(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
+	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
+	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.EntriesReply, error) {
+		return &protocol.EntriesReply{Entries: v.Find(request.Hash)}, nil
+	})
+}
+
+func (r *Relay) block(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
+	enough := func(h *protocol.Head) bool {
+		begun, sealed := h.Block >= request.Number, h.Block > request.Number || request.Number == 0
+		if request.At != 0 {
+			begun, sealed = h.Position >= request.At, h.Sealed >= request.At
+		}
+		return h.Seq >= request.Seq && (sealed || begun && request.Open)
+	}
+	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.BlockReply, error) {
+		number := request.Number
+		if request.At != 0 {
+			e, err := v.Entry(request.At)
+			if err != nil {
+				return nil, err
+			}
+			number = e.Block
+		}
+		return v.Block(number, request.List, request.Raw)
+	})
+}
+
+func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
+	enough := func(h *protocol.Head) bool {
+		return h.Seq >= request.Seq && (h.Position >= request.At || request.At == entry.Forever)
+	}
+	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.SenderReply, error) {
+		return v.Sender(request.Address, request.At)
+	})
+}
+
+// code returns the handler of Code, which also knows the genesis.
+func (r *Relay) code() func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
+	genesis := map[common.Hash][]byte{}
+	for _, account := range r.env.Cluster.Genesis {
+		if len(account.Code) > 0 {
+			genesis[crypto.Keccak256Hash(account.Code)] = account.Code
+		}
+	}
+	return func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
+		if code, ok := genesis[request.Hash]; ok {
+			return &protocol.CodeReply{Code: code}, nil
+		}
+		return lookUp(ctx, r, func(*protocol.Head) bool { return true }, func(v *archive.View) (*protocol.CodeReply, error) {
+			if code, ok := v.Code(request.Hash); ok {
+				return &protocol.CodeReply{Code: code}, nil
+			}
+			return nil, wire.Errorf(wire.NotReady, "the relay's log has no code with hash %s", request.Hash)
+		})
+	}
+}

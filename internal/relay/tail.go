@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// A source that is silent for two blocks and a half is left.
+	sourcePatience = 250 * time.Millisecond
+	// shunTime is how long a source that failed is tried last.
+	shunTime     = 10 * time.Second
+	retryPause   = 10 * time.Millisecond
+	headInterval = 250 * time.Millisecond
+)
+
+var errLeftBehind = errors.New("the others have pruned the batches that it lacks")
+
+// A tailer fetches batches from whichever source has failed least lately.
+type tailer struct {
+	*Relay
+	failedAt map[*network.Member]time.Time
+	failures int // in a row
+	pruned   bool
+	due      atomic.Uint64 // a Seq that was saved a while ago: any good source has it
+}
+
+// tail fetches batches: always if the relay stands alone, and otherwise to fill gaps.
+func (r *Relay) tail(ctx context.Context) error {
+	t := &tailer{Relay: r, failedAt: map[*network.Member]time.Time{}}
+	if r.standalone {
+		ctx, cancel := context.WithCancel(ctx)
+		var watcher sync.WaitGroup
+		watcher.Go(func() { t.watchHead(ctx) })
+		defer watcher.Wait()
+		defer cancel()
+	}
+	for ctx.Err() == nil {
+		if r.standalone || r.recent.hasGap() {
+			if err := t.fetch(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-r.recent.gap:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// fetch asks one source once.
+func (t *tailer) fetch(ctx context.Context) error {
+	sources := t.sources()
+	if len(sources) == 0 {
+		t.env.Log.Error("the relay lacks batches, and there is no other to ask", "after", t.recent.end().Seq)
+		pause(ctx, shunTime)
+		return nil
+	}
+	source := slices.MinFunc(sources, func(a, b *network.Member) int { return t.shunned(a).Compare(t.shunned(b)) })
+	// If every source has failed, the fault may lie with a slow link.
+	rounds := min(t.failures/len(sources), 8)
+	call, cancel := context.WithTimeout(ctx, sourcePatience*time.Duration(1+rounds))
+	defer cancel()
+	due := t.due.Load()
+	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
+	if err == nil && len(reply.Batches) > 0 {
+		t.recent.extend(ctx, reply.Batches)
+		t.failures, t.pruned = 0, false
+		if reply.End < due {
+			t.failedAt[source] = time.Now()
+		}
+		return nil
+	}
+	t.failedAt[source], t.pruned = time.Now(), t.pruned || wire.CodeOf(err) == wire.Pruned
+	if t.failures++; t.failures >= len(sources) {
+		pause(ctx, retryPause)
+	}
+	return nil
+}
+
+// shunned returns when the source failed, or zero if that was not lately.
+func (t *tailer) shunned(source *network.Member) time.Time {
+	if at := t.failedAt[source]; time.Since(at) < shunTime {
+		return at
+	}
+	return time.Time{}
+}
+
+// sources returns the other relays, best first: following sequencers, so that
+// the leader's work does not grow with the network, then the leader, then the rest.
+func (t *tailer) sources() []*network.Member {
+	leader := t.env.Network.Leader()
+	rank := func(m *network.Member) int {
+		switch {
+		case m.Role != cluster.Sequencer:
+			return 2
+		case m == leader:
+			return 1
+		}
+		return 0
+	}
+	sources := t.env.Network.Others(t.env.Network.Relays())
+	slices.SortStableFunc(sources, func(a, b *network.Member) int { return rank(a) - rank(b) })
+	return sources
+}
+
+// watchHead learns who leads and how long the log is, and tells the operator whether the relay keeps up.
+func (t *tailer) watchHead(ctx context.Context) {
+	for ctx.Err() == nil {
+		head, err := t.env.Network.Latest(ctx)
+		pause(ctx, headInterval)
+		if err != nil {
+			t.env.SetNotReady(err.Error())
+			continue
+		}
+		t.due.Store(head.Seq)
+		if seq := t.recent.end().Seq; seq < head.Seq {
+			t.env.SetNotReady(fmt.Sprintf("catching up: at batch %d of %d", seq, head.Seq))
+		} else {
+			t.env.SetReady()
+		}
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
