@@ -53,6 +53,10 @@ func NewPeer(name, addr string, config *tls.Config) *Peer {
 	return &Peer{Name: name, addr: addr, tls: config}
 }
 
+// Apart returns the same node with a connection of its own, for bulk that must
+// not hold up other calls. The caller closes it.
+func (p *Peer) Apart() *Peer { return NewPeer(p.Name, p.addr, p.tls) }
+
 // Close fails all calls, open and future.
 func (p *Peer) Close() {
 	p.mu.Lock()

@@ -1,0 +1,340 @@
+// Package store is a host's versioned state on disk: a fully executed prefix of
+// its group's entries, readable as of any position that has not been pruned.
+//
+// One goroutine calls Apply. Every other method may be called from anywhere, at
+// any time. After a crash the store holds some prefix no shorter than Durable.
+// Once it has met damage it answers nothing more: see Broken.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/wire"
+)
+
+var (
+	// ErrCorrupt means that the disk returned something that was not written.
+	ErrCorrupt = errors.New("the store is corrupt")
+	// ErrDiverged means that a result does not follow from the stored state.
+	ErrDiverged = errors.New("the state has diverged")
+
+	errClosed = wire.Errorf(wire.NotReady, "the store is closed")
+)
+
+// Options may all be left out.
+type Options struct {
+	// Owns says whose events Logs returns: an outcome also has those of other
+	// groups' contracts. Without it, all are the group's own.
+	Owns func(common.Address) bool
+	Log  *slog.Logger
+	// CacheBytes bounds the memory for cached blocks and unflushed writes.
+	// It is taken only as it is used.
+	CacheBytes int64
+}
+
+// A Store is an open folder.
+type Store struct {
+	db      *pebble.DB
+	owns    func(common.Address) bool
+	head    atomic.Pointer[head]
+	durable atomic.Uint64
+	broken  context.Context
+	fail    context.CancelCauseFunc
+
+	open   sync.RWMutex // read-held by every use of db
+	closed bool
+
+	writing sync.Mutex
+	unsaved bool // head is ahead of its record
+	scratch scratch
+}
+
+// Open opens or creates the store in dir. Damage is ErrCorrupt.
+func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
+	s := &Store{owns: options.Owns}
+	if s.owns == nil {
+		s.owns = func(common.Address) bool { return true }
+	}
+	s.broken, s.fail = context.WithCancelCause(context.Background())
+	db, err := pebble.Open(dir, tune(fs, options, func(err error) { s.corrupt(err) }))
+	if err != nil {
+		return nil, classify(err)
+	}
+	s.db = db
+	h := &head{epochs: []entry.Position{0}}
+	if _, err := s.lookup(headKey, h.decode); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	s.head.Store(h)
+	s.durable.Store(uint64(h.position))
+	return s, nil
+}
+
+// Close syncs the store and waits for its readers. Later calls are wire.NotReady.
+func (s *Store) Close() error {
+	var unsynced error
+	if s.Err() == nil {
+		unsynced = s.Sync()
+	}
+	s.open.Lock()
+	defer s.open.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	return errors.Join(unsynced, s.db.Close())
+}
+
+// Position returns the end of the stored prefix. started is false until the first Apply.
+func (s *Store) Position() (p entry.Position, started bool) {
+	h := s.head.Load()
+	return h.position, h.started
+}
+
+// Oldest returns the first position that has not been pruned.
+func (s *Store) Oldest() entry.Position { return s.head.Load().oldest }
+
+// Durable returns a position that survives a power loss.
+func (s *Store) Durable() entry.Position { return entry.Position(s.durable.Load()) }
+
+// DiskBytes is the size of the store's files.
+func (s *Store) DiskBytes() uint64 {
+	if s.enter() != nil {
+		return 0
+	}
+	defer s.leave()
+	return s.db.Metrics().DiskSpaceUsage()
+}
+
+// Broken is closed once the store has met damage or divergence. Err says which.
+func (s *Store) Broken() <-chan struct{} { return s.broken.Done() }
+
+// Err is nil until the store is broken, and then wraps ErrCorrupt or ErrDiverged.
+func (s *Store) Err() error { return context.Cause(s.broken) }
+
+// Condemn breaks the store because its owner has learned that it is wrong.
+func (s *Store) Condemn(why error) { s.fail(fmt.Errorf("%w: %w", ErrDiverged, why)) }
+
+// Sync makes everything applied so far durable. It does not hold up Apply.
+func (s *Store) Sync() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	position, err := s.saveHead()
+	if err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-s.Broken():
+		return s.Err()
+	}
+	for old := s.durable.Load(); old < uint64(position) && !s.durable.CompareAndSwap(old, uint64(position)); {
+		old = s.durable.Load()
+	}
+	return nil
+}
+
+func (s *Store) saveHead() (entry.Position, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	h := s.head.Load()
+	if !s.unsaved {
+		return h.position, nil
+	}
+	return h.position, s.commit(s.db.NewBatch(), h)
+}
+
+// Checkpoint makes dir, which must not exist, a store of its own that holds
+// everything applied so far. The two share their files, so it is quick.
+func (s *Store) Checkpoint(dir string) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.db.Checkpoint(dir)
+}
+
+// Prune forgets the positions before the given one: from now on they are
+// wire.Pruned. Each call also starts an epoch, the unit in which old versions
+// leave the disk, so call it about ten times in a retention period.
+func (s *Store) Prune(before entry.Position) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	expired, err := s.expire(before)
+	if err != nil || expired == nil {
+		return err
+	}
+	if err := s.dropZeros(expired); err != nil {
+		return err
+	}
+	return s.db.DeleteRange(expired.LowerBound, expired.UpperBound, pebble.NoSync)
+}
+
+// expire moves the head on, and returns the span of the epochs that it no longer lists.
+func (s *Store) expire(before entry.Position) (*pebble.IterOptions, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	old := s.head.Load()
+	h := *old
+	h.oldest = max(h.oldest, min(before, h.position))
+	h.epochs = slices.Clone(h.epochs)
+	if h.lastResult > h.epoch() {
+		h.epochs = append(h.epochs, h.position)
+	}
+	var expired *pebble.IterOptions
+	batch := s.db.NewBatch()
+	for len(h.epochs) > 1 && h.epochs[1] < h.oldest {
+		h.epochs = h.epochs[1:]
+		expired = &pebble.IterOptions{LowerBound: epochKey(nil, 0), UpperBound: epochKey(nil, h.epochs[0])}
+	}
+	if expired != nil {
+		_ = batch.DeleteRange(packKey(nil, 0), packKey(nil, h.oldest), nil) // fails only if indexed
+	}
+	s.head.Store(&h) // first, so that a reader who misses a record learns why
+	if s.unsaved = h.started; expired == nil {
+		return nil, batch.Close()
+	}
+	return expired, s.commit(batch, &h)
+}
+
+// dropZeros removes the keys that became zero in the expired epochs and stayed
+// so. Until now their records told readers of the past to look in the history.
+func (s *Store) dropZeros(expired *pebble.IterOptions) error {
+	return s.iterate(expired.LowerBound, expired.UpperBound, func(it *pebble.Iterator) error {
+		for ok := it.First(); ok; {
+			epoch, space, rest := splitHistoryKey(it.Key())
+			if space != zeroSpace {
+				ok = it.SeekGE(append(epochKey(nil, epoch), zeroSpace))
+				continue
+			}
+			if err := s.dropZero(append([]byte{newestSpace}, rest...)); err != nil {
+				return err
+			}
+			ok = it.Next()
+		}
+		return nil
+	})
+}
+
+func (s *Store) dropZero(key []byte) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	var v version
+	found, err := s.lookup(key, v.decode)
+	if err != nil || !found || v.value != zero || v.position > s.head.Load().oldest {
+		return err
+	}
+	return s.db.Delete(key, pebble.NoSync)
+}
+
+// commit writes the batch together with the head, and then shows the head to readers.
+func (s *Store) commit(batch *pebble.Batch, h *head) error {
+	defer batch.Close()
+	put(batch, headKey, h.encode())
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	s.head.Store(h)
+	s.unsaved = false
+	return nil
+}
+
+// enter admits a use of the database, which leave ends.
+func (s *Store) enter() error {
+	s.open.RLock()
+	select {
+	case <-s.Broken():
+		s.leave()
+		return s.Err()
+	default:
+	}
+	if s.closed {
+		s.leave()
+		return errClosed
+	}
+	return nil
+}
+
+func (s *Store) leave() { s.open.RUnlock() }
+
+// lookup lends a record to decode, if there is one.
+func (s *Store) lookup(key []byte, decode func([]byte) error) (found bool, err error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, s.check(err)
+	}
+	// A value that lives in a blob file and can't be read shows only on closing.
+	err = decode(value)
+	if unread := closer.Close(); unread != nil {
+		err = unread
+	}
+	return true, s.check(err)
+}
+
+// iterate lends visit an iterator over the keys from lower up to, but without, upper.
+func (s *Store) iterate(lower, upper []byte, visit func(*pebble.Iterator) error) error {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return s.check(err)
+	}
+	err = visit(it)
+	if unread := it.Close(); unread != nil {
+		err = unread
+	}
+	return s.check(err)
+}
+
+// check breaks the store if err is a sign of damage.
+func (s *Store) check(err error) error {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errMalformed)) {
+		return s.corrupt(err)
+	}
+	return err
+}
+
+func (s *Store) corrupt(err error) error {
+	s.fail(fmt.Errorf("%w: %w", ErrCorrupt, err))
+	return s.Err()
+}
+
+// retained says whether what was just read about position p can be trusted.
+// Asked after the read, it also covers a Prune that ran meanwhile.
+func (s *Store) retained(p entry.Position) error {
+	if oldest := s.Oldest(); p < oldest {
+		return wire.Errorf(wire.Pruned, "position %d is pruned: the oldest kept is %d", p, oldest)
+	}
+	return nil
+}
+
+// holds is an error unless the prefix reaches position p.
+func (h *head) holds(p entry.Position) error {
+	if !h.started || p > h.position {
+		return wire.Errorf(wire.NotReady, "position %d is not stored yet: the store ends at %d", p, h.position)
+	}
+	return nil
+}

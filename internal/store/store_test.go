@@ -1,0 +1,328 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/wire"
+)
+
+var foreign = common.Address{0xff}
+
+func word(n uint64) common.Hash { return uint256.NewInt(n).Bytes32() }
+
+func open(t testing.TB, fs vfs.FS) *store.Store {
+	t.Helper()
+	s, err := store.Open(fs, "state", store.Options{CacheBytes: 2 << 20, Owns: func(a common.Address) bool { return a != foreign }})
+	must(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A model is the list of all results. Every answer is worked out from it anew.
+type model struct {
+	*rand.Rand
+	results []protocol.Result
+	through entry.Position
+}
+
+func (m *model) key() entry.Key {
+	k := entry.Key{Address: common.Address{byte(m.IntN(4))}, Kind: entry.Kind(m.IntN(3))}
+	if k.Kind == entry.Storage {
+		k.Slot = word(m.Uint64N(10))
+	}
+	return k
+}
+
+func (m *model) state(at entry.Position) map[entry.Key]common.Hash {
+	state := map[entry.Key]common.Hash{}
+	for _, r := range m.results {
+		if r.Record.Position <= at {
+			apply(state, r.Outcome)
+		}
+	}
+	return state
+}
+
+func apply(state map[entry.Key]common.Hash, o *entry.Outcome) {
+	for _, c := range o.Changes {
+		if o.Verdict == entry.Void {
+			return
+		}
+		if state[c.Key] = c.After; c.After == (common.Hash{}) {
+			delete(state, c.Key)
+		}
+	}
+}
+
+func (m *model) grow(n int) []protocol.Result {
+	state, old := m.state(m.through), len(m.results)
+	for range n {
+		if len(m.results) > 0 {
+			m.through += 1 + entry.Position(m.IntN(3))
+		}
+		o := &entry.Outcome{Position: m.through, Verdict: entry.Verdict(1 + m.IntN(3)), Digest: m.Uint64()}
+		for range m.IntN(4) {
+			if k := m.key(); !slices.ContainsFunc(o.Changes, func(c entry.Change) bool { return c.Key == k }) {
+				o.Changes = append(o.Changes, entry.Change{Key: k, Before: state[k], After: word(m.Uint64N(3))})
+			}
+		}
+		if m.IntN(20) == 0 {
+			code := bytes.Repeat([]byte{byte(m.Int())}, 3000)
+			k := entry.Key{Address: common.BytesToAddress(word(m.Uint64()).Bytes()), Kind: entry.Code}
+			o.Changes, o.Code = append(o.Changes, entry.Change{Key: k, After: crypto.Keccak256Hash(code)}), [][]byte{code}
+		}
+		if o.Verdict == entry.Committed && m.through > 0 {
+			own := m.key().Address
+			o.Logs = []entry.Log{{Address: foreign}, {Address: own, Topics: []common.Hash{word(m.Uint64N(2))}, Data: make([]byte, 1+m.IntN(9000))}}
+		}
+		apply(state, o)
+		m.results = append(m.results, protocol.Result{Record: protocol.Record{Position: m.through}, Outcome: o})
+	}
+	m.through += entry.Position(m.IntN(2))
+	return m.results[old:]
+}
+
+func (m *model) between(first, last entry.Position) []protocol.Result {
+	return slices.DeleteFunc(slices.Clone(m.results), func(r protocol.Result) bool {
+		return r.Record.Position < first || r.Record.Position > last
+	})
+}
+
+func encode(results []protocol.Result) (b []byte) {
+	for _, r := range results {
+		b, _ = r.MarshalMsg(b)
+	}
+	return b
+}
+
+func (m *model) checkState(t *testing.T, s *store.Store, at entry.Position) {
+	t.Helper()
+	want, k := m.state(at), m.key()
+	value, getErr := s.Get(k, at)
+	digest, digestErr := s.Digest(at)
+	page, scanErr := s.Scan(&protocol.ScanRequest{At: at})
+	if at < s.Oldest() {
+		for _, err := range []error{getErr, digestErr, scanErr} {
+			if wire.CodeOf(err) != wire.Pruned {
+				t.Fatalf("at %d, below %d: %v", at, s.Oldest(), err)
+			}
+		}
+		return
+	}
+	must(t, errors.Join(getErr, digestErr, scanErr))
+	got := map[entry.Key]common.Hash{}
+	for i, k := range page.Keys {
+		got[k] = page.Values[i]
+		digest -= store.Weight(&k, &page.Values[i])
+	}
+	if value != want[k] || !maps.Equal(got, want) || digest != 0 {
+		t.Fatalf("at %d: got %x, want %x; %d keys, want %d; digest off by %d", at, value, want[k], len(got), len(want), digest)
+	}
+}
+
+func (m *model) checkResults(t *testing.T, s *store.Store, first, last entry.Position) {
+	t.Helper()
+	filter := protocol.Filter{Topics: [][]common.Hash{{word(1)}}}
+	for range m.IntN(3) {
+		filter.Addresses = append(filter.Addresses, m.key().Address, foreign)
+	}
+	results, through, resultsErr := s.Results(first-1, last, m.IntN(100_000))
+	events, logsErr := s.Logs(&protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: 1 << 20})
+	one, resultErr := s.Result(first)
+	if first < s.Oldest() {
+		if wire.CodeOf(resultsErr) != wire.Pruned || wire.CodeOf(logsErr) != wire.Pruned || wire.CodeOf(resultErr) != wire.Pruned {
+			t.Fatalf("from %d, below %d: %v, %v, %v", first, s.Oldest(), resultsErr, logsErr, resultErr)
+		}
+		return
+	}
+	must(t, errors.Join(resultsErr, logsErr, resultErr))
+	if through < first || through > last || !bytes.Equal(encode(results), encode(m.between(first, through))) {
+		t.Fatalf("wrong results from %d through %d of %d", first, through, last)
+	}
+	if want := m.between(first, first); (one == nil) != (len(want) == 0) {
+		t.Fatalf("result at %d: got %v, want %v", first, one, want)
+	}
+	var got, want []entry.Position
+	for _, e := range events {
+		got = append(got, e.Record.Position)
+	}
+	for _, r := range m.between(first, last) {
+		if logs := r.Outcome.Logs; logs != nil && logs[1].Topics[0] == word(1) && (filter.Addresses == nil || slices.Contains(filter.Addresses, logs[1].Address)) {
+			want = append(want, r.Record.Position)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("events from %d to %d: got %v, want %v", first, last, got, want)
+	}
+}
+
+func TestAgreesWithAModelThroughCrashes(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m, fs := &model{Rand: rand.New(rand.NewPCG(seed, 0))}, vfs.NewCrashableMem()
+			s := open(t, fs)
+			must(t, s.Apply(m.grow(2), m.through))
+			must(t, s.Sync())
+			recent := func() entry.Position { return m.through - min(m.through, entry.Position(m.IntN(400))) }
+			for range 250 {
+				switch m.IntN(12) {
+				case 0:
+					must(t, s.Sync())
+				case 1, 2:
+					must(t, s.Prune(recent()/8*7))
+				case 3:
+					durable := s.Durable()
+					fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.IntN(2) * 50, RNG: m.Rand})
+					must(t, s.Close())
+					s = open(t, fs)
+					if m.through, _ = s.Position(); m.through < durable {
+						t.Fatalf("came back at %d, but %d was durable", m.through, durable)
+					}
+					m.results = m.between(0, m.through)
+				default:
+					must(t, s.Apply(m.grow(m.IntN(40)), m.through))
+				}
+				a, b := max(recent(), 1), max(recent(), 1)
+				m.checkState(t, s, a)
+				m.checkResults(t, s, min(a, b), max(a, b))
+			}
+		})
+	}
+}
+
+func count(k entry.Key, p entry.Position) []protocol.Result {
+	o := &entry.Outcome{Position: p, Verdict: entry.Committed, Changes: []entry.Change{{Key: k, Before: word(uint64(p - 1)), After: word(uint64(p))}}}
+	return []protocol.Result{{Record: protocol.Record{Position: p}, Outcome: o}}
+}
+
+func TestReadsAreRightWhileWritingAndPruning(t *testing.T) {
+	s, k := open(t, vfs.NewMem()), entry.Key{Kind: entry.Balance}
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for !done.Load() {
+				p, _ := s.Position()
+				at := p - min(p, rand.N[entry.Position](150))
+				if v, err := s.Get(k, at); wire.CodeOf(err) != wire.Pruned && (err != nil || v != word(uint64(at))) {
+					t.Errorf("at %d: %x, %v", at, v, err)
+					return
+				}
+			}
+		})
+	}
+	defer readers.Wait()
+	defer done.Store(true)
+	for p := entry.Position(1); p < 3000; p++ {
+		must(t, s.Apply(count(k, p), p))
+		if p%50 == 0 {
+			must(t, s.Prune(p-min(p, 70)))
+		}
+	}
+}
+
+func TestAResultThatDoesNotFollowBreaksTheStore(t *testing.T) {
+	s, k := open(t, vfs.NewMem()), entry.Key{Kind: entry.Balance}
+	must(t, s.Apply(count(k, 1), 1))
+	if err := s.Apply(count(k, 3), 3); !errors.Is(err, store.ErrDiverged) {
+		t.Fatal(err)
+	}
+	if _, err := s.Get(k, 1); !errors.Is(err, store.ErrDiverged) {
+		t.Fatalf("still answers: %v", err)
+	}
+}
+
+func TestAFlippedBitIsNeverAnAnswer(t *testing.T) {
+	m, pristine := &model{Rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewCrashableMem()
+	s := open(t, pristine)
+	must(t, s.Apply(m.grow(300), m.through))
+	must(t, s.Close())
+	names, err := pristine.List("state")
+	must(t, err)
+	slices.Sort(names)
+	noticed := 0
+	for range 40 {
+		for _, name := range names {
+			fs := pristine.CrashClone(vfs.CrashCloneCfg{})
+			if !flipBit(t, fs, "state/"+name, m.Rand) {
+				continue
+			}
+			err := readBack(t, fs, m)
+			if errors.Is(err, store.ErrCorrupt) {
+				noticed++
+			} else if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+	}
+	if noticed < 40 || !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".blob") }) {
+		t.Fatalf("only %d flips were noticed in %v", noticed, names)
+	}
+}
+
+func flipBit(t *testing.T, fs vfs.FS, path string, r *rand.Rand) bool {
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	defer f.Close()
+	info, err := f.Stat()
+	must(t, err)
+	if info.Size() == 0 {
+		return false
+	}
+	b, at := []byte{0}, r.Int64N(info.Size())
+	_, err = f.ReadAt(b, at)
+	must(t, err)
+	b[0] ^= 1 << r.IntN(8)
+	_, err = f.WriteAt(b, at)
+	must(t, err)
+	return true
+}
+
+// readBack fails the test on a wrong answer. An older prefix is not one.
+func readBack(t *testing.T, fs vfs.FS, m *model) error {
+	s, err := store.Open(fs, "state", store.Options{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	results, through, err := s.Results(0, 0, 1<<30)
+	if err == nil && !bytes.Equal(encode(results), encode(m.between(1, through))) {
+		t.Fatal("wrong results")
+	}
+	if err != nil || through == 0 {
+		return err
+	}
+	for k, want := range m.state(through / 2) {
+		if got, err := s.Get(k, through/2); err != nil {
+			return err
+		} else if got != want {
+			t.Fatal("wrong value")
+		}
+	}
+	return nil
+}
