@@ -168,6 +168,16 @@ type Outcome struct {
 	Digest uint64
 }
 
+// Find returns the change of k, or nil.
+func (o *Outcome) Find(k *Key) *Change {
+	for i := range o.Changes {
+		if o.Changes[i].Key == *k {
+			return &o.Changes[i]
+		}
+	}
+	return nil
+}
+
 // Keep returns the part of o that group g may store.
 func (o *Outcome) Keep(g Group) *Outcome {
 	kept := *o

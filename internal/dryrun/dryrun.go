@@ -1,0 +1,84 @@
+// Package dryrun runs calls at a gateway, on state that lives elsewhere.
+//
+// Fetching each key when the EVM asks for it would cost a round trip per key.
+// So a run goes ahead on guesses, all its keys are fetched at once, and it is
+// repeated until every guess that it used has been confirmed. Guesses come from
+// earlier runs and decide only how many rounds that takes: usually one or two.
+package dryrun
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/protocol"
+)
+
+const codeCacheBytes = 256 << 20
+
+// A Source is where state comes from.
+type Source interface {
+	// Witness returns recent versions of keys, and Read exact ones. Both may give
+	// up on keys after the first, which they mark as not found. If the first key's
+	// group is silent, Witness fails with Blocked, while Read waits.
+	Witness(ctx context.Context, wants []protocol.Want) ([]Answer, error)
+	Read(ctx context.Context, at entry.Position, keys []entry.Key) ([]Answer, error)
+	Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error)
+}
+
+// An Answer is a Source's reply about one key.
+type Answer struct {
+	entry.Witness
+	Found bool
+}
+
+// Blocked says that a call needs a group that does not answer.
+type Blocked struct{ Group entry.Group }
+
+func (b Blocked) Error() string { return fmt.Sprintf("group %d does not answer", b.Group) }
+
+// A Runner is safe for concurrent use.
+type Runner struct {
+	source   Source
+	machines sync.Pool
+	memory   memory
+	code     *lru.SizeConstrainedCache[common.Hash, []byte]
+}
+
+// On returns a runner that reads from the source.
+func On(source Source, chainID uint64) *Runner {
+	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
+	r.machines.New = func() any { return evm.NewMachine(chainID) }
+	return r
+}
+
+// Source returns where the runner reads.
+func (r *Runner) Source() Source { return r.source }
+
+// Code returns the code with a hash, which the address has.
+func (r *Runner) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
+	if code, ok := r.code.Get(hash); ok {
+		return code, nil
+	}
+	code, err := r.source.Code(ctx, address, hash)
+	if err == nil {
+		r.code.Add(hash, code)
+	}
+	return code, err
+}
+
+// At returns the state as of a saved position.
+func (r *Runner) At(p entry.Position) *View {
+	return &View{runner: r, exact: true, at: p, known: map[entry.Key]entry.Witness{}}
+}
+
+// Recent returns a state made of recent witnesses, each no older than after
+// says. They need not be of one position: it serves only to predict.
+func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
+	return &View{runner: r, after: after, known: make(map[entry.Key]entry.Witness, 16)}
+}

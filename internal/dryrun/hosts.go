@@ -1,0 +1,203 @@
+package dryrun
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// stragglers is how long keys that a run may not really need are waited for.
+	stragglers = 25 * time.Millisecond
+	probeEvery = 20 * time.Millisecond
+)
+
+// Hosts is the Source of a running network. It notices groups that are down, so
+// that transactions for them can wait without asking again and again.
+type Hosts struct {
+	network *network.Network
+
+	mu       sync.RWMutex
+	down     map[entry.Group]chan struct{} // closed on the group's return
+	checking map[entry.Group]bool
+}
+
+// New returns a runner that reads from the network's hosts.
+func New(n *network.Network, chainID uint64) *Runner {
+	return On(&Hosts{network: n, down: map[entry.Group]chan struct{}{}, checking: map[entry.Group]bool{}}, chainID)
+}
+
+// Down returns nil if the group is thought to be up, or else a channel that closes when it is.
+func (h *Hosts) Down(g entry.Group) <-chan struct{} {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.down[g]
+}
+
+// check finds out whether a slow group is down, and if so watches for its return.
+func (h *Hosts) check(g entry.Group) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.checking[g] {
+		return
+	}
+	h.checking[g] = true
+	go func() {
+		back := make(chan struct{})
+		for wait := 2 * stragglers; !h.answers(g, wait); wait = time.Second {
+			h.mu.Lock()
+			h.down[g] = back
+			h.mu.Unlock()
+			if len(h.network.Hosts(g)) == 0 {
+				break // the network was closed
+			}
+		}
+		time.Sleep(probeEvery / 4)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.down, g)
+		delete(h.checking, g)
+		close(back)
+	}()
+}
+
+func (h *Hosts) answers(g entry.Group, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	_, err := network.Ask(ctx, h.network.Hosts(g), protocol.Witness, &protocol.WitnessRequest{}, probeEvery/4)
+	return err == nil
+}
+
+// A share is the part of a fetch that goes to one group.
+type share struct {
+	group   entry.Group
+	indices []int
+	values  []entry.Witness
+	err     error
+}
+
+func (h *Hosts) split(n int, key func(int) *entry.Key) []*share {
+	var shares []*share
+	placement := h.network.Placement()
+	for i := range n {
+		g := placement.GroupOf(key(i).Address)
+		j := slices.IndexFunc(shares, func(s *share) bool { return s.group == g })
+		if j < 0 {
+			j, shares = len(shares), append(shares, &share{group: g})
+		}
+		shares[j].indices = append(shares[j].indices, i)
+	}
+	return shares
+}
+
+// Witness implements Source.
+func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, error) {
+	shares := h.split(len(wants), func(i int) *entry.Key { return &wants[i].Key })
+	if first := shares[0].group; h.Down(first) != nil {
+		return nil, Blocked{first}
+	}
+	shares = append(shares[:1], slices.DeleteFunc(shares[1:], func(s *share) bool { return h.Down(s.group) != nil })...)
+	return h.gather(ctx, len(wants), shares, true, func(ctx context.Context, s *share, done chan<- *share) {
+		request := &protocol.WitnessRequest{Wants: make([]protocol.Want, len(s.indices))}
+		for j, i := range s.indices {
+			request.Wants[j] = wants[i]
+		}
+		network.Go(ctx, h.network.Hosts(s.group), protocol.Witness, request, network.Patience, func(reply *protocol.WitnessReply, err error) {
+			if s.err = err; err == nil {
+				s.values = reply.Witnesses
+			}
+			done <- s
+		})
+	})
+}
+
+// Read implements Source.
+func (h *Hosts) Read(ctx context.Context, at entry.Position, keys []entry.Key) ([]Answer, error) {
+	shares := h.split(len(keys), func(i int) *entry.Key { return &keys[i] })
+	return h.gather(ctx, len(keys), shares, false, func(ctx context.Context, s *share, done chan<- *share) {
+		request := &protocol.ReadRequest{At: at, Keys: make([]entry.Key, len(s.indices))}
+		for j, i := range s.indices {
+			request.Keys[j] = keys[i]
+		}
+		network.Go(ctx, h.network.Hosts(s.group), protocol.Read, request, network.Patience, func(reply *protocol.ReadReply, err error) {
+			if s.err = err; err == nil {
+				for _, value := range reply.Values {
+					s.values = append(s.values, entry.Witness{Value: value, AsOf: at})
+				}
+			}
+			done <- s
+		})
+	})
+}
+
+// gather asks for all shares. Only the first is sure to be needed: the others may
+// follow from a wrong guess, so a silent group among them must hold nothing up.
+func (h *Hosts) gather(parent context.Context, keys int, shares []*share, giveUp bool, ask func(context.Context, *share, chan<- *share)) ([]Answer, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	done := make(chan *share, len(shares))
+	for _, s := range shares {
+		ask(ctx, s, done)
+	}
+	timer := time.NewTimer(stragglers)
+	defer timer.Stop()
+	answers, first := make([]Answer, keys), shares[0]
+	for open, late := len(shares), false; open > 0 && !(late && answers[0].Found); {
+		select {
+		case s := <-done:
+			open--
+			if s.err == nil && len(s.values) != len(s.indices) {
+				s.err = errors.New("a host gave the wrong number of values")
+			}
+			if s.err != nil && s == first {
+				return nil, s.err
+			} else if s.err == nil {
+				for j, i := range s.indices {
+					answers[i] = Answer{s.values[j], true}
+				}
+			}
+		case <-timer.C:
+			late = true
+			timer.Reset(stragglers)
+			if giveUp && !answers[0].Found {
+				if h.Down(first.group) != nil {
+					return nil, Blocked{first.group}
+				}
+				h.check(first.group)
+			}
+		case <-parent.Done():
+			return nil, wire.Errorf(wire.NotReady, "%v: %v", Blocked{first.group}, parent.Err())
+		}
+	}
+	return answers, nil
+}
+
+// Code implements Source. Relays have all code that was ever called, so this
+// rarely depends on the address's own group.
+func (h *Hosts) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
+	g := h.network.Placement().GroupOf(address)
+	for {
+		try, cancel := context.WithTimeout(ctx, 4*stragglers)
+		members := slices.Concat(h.network.Hosts(g), h.network.Relays()[:1])
+		reply, err := network.Ask(try, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, probeEvery/4)
+		cancel()
+		switch {
+		case err == nil:
+			return reply.Code, nil
+		case ctx.Err() != nil:
+			return nil, err
+		case h.Down(g) != nil:
+			return nil, Blocked{g}
+		}
+		h.check(g)
+	}
+}

@@ -1,0 +1,100 @@
+package schedule
+
+import (
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+)
+
+// A Version answers a question about one of the group's keys.
+type Version struct {
+	Value common.Hash
+	AsOf  entry.Position
+	// Stored means that no entry in memory decides it: Value is the store's as of AsOf.
+	Stored bool
+}
+
+// Newest returns the key's newest finished version.
+func (g *Graph) Newest(k entry.Key) Version {
+	writers, asOf := g.versions[k], g.mark
+	for i := len(writers) - 1; i >= 0; i-- {
+		if o := writers[i].Outcome; o != nil {
+			return Version{Value: o.Find(&k).After, AsOf: asOf}
+		}
+		asOf = writers[i].Entry.Position - 1
+	}
+	return Version{AsOf: asOf, Stored: true}
+}
+
+// At returns the key's version at a position no later than the mark, or else the
+// position of the entry that has to finish first.
+func (g *Graph) At(k entry.Key, p entry.Position) (v Version, unfinished entry.Position) {
+	writers := g.versions[k]
+	i := sort.Search(len(writers), func(i int) bool { return writers[i].Entry.Position > p })
+	if i == 0 {
+		return Version{AsOf: p, Stored: true}, 0
+	}
+	last := writers[i-1]
+	if last.Outcome == nil {
+		return Version{}, last.Entry.Position
+	}
+	return Version{Value: last.Outcome.Find(&k).After, AsOf: p}, 0
+}
+
+// Backlog is how many of the group's entries are not yet stored.
+func (g *Graph) Backlog() int { return len(g.own) }
+
+// Prefix returns the finished tasks that are not yet stored and have no
+// unfinished one before them, and the position that they reach.
+func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
+	for g.executed < len(g.own) && g.own[g.executed].Outcome != nil {
+		g.executed++
+	}
+	through = g.mark
+	if g.executed < len(g.own) {
+		through = g.own[g.executed].Entry.Position - 1
+	}
+	return g.own[:g.executed:g.executed], through
+}
+
+// Stored notes that the store has the first n tasks of Prefix.
+func (g *Graph) Stored(n int) {
+	for _, t := range g.own[:n] {
+		for i := range t.Entry.Claims {
+			c := &t.Entry.Claims[i]
+			if !c.Write || c.Group != g.group {
+				continue
+			}
+			if writers := g.versions[c.Key]; len(writers) == 1 {
+				delete(g.versions, c.Key)
+			} else {
+				g.versions[c.Key] = writers[1:]
+			}
+		}
+	}
+	g.own, g.executed = g.own[n:], g.executed-n
+}
+
+// Forget drops the outcomes that have been of no use since the call before the
+// previous one. They can be asked for or recomputed again.
+func (g *Graph) Forget() {
+	g.generation++
+	unstored := g.mark + 1
+	if len(g.own) > 0 {
+		unstored = g.own[0].Entry.Position
+	}
+	for p, s := range g.slots {
+		busy := len(s.waiters) > 0 || s.task != nil && (s.task.Outcome == nil || s.task.Depth == 0 && p >= unstored)
+		switch {
+		case !busy && s.used < g.generation-1:
+			delete(g.slots, p)
+		case busy && s.task != nil && s.task.Depth > 0:
+			g.recomputed = g.generation
+		}
+	}
+	if g.recomputed < g.generation-1 {
+		clear(g.published)
+	}
+}
