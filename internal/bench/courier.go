@@ -1,0 +1,217 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	// Past this many in flight, a transaction whose sender is still waiting for another is never sent.
+	maxInFlight = 1 << 21
+
+	firstBackoff, longestBackoff = 10 * time.Millisecond, time.Second
+	maxReleased = 64 // of one sender's transactions that waited for a gap to close
+	maxReasons                   = 20
+)
+
+// flight is a signed transaction that has no receipt yet.
+type flight struct {
+	index, previous int
+	at              time.Duration
+	attack          bool
+	only            bool // its sender sends nothing else, so a refusal can be left at that
+	hash            common.Hash
+	params          []byte
+
+	backoff time.Duration
+	behind  *flight // the sender's next, which was told of a nonce gap and waits for this one
+}
+
+// record is all that is kept of a transaction.
+type record struct {
+	Answer
+	at         time.Duration // when it was due
+	waitMicros uint32        // from then until it was confirmed
+	previous   int32
+
+	confirmed, hasReceipt, refused, attack, touching bool
+}
+
+func (r *record) failed() bool { return !r.confirmed || r.refused }
+
+func (r *record) confirmedAt() time.Duration {
+	if !r.confirmed {
+		return math.MaxInt64
+	}
+	return r.at + time.Duration(r.waitMicros)*time.Microsecond
+}
+
+// courier gets transactions confirmed, as a patient client would: whatever goes wrong, it sends the same
+// bytes again. It does so even after a refusal, which stays a failure, or else the sender's later nonces could never run.
+type courier struct {
+	*endpoint
+	ctx   context.Context
+	stop  context.CancelFunc
+	start time.Time
+	moved chan struct{} // signalled when a flight ends
+
+	mu       sync.Mutex
+	records  []record // by index; never reallocated
+	flying   map[int]*flight
+	byHash   map[common.Hash]*flight // only when watching blocks
+	owed     []*flight               // seen in a block; their receipts are fetched after the load
+	attacks  int                     // among the flying
+	position uint64                  // the highest confirmed
+	resends  int
+	reasons  map[string]int // why it had to send again
+	recent   []uint32       // waits since progress was last shown
+}
+
+// newCourier returns a courier for at most capacity transactions, whose times count from start.
+func newCourier(ctx context.Context, e *endpoint, capacity int, start time.Time) (*courier, error) {
+	c := &courier{
+		endpoint: e, start: start, moved: make(chan struct{}, 1), records: make([]record, 0, capacity),
+		flying: map[int]*flight{}, byHash: map[common.Hash]*flight{}, reasons: map[string]int{},
+	}
+	c.ctx, c.stop = context.WithCancel(ctx)
+	if e.sync {
+		return c, nil
+	}
+	return c, c.watchBlocks()
+}
+
+// send takes flights in the order of their indexes, from 0.
+func (c *courier) send(f *flight) {
+	c.mu.Lock()
+	c.records = append(c.records, record{at: f.at, previous: int32(f.previous), attack: f.attack})
+	if f.previous >= 0 && !c.records[f.previous].confirmed && (len(c.flying) >= maxInFlight || c.flying[f.previous] == nil) {
+		c.mu.Unlock()
+		return
+	}
+	c.flying[f.index] = f
+	if f.attack {
+		c.attacks++
+	}
+	if !c.sync {
+		c.byHash[f.hash] = f
+	}
+	c.mu.Unlock()
+	c.try(f)
+}
+
+func (c *courier) try(f *flight) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	if !c.sync {
+		c.Go("eth_sendRawTransaction", f.params, func(_ []byte, err error) {
+			if err != nil && !strings.Contains(err.Error(), "already") {
+				c.retry(f, err)
+			}
+		})
+		return
+	}
+	c.Go("eth_sendRawTransactionSync", f.params, func(result []byte, err error) {
+		var answer Answer
+		if err == nil {
+			answer, err = ParseReceipt(result, f.hash)
+		}
+		if err != nil {
+			c.retry(f, err)
+		} else {
+			c.confirm(f, answer, true)
+		}
+	})
+}
+
+var numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|nonce:? \d+|\d{3,}`)
+
+func (c *courier) retry(f *flight, err error) {
+	reason := numbers.ReplaceAllString(err.Error(), "…")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil || c.flying[f.index] == nil {
+		return
+	}
+	if len(c.reasons) < maxReasons || c.reasons[reason] > 0 {
+		c.reasons[reason]++
+	}
+	code := codeOf(err)
+	if code != codeUnknown && code != codeNonceGap {
+		c.records[f.index].refused = true
+		if f.only {
+			return // it stays among the flying, so that settle finds out if it ran all the same
+		}
+	}
+	c.resends++
+	if before := c.flying[f.previous]; before != nil && code != codeUnknown {
+		before.behind = f
+		return
+	}
+	f.backoff = min(max(2*f.backoff, firstBackoff), longestBackoff)
+	time.AfterFunc(f.backoff/2+rand.N(f.backoff/2), func() { c.try(f) })
+}
+
+func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool) {
+	wait := uint32(min((time.Since(c.start) - f.at).Microseconds(), math.MaxUint32))
+	c.mu.Lock()
+	if c.ctx.Err() != nil {
+		c.mu.Unlock()
+		return
+	}
+	r := &c.records[f.index]
+	r.Answer, r.waitMicros, r.confirmed, r.hasReceipt = answer, wait, true, hasReceipt
+	c.position = max(c.position, answer.Position)
+	delete(c.flying, f.index)
+	if f.attack {
+		c.attacks--
+	} else {
+		c.recent = append(c.recent, wait)
+	}
+	var released []*flight
+	for before := f; before.behind != nil && len(released) < maxReleased; {
+		next := before.behind
+		before.behind = nil
+		released, before = append(released, next), next
+	}
+	c.mu.Unlock()
+
+	for _, next := range released {
+		c.try(next)
+	}
+	select {
+	case c.moved <- struct{}{}:
+	default:
+	}
+}
+
+// awaitFewer waits until fewer than n of the workload's transactions are in flight. It returns false if
+// none was confirmed for as long as patience, or the courier has stopped.
+func (c *courier) awaitFewer(n int, patience time.Duration) bool {
+	least, deadline := math.MaxInt, time.Time{}
+	for {
+		c.mu.Lock()
+		flying := len(c.flying) - c.attacks
+		c.mu.Unlock()
+		if flying < n {
+			return c.ctx.Err() == nil
+		}
+		if flying < least {
+			least, deadline = flying, time.Now().Add(patience)
+		}
+		select {
+		case <-c.moved:
+		case <-c.ctx.Done():
+			return false
+		case <-time.After(time.Until(deadline)):
+			return false
+		}
+	}
+}

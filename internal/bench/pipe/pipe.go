@@ -1,0 +1,152 @@
+// Package pipe is a JSON-RPC client for tens of thousands of calls a second.
+//
+// Calls are spread over a few WebSockets to each endpoint, any number are in flight on each, and those
+// that are waiting leave in one write. Results are handed over undecoded. A broken connection fails its
+// calls with ErrBroken and is dialled again. An endpoint without WebSockets gets an HTTP request for each call.
+package pipe
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// ErrBroken means that no answer will come. The call may have run.
+var ErrBroken = errors.New("the connection is broken")
+
+// Error is a server's refusal.
+type Error struct {
+	Code    int
+	Message string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (code %d)", e.Message, e.Code) }
+
+// Done receives a call's result, which is valid only until it returns. It must not block.
+type Done func(result []byte, err error)
+
+type transport interface {
+	// start returns false, without calling done, if the transport is down or full.
+	start(method string, params []byte, done Done) bool
+}
+
+// Client calls a set of equivalent endpoints.
+type Client struct {
+	transports []transport
+	turn       atomic.Uint64
+	close      context.CancelFunc
+}
+
+// Dial connects to each URL, whose scheme may be http, https, ws or wss.
+func Dial(ctx context.Context, urls []string, socketsEach int) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no endpoint to call")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	c := &Client{close: cancel}
+	for range socketsEach {
+		for _, url := range urls {
+			rest, isHTTP := strings.CutPrefix(url, "http")
+			socketURL := url
+			if isHTTP {
+				socketURL = "ws" + rest
+			}
+			switch s, err := dialSocket(ctx, socketURL); {
+			case err == nil:
+				c.transports = append(c.transports, s)
+			case isHTTP && errors.Is(err, errNoUpgrade):
+				c.transports = append(c.transports, newPoster(ctx, url))
+			default:
+				cancel()
+				return nil, fmt.Errorf("connecting to %s: %w", url, err)
+			}
+		}
+	}
+	return c, nil
+}
+
+// Close fails the calls in flight.
+func (c *Client) Close() { c.close() }
+
+// Go starts a call on the next connection that is up. params is a JSON array. It calls done once, perhaps before returning.
+func (c *Client) Go(method string, params []byte, done Done) {
+	for range c.transports {
+		if c.transports[c.turn.Add(1)%uint64(len(c.transports))].start(method, params, done) {
+			return
+		}
+	}
+	done(nil, ErrBroken)
+}
+
+// patience is how long CallContext goes on: enough for a whole network to restart.
+const patience = 90 * time.Second
+
+// CallContext makes a call that is safe to repeat, and repeats it while connections break.
+func (c *Client) CallContext(ctx context.Context, result any, method string, args ...any) error {
+	params, err := json.Marshal(append([]any{}, args...))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	type reply struct {
+		text string
+		err  error
+	}
+	for {
+		replies := make(chan reply, 1)
+		c.Go(method, params, func(result []byte, err error) { replies <- reply{string(result), err} })
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case r := <-replies:
+			if r.err == nil {
+				return json.Unmarshal([]byte(r.text), result)
+			}
+			if !errors.Is(r.err, ErrBroken) || !Sleep(ctx, 100*time.Millisecond) {
+				return r.err
+			}
+		}
+	}
+}
+
+// Sleep waits for d, and reports whether the context is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func appendRequest(b []byte, id uint64, method string, params []byte) []byte {
+	b = strconv.AppendUint(append(b, `{"jsonrpc":"2.0","id":`...), id, 10)
+	b = append(append(b, `,"method":"`...), method...)
+	return append(append(append(b, `","params":`...), params...), '}')
+}
+
+func parseReply(text []byte) (id uint64, result []byte, err error) {
+	for name, value := range Fields(text) {
+		switch string(name) {
+		case "id":
+			id, _ = strconv.ParseUint(string(value), 10, 64)
+		case "result":
+			result = value
+		case "error":
+			if refusal := new(Error); value[0] == '{' && json.Unmarshal(value, refusal) == nil {
+				err = refusal
+			}
+		}
+	}
+	if result == nil && err == nil {
+		err = fmt.Errorf("not a JSON-RPC reply: %.100q", text)
+	}
+	return id, result, err
+}

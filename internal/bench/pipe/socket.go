@@ -1,0 +1,185 @@
+package pipe
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+const (
+	maxUnsent = 1 << 16 // requests that wait for one socket
+	maxSilent = 20 * time.Second
+	pingEvery = time.Second
+	redialIn  = 100 * time.Millisecond
+)
+
+var errNoUpgrade = websocket.ErrBadHandshake
+
+// socket is a WebSocket that reconnects.
+type socket struct {
+	url string
+
+	mu      sync.Mutex
+	unsent  chan request // nil while disconnected
+	pending map[uint64]Done
+	lastID  uint64
+}
+
+type request struct {
+	id     uint64
+	method string
+	params []byte
+}
+
+func dialSocket(ctx context.Context, url string) (*socket, error) {
+	s := &socket{url: url}
+	c, err := s.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		s.serve(ctx, c)
+		for Sleep(ctx, redialIn) {
+			if c, err := s.connect(ctx); err == nil {
+				s.serve(ctx, c)
+			}
+		}
+	}()
+	return s, nil
+}
+
+func (s *socket) start(method string, params []byte, done Done) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastID++
+	select {
+	case s.unsent <- request{s.lastID, method, params}:
+		s.pending[s.lastID] = done
+		return true
+	default:
+		return false
+	}
+}
+
+// connection is one life of a socket.
+type connection struct {
+	*websocket.Conn
+	cork   *cork
+	unsent chan request
+}
+
+func (s *socket) connect(ctx context.Context) (*connection, error) {
+	c := new(connection)
+	dialer := websocket.Dialer{
+		HandshakeTimeout: 5 * time.Second,
+		ReadBufferSize:   256 << 10,
+		NetDialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			c.cork = &cork{Conn: conn, buffer: bufio.NewWriterSize(conn, 64<<10)}
+			return c.cork, nil
+		},
+	}
+	var err error
+	if c.Conn, _, err = dialer.DialContext(ctx, s.url, nil); err != nil {
+		return nil, err
+	}
+	c.unsent = make(chan request, maxUnsent)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent, s.pending = c.unsent, map[uint64]Done{}
+	return c, nil
+}
+
+// serve returns once the connection has broken and its calls have failed.
+func (s *socket) serve(ctx context.Context, c *connection) {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { c.cork.Close() })
+	go func() {
+		defer cancel()
+		c.write(ctx)
+	}()
+	s.read(c)
+	cancel()
+
+	s.mu.Lock()
+	pending := s.pending
+	s.unsent, s.pending = nil, nil
+	s.mu.Unlock()
+	for _, done := range pending {
+		done(nil, ErrBroken)
+	}
+}
+
+func (c *connection) write(ctx context.Context) {
+	pings := time.NewTicker(pingEvery)
+	defer pings.Stop()
+	var text []byte
+	for err := error(nil); err == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-pings.C:
+			err = c.WriteMessage(websocket.PingMessage, nil)
+		case r := <-c.unsent:
+			c.cork.hold(len(c.unsent) > 0)
+			text = appendRequest(text[:0], r.id, r.method, r.params)
+			err = c.WriteMessage(websocket.TextMessage, text)
+		}
+	}
+}
+
+func (s *socket) read(c *connection) {
+	alive := func(string) error { return c.SetReadDeadline(time.Now().Add(maxSilent)) }
+	c.SetPongHandler(alive)
+	var text bytes.Buffer
+	for alive("") == nil {
+		_, message, err := c.NextReader()
+		if err != nil {
+			return
+		}
+		text.Reset()
+		if _, err := text.ReadFrom(message); err != nil {
+			return
+		}
+		id, result, err := parseReply(text.Bytes())
+		s.mu.Lock()
+		done := s.pending[id]
+		delete(s.pending, id)
+		s.mu.Unlock()
+		if done != nil {
+			done(result, err)
+		}
+	}
+}
+
+// cork holds writes back while more are about to follow.
+type cork struct {
+	net.Conn
+	mu      sync.Mutex
+	buffer  *bufio.Writer
+	holding bool
+}
+
+func (c *cork) hold(holding bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holding = holding
+}
+
+func (c *cork) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, err := c.buffer.Write(b)
+	if err == nil && !c.holding {
+		err = c.buffer.Flush()
+	}
+	return n, err
+}

@@ -1,0 +1,161 @@
+// Package verify is the oracle: it replays transactions one after another on plain go-ethereum,
+// and compares what a network answered and stored with the result.
+//
+// It shares none of Weft's execution code. Where Weft departs from Ethereum (free gas, its block
+// context, a value that the sender turns out to lack) the rule is written again here.
+//
+// Give a new Oracle its genesis accounts with Load, Apply every transaction in position order, and
+// compare each Receipt with the network's. Then compare state: CheckState goes through JSON-RPC and
+// works on any Ethereum node; Network reads a Weft log and every replica's whole state.
+package verify
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+)
+
+const (
+	blockGasLimit = 1 << 40
+
+	// A state.StateDB keeps every log and several copies of every slot, so it is replaced this often.
+	txsPerStateDB = 4096
+)
+
+// Block is the part of the block context that changes.
+type Block struct{ Number, Time uint64 }
+
+// Oracle is one machine that holds all the state. It is not safe for concurrent use.
+type Oracle struct {
+	world   *world
+	db      *recorder
+	evm     *vm.EVM
+	rules   params.Rules
+	applied int
+}
+
+// New returns an oracle with empty state, under Osaka rules.
+func New(chainID uint64) *Oracle {
+	config := *params.MergedTestChainConfig
+	config.ChainID = new(big.Int).SetUint64(chainID)
+	o := &Oracle{world: newWorld(), db: new(recorder), rules: config.Rules(new(big.Int), true, 0)}
+	o.db.open(o.world)
+	o.evm = vm.NewEVM(vm.BlockContext{
+		CanTransfer: core.CanTransfer,
+		Transfer:    core.Transfer,
+		GetHash:     blockHash,
+		GasLimit:    blockGasLimit,
+		BlockNumber: new(big.Int),
+		Difficulty:  new(big.Int),
+		BaseFee:     new(big.Int),
+		BlobBaseFee: big.NewInt(1),
+		Random:      new(common.Hash),
+	}, o.db, &config, vm.Config{})
+	return o
+}
+
+// blockHash is a hash of the number, with the number in its last eight bytes.
+func blockHash(number uint64) common.Hash {
+	digits := binary.BigEndian.AppendUint64(nil, number)
+	return common.BytesToHash(append(crypto.Keccak256([]byte("weft block"), digits)[:24], digits...))
+}
+
+// Load sets accounts that exist before the transactions to replay.
+func (o *Oracle) Load(accounts types.GenesisAlloc) {
+	for address, account := range accounts {
+		if account.Balance != nil {
+			o.db.SetBalance(address, uint256.MustFromBig(account.Balance), 0)
+		}
+		o.db.SetNonce(address, account.Nonce, 0)
+		o.db.SetCode(address, account.Code, 0)
+		for slot, value := range account.Storage {
+			o.db.SetState(address, slot, value)
+		}
+	}
+	o.db.Finalise(o.rules)
+}
+
+// Apply executes the next transaction at a gas price of zero. An error means that no machine could
+// have run it at this point: its nonce is not the sender's next, for instance.
+func (o *Oracle) Apply(msg core.Message, block Block) (Receipt, error) {
+	if o.applied++; o.applied%txsPerStateDB == 0 {
+		o.flush()
+	}
+	o.begin(&msg, block)
+	defer o.db.Finalise(o.rules)
+
+	var created common.Address
+	if msg.To == nil {
+		created = crypto.CreateAddress(msg.From, msg.Nonce)
+	}
+	if o.db.GetBalance(msg.From).Lt(msg.Value) {
+		gas, err := o.bounce(&msg)
+		return NewReceipt(false, gas, created, nil), err
+	}
+	result, err := core.ApplyMessage(o.evm, &msg, nil)
+	if err := cmp.Or(err, o.db.Error()); err != nil {
+		return Receipt{}, err
+	}
+	return NewReceipt(!result.Failed(), result.UsedGas, created, o.db.GetLogs(o.db.tx, 0, common.Hash{}, 0)), nil
+}
+
+// bounce handles a transaction whose sender lacks its value: it uses its nonce and the least gas possible.
+func (o *Oracle) bounce(msg *core.Message) (gas uint64, err error) {
+	if next := o.db.GetNonce(msg.From); next != msg.Nonce {
+		return 0, fmt.Errorf("%v sent nonce %d, but its next is %d", msg.From, msg.Nonce, next)
+	}
+	o.db.SetNonce(msg.From, msg.Nonce+1, 0)
+	o.db.touch(msg.From)
+	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, msg.Value, o.rules)
+	if err != nil {
+		return 0, err
+	}
+	floor, err := core.FloorDataGas(o.rules, msg.From, msg.To, msg.Value, msg.Data, msg.AccessList)
+	return max(intrinsic, floor), err
+}
+
+// Call executes msg whatever its nonce, undoes its effects, and returns its output.
+func (o *Oracle) Call(msg core.Message, block Block) ([]byte, error) {
+	o.begin(&msg, block)
+	defer o.db.Finalise(o.rules)
+	defer o.db.RevertToSnapshot(o.db.Snapshot())
+	result, err := core.ApplyMessage(o.evm, msg.SkipNonceCheck(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return result.ReturnData, result.Err
+}
+
+// Touched returns the accounts that the last Apply or Call called, created, looked at, or moved value
+// between, perhaps more than once each. Being the sender does not count. The next call reuses the slice.
+func (o *Oracle) Touched() []common.Address { return o.db.touched }
+
+func (o *Oracle) begin(msg *core.Message, block Block) {
+	zero := new(uint256.Int)
+	msg.GasPrice, msg.GasFeeCap, msg.GasTipCap = zero, zero, zero
+	if msg.Value == nil {
+		msg.Value = zero
+	}
+	o.evm.Context.BlockNumber.SetUint64(block.Number)
+	o.evm.Context.Time = block.Time
+	o.db.begin(msg.From)
+}
+
+// flush moves every change from the StateDB into the world, and starts a new StateDB on it.
+func (o *Oracle) flush() {
+	o.db.writeTo(o.world)
+	o.db.open(o.world)
+}
+
+// emptyDatabase is there because a StateDB insists on one. Reads go to the world, and nothing is committed.
+var emptyDatabase = state.NewDatabaseForTesting()

@@ -1,0 +1,79 @@
+package workload
+
+import (
+	"crypto/ecdsa"
+	"encoding/binary"
+	"math/big"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/decred/dcrd/dcrec/secp256k1/v4"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+)
+
+// Account is a key and its address. The keys follow from a seed: never let one hold anything of value.
+type Account struct {
+	Address common.Address
+	Key     [32]byte
+}
+
+// deriveAccounts returns the first n accounts of a seed's series of that name. Their keys are
+// consecutive numbers, so that each public key costs a point addition and not a multiplication.
+func deriveAccounts(seed uint64, series string, n int) []Account {
+	var first secp256k1.ModNScalar
+	first.SetByteSlice(crypto.Keccak256(binary.BigEndian.AppendUint64([]byte(series), seed)))
+	accounts := make([]Account, n)
+	share := n/runtime.GOMAXPROCS(0) + 1
+	var workers sync.WaitGroup
+	for start := 0; start < n; start += share {
+		workers.Go(func() {
+			one := new(secp256k1.ModNScalar).SetInt(1)
+			key := new(secp256k1.ModNScalar).SetInt(uint32(start)).Add(&first)
+			var point, step secp256k1.JacobianPoint
+			secp256k1.ScalarBaseMultNonConst(key, &point)
+			secp256k1.ScalarBaseMultNonConst(one, &step)
+			step.ToAffine()
+			for i := start; i < min(start+share, n); i++ {
+				point.ToAffine()
+				hash := crypto.Keccak256(point.X.Bytes()[:], point.Y.Bytes()[:])
+				accounts[i] = Account{common.BytesToAddress(hash), key.Bytes()}
+				key.Add(one)
+				secp256k1.AddNonConst(&point, &step, &point)
+			}
+		})
+	}
+	workers.Wait()
+	return accounts
+}
+
+// Tx is a transaction before it is signed.
+type Tx struct {
+	From  *Account
+	Nonce uint64
+	To    *common.Address // nil creates a contract
+	Value *big.Int        // nil is zero
+	Gas   uint64
+	Data  []byte
+}
+
+// Sign returns the transaction's bytes, as a legacy transaction. Its hash is their Keccak-256.
+func (tx *Tx) Sign(signer types.Signer, gasPrice *big.Int) []byte {
+	key := &ecdsa.PrivateKey{PublicKey: ecdsa.PublicKey{Curve: crypto.S256()}, D: new(big.Int).SetBytes(tx.From.Key[:])}
+	signed := types.MustSignNewTx(key, signer, &types.LegacyTx{
+		Nonce: tx.Nonce, GasPrice: gasPrice, Gas: tx.Gas, To: tx.To, Value: tx.Value, Data: tx.Data,
+	})
+	raw, _ := signed.MarshalBinary() // a legacy transaction always encodes
+	return slices.Clip(raw)
+}
+
+// Message returns the transaction as the oracle takes it.
+func (tx *Tx) Message() core.Message {
+	return core.Message{
+		From: tx.From.Address, Nonce: tx.Nonce, To: tx.To, Value: uint256.MustFromBig(tx.Value), GasLimit: tx.Gas, Data: tx.Data,
+	}
+}
