@@ -29,7 +29,7 @@ type Config struct {
 	RPC       []string
 	Sockets   int    // to each endpoint
 	Sync      bool   // use eth_sendRawTransactionSync even on a node that is not Weft
-	FunderKey string // in hex
+	FunderKey string // in hex; empty for the last dev account
 
 	Calls    float64       // eth_calls a second
 	Window   int           // if not zero, the loop is closed: keep this many in flight and ignore the schedule
@@ -57,7 +57,7 @@ type Event struct {
 func Defaults() Config {
 	return Config{
 		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000},
-		Sockets: 4, FunderKey: DevKey, Patience: time.Minute, StateChecks: 100_000, Progress: io.Discard,
+		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, Progress: io.Discard,
 	}
 }
 
@@ -130,12 +130,13 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 
 	expected := plan.Rate*plan.Duration.Seconds() + plan.Attack.Rate*plan.Attack.For.Seconds()
 	tasks, taskCtx := errgroup.WithContext(ctx)
-	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, b.StartAt)
+	start := time.Now().Add(max(time.Until(b.StartAt), 0)) // on the monotonic clock
+	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, start)
 	if err != nil {
 		return nil, err
 	}
 	defer c.stop()
-	c.start, c.position = time.Now().Add(max(time.Until(b.StartAt), 0)), b.position
+	c.position = b.position
 	report.StartUnix = float64(c.start.UnixMilli()) / 1000
 	b.sayf("the load starts at %.3f", report.StartUnix)
 

@@ -17,7 +17,7 @@ const (
 	maxInFlight = 1 << 21
 
 	firstBackoff, longestBackoff = 10 * time.Millisecond, time.Second
-	maxReleased = 64 // of one sender's transactions that waited for a gap to close
+	maxReleased                  = 64 // of one sender's transactions that waited for a gap to close
 	maxReasons                   = 20
 )
 

@@ -153,7 +153,9 @@ func (r *Report) measure(records []record, eventEnd time.Duration) {
 func (r *Report) Print(w io.Writer) {
 	r.printTimeline(w)
 	r.printUsage(w)
-	line := func(label, format string, args ...any) { fmt.Fprintf(w, "%-10s "+format+"\n", append([]any{label}, args...)...) }
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "%-10s "+format+"\n", append([]any{label}, args...)...)
+	}
 	line("load", "%d transactions, %d reverted, %.0f Mgas/s, at most %v ms between receipts", r.Waits.Count, r.Reverted, r.GasPerSecond/1e6, r.LongestGap)
 	if s := r.Split; s != nil {
 		line("split", "by %s, in group %d; the backlog was gone %v ms after the event", s.By, s.Group, s.Backlog)

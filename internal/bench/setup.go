@@ -3,28 +3,29 @@ package bench
 import (
 	"context"
 	"fmt"
-	"math/big"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"weft.dev/weft/internal/bench/pipe"
+	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/workload"
 )
-
-// DevKey is the key of the last of the ten accounts that every dev network funds. It is public.
-const DevKey = "2a871d0798f97d79848a013d4936a73bf4cc922c825d33c1cf7073dff6d409c6"
 
 const setupGasInFlight = 1_000_000_000
 
 // plan lays the load out on accounts that this network has not seen, and has its treasury funded.
 func (b *bench) plan(ctx context.Context) (*workload.Plan, error) {
 	load := b.Load
-	key, err := crypto.HexToECDSA(b.FunderKey)
-	if err != nil {
-		return nil, fmt.Errorf("the funder's key: %w", err)
+	key := cluster.DevKeys()[9]
+	if b.FunderKey != "" {
+		var err error
+		if key, err = crypto.ToECDSA(common.FromHex(b.FunderKey)); err != nil {
+			return nil, fmt.Errorf("the funder's key: %w", err)
+		}
 	}
 	funder := &workload.Account{Address: crypto.PubkeyToAddress(key.PublicKey), Key: [32]byte(crypto.FromECDSA(key))}
 	funds, err := b.node.balance(ctx, funder.Address)
@@ -65,7 +66,7 @@ func (b *bench) fund(ctx context.Context, funder *workload.Account, plan *worklo
 		if balance, err := b.node.balance(ctx, plan.Treasury.Address); err != nil || balance.Cmp(plan.Funding) >= 0 {
 			return err
 		}
-		tx := workload.Tx{From: funder, Nonce: nonce, To: &plan.Treasury.Address, Value: new(big.Int).Set(plan.Funding), Gas: params.TxGas}
+		tx := workload.Tx{From: funder, Nonce: nonce, To: &plan.Treasury.Address, Value: plan.Funding, Gas: params.TxGas}
 		raw := fmt.Sprintf("%#x", tx.Sign(b.node.signer, b.node.gasPrice))
 		if err := b.node.CallContext(ctx, new(string), "eth_sendRawTransaction", raw); err != nil {
 			failure = err

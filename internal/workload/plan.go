@@ -147,7 +147,7 @@ func (c *Config) Check() error {
 	case c.Senders < payers:
 		return fmt.Errorf("a workload needs at least %d senders", payers)
 	case c.Workload == "fill" && c.Fill == nil:
-		return errors.New("fill needs a group to fill")
+		return errors.New("fill needs to know the placement: name the network with --dir or --cluster")
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ type Drawn struct {
 	Previous int           // the Index of the sender's transaction before it, or -1
 	At       time.Duration // when to send it, from the start of the load
 	Attack   bool
-	Only bool // the sender has no other transaction
+	Only     bool // the sender has no other transaction
 }
 
 // Stream draws a plan's load in the order of sending. Every stream of a plan draws the same.

@@ -1,0 +1,193 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/bench"
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/verify"
+	"weft.dev/weft/internal/workload"
+)
+
+// benchFlags is a bench.Config, and the flags that have to be turned into the rest of it.
+type benchFlags struct {
+	bench.Config
+	checkedNetwork
+	asJSON, verify           bool
+	gasPrice                 int64
+	startAt, fillGB          float64
+	fillGroup                int
+	event, target            string
+	faultCommand, healCommand string
+}
+
+func benchCommand() *cobra.Command {
+	b := &benchFlags{Config: bench.Defaults()}
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Load any Ethereum JSON-RPC endpoint, time it, and check every answer",
+		Example: `  weft bench --workload hot-pool --rate 5000 --duration 30s
+  weft bench --dir D --workload hot-pool --duration 30s --split pool --event pause --at 5s --for 10s`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
+	}
+	b.addFlags(cmd)
+	f, load := cmd.Flags(), &b.Load
+	f.SortFlags = false
+	f.StringSliceVar(&b.RPC, "rpc", nil, "endpoints (default: the gateways of --dir or --cluster, else http://127.0.0.1:8545)")
+	f.StringVar(&load.Workload, "workload", load.Workload, strings.Join(workload.Names(), ", "))
+	f.Float64Var(&load.Rate, "rate", load.Rate, "transactions a second")
+	f.DurationVar(&load.Duration, "duration", load.Duration, "how long to send for")
+	f.Uint64Var(&load.Seed, "seed", 0, "decides every account and transaction (default: random)")
+	f.IntVar(&load.Senders, "senders", load.Senders, "how many accounts send")
+	f.IntVar(&load.Contracts, "contracts", load.Contracts, "how many tokens, pools, fee contracts and apps to deploy")
+	f.StringVar(&load.Uniswap, "uniswap", "", "use the real Uniswap V2, from the folder in which npm installed @uniswap/v2-core and v2-periphery")
+	f.Float64Var(&b.Calls, "calls", 0, "eth_calls a second, across the hot pool, its tokens and their fee contract")
+	f.IntVar(&b.Window, "window", 0, "close the loop: send the same transactions as fast as possible, this many at a time")
+	f.BoolVar(&b.asJSON, "json", false, "print the report as JSON, and the rest to standard error")
+
+	f.StringVar(&b.Split, "split", "", "split the waits by touching a group: cold, busiest, token, fee, pool or a number; or pool-only, the contract")
+	f.StringVar(&b.event, "event", "", "pause, kill or wipe the split's group, or --target, on the dev network in --dir")
+	f.StringVar(&b.target, "target", "", "what --event hits instead: host (one of the split's group), leader, all, or a node's name")
+	f.StringVar(&b.faultCommand, "fault-cmd", "", "a shell command to run as the event; $WEFT_GROUP is the split's group")
+	f.StringVar(&b.healCommand, "heal-cmd", "", "a shell command that ends the event")
+	f.StringVar(&load.Attack.Kind, "attack", "", "extra traffic at the hot pool as the event: "+strings.Join(workload.AttackKinds(), ", "))
+	f.Float64Var(&load.Attack.Rate, "attack-rate", 1000, "its transactions a second")
+	f.DurationVar(&b.Event.At, "at", 5*time.Second, "when the event begins")
+	f.DurationVar(&b.Event.For, "for", 10*time.Second, "how long it lasts")
+	f.Float64Var(&b.startAt, "start-at", 0, "start the load at this Unix time, to line it up with something outside")
+	cmd.MarkFlagsMutuallyExclusive("event", "fault-cmd")
+
+	f.Float64Var(&b.fillGB, "fill-gb", 1, "how much state the fill workload adds")
+	f.IntVar(&b.fillGroup, "fill-group", 0, "and to which group")
+
+	f.BoolVar(&b.CheckLive, "check-live", false, "replay during the load, on one more core")
+	f.IntVar(&b.StateChecks, "state-checks", b.StateChecks, "read about this many values back, drawn at random if the load wrote more")
+	f.BoolVar(&b.verify, "verify", true, "with --dir or --cluster, end with weft verify")
+	f.DurationVar(&b.Patience, "patience", b.Patience, "give up on the transactions in flight when no receipt has come for this long")
+	f.IntVar(&b.Sockets, "sockets", b.Sockets, "WebSockets to each endpoint")
+	f.BoolVar(&b.Sync, "sync", false, "on a node that is not Weft, wait in eth_sendRawTransactionSync instead of watching blocks")
+	f.Int64Var(&b.gasPrice, "gas-price", 0, "wei; for a node on which gas is not free, where every sender must then be funded")
+	f.StringVar(&b.FunderKey, "funder-key", "", "the key, in hex, of an account with native value (default: the last dev account)")
+	return cmd
+}
+
+func (b *benchFlags) run(cmd *cobra.Command) error {
+	text := cmd.OutOrStdout()
+	if b.asJSON {
+		text = cmd.ErrOrStderr()
+	}
+	if !cmd.Flags().Changed("seed") {
+		b.Load.Seed = uint64(rand.Uint32())
+	}
+	b.Progress = text
+	if err := b.complete(); err != nil {
+		return err
+	}
+	report, err := bench.Run(cmd.Context(), b.Config)
+	if report == nil {
+		return err
+	}
+	report.Print(text)
+	err = cmp.Or(report.Mismatches.Err(), err)
+
+	var audit *verify.Audit
+	if b.verify && b.path() != "" {
+		var failure error
+		if audit, failure = b.audit(cmd.Context()); failure == nil {
+			printAudit(text, audit)
+			report.Mismatches.Count += audit.Mismatches.Count
+			failure = audit.Err()
+		}
+		err = errors.Join(err, failure)
+	}
+	fmt.Fprintln(text, report.Summary())
+	if b.asJSON {
+		err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+			*bench.Report
+			Verified *verify.Audit `json:"verified,omitempty"`
+		}{report, audit}))
+	}
+	return err
+}
+
+// complete fills in the parts of the configuration that no flag sets directly.
+func (b *benchFlags) complete() error {
+	b.Load.GasPrice = big.NewInt(b.gasPrice)
+	if b.startAt != 0 {
+		b.StartAt = time.UnixMilli(int64(b.startAt * 1000))
+	}
+	if b.Load.Attack.Kind == "" {
+		b.Load.Attack = workload.Attack{}
+	} else {
+		b.Load.Attack.At, b.Load.Attack.For = b.Event.At, b.Event.For
+		b.Split = cmp.Or(b.Split, bench.SplitPoolOnly)
+	}
+	if b.path() != "" {
+		file, err := cluster.Load(b.path())
+		if err != nil {
+			return err
+		}
+		if err := b.completeFrom(file); err != nil {
+			return err
+		}
+	}
+	if len(b.RPC) == 0 {
+		b.RPC = []string{"http://127.0.0.1:8545"}
+	}
+	b.Event.Begin, b.Event.End = shellStep(b.faultCommand), shellStep(b.healCommand)
+	if b.event != "" {
+		return b.devEvent()
+	}
+	return nil
+}
+
+func (b *benchFlags) completeFrom(file *cluster.File) error {
+	b.Nodes = file.Nodes
+	if len(b.RPC) == 0 {
+		for _, gateway := range file.WithRole(cluster.Gateway) {
+			b.RPC = append(b.RPC, "http://"+gateway.RPC)
+		}
+	}
+	if b.Load.Workload != "fill" {
+		return nil
+	}
+	if b.fillGroup < 0 || b.fillGroup >= file.Groups {
+		return fmt.Errorf("--fill-group must be from 0 to %d", file.Groups-1)
+	}
+	b.Load.Fill = func(address common.Address) bool { return int(placement.ByHash(address, file.Groups)) == b.fillGroup }
+	b.Load.Duration = time.Duration(b.fillGB * 1e9 / workload.FillBytesPerTx / b.Load.Rate * float64(time.Second))
+	b.Window, b.StateChecks = cmp.Or(b.Window, 64), min(b.StateChecks, 10_000)
+	return nil
+}
+
+func shellStep(command string) func(context.Context, int) error {
+	if command == "" {
+		return nil
+	}
+	return func(ctx context.Context, group int) error {
+		shell := exec.CommandContext(ctx, "sh", "-c", command)
+		shell.Env = append(os.Environ(), fmt.Sprint("WEFT_GROUP=", group))
+		shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
+		if err := shell.Run(); err != nil {
+			return fmt.Errorf("%s: %w", command, err)
+		}
+		return nil
+	}
+}
+
+func (b *benchFlags) devEvent() error { return errors.New("--event needs the dev network") }
