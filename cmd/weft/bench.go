@@ -27,11 +27,11 @@ import (
 type benchFlags struct {
 	bench.Config
 	checkedNetwork
-	asJSON, verify           bool
-	gasPrice                 int64
-	startAt, fillGB          float64
-	fillGroup                int
-	event, target            string
+	asJSON, verify            bool
+	gasPrice                  int64
+	startAt, fillGB           float64
+	fillGroup                 int
+	event, target             string
 	faultCommand, healCommand string
 }
 

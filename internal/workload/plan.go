@@ -58,6 +58,7 @@ const (
 	owners       = 64 // the first senders; they have smart wallets
 	busyTokens   = 4  // every two of the first tokens have a pool, and those pools come first
 	maxAttackers = 1 << 20
+	gasAllowance = 1e11 // of each account, where gas has a price
 )
 
 var (
@@ -169,10 +170,11 @@ const (
 )
 
 func (p *Plan) fund(helper common.Address) {
-	accounts := p.Accounts[:payers]
+	accounts, each := p.Accounts[:payers], big.NewInt(params.Ether/1000)
 	if p.PaysForGas() {
 		accounts = slices.Concat(p.Accounts, p.deployers, p.attackers)
-		p.Funding.SetInt64(params.Ether) // for the treasury's own gas
+		p.Funding.Mul(p.GasPrice, big.NewInt(gasAllowance)) // the treasury's own
+		each.Add(each, p.Funding)
 	} else if p.NoValue {
 		return
 	}
@@ -181,7 +183,7 @@ func (p *Plan) fund(helper common.Address) {
 		for i := range chunk {
 			addresses[i] = chunk[i].Address
 		}
-		value := new(big.Int).Mul(big.NewInt(int64(len(chunk))), big.NewInt(params.Ether/1000))
+		value := new(big.Int).Mul(big.NewInt(int64(len(chunk))), each)
 		p.Funding.Add(p.Funding, value)
 		p.Setup[stageFund] = append(p.Setup[stageFund], Tx{
 			From: p.Treasury, Nonce: uint64(1 + len(p.Setup[stageFund])), To: &helper,
