@@ -9,7 +9,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zd44b10b1limitArrays = 1048576
+	zd44b10b1limitArrays = 4194304
 	zd44b10b1limitMaps   = 1024
 )
 

@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	za60609bdlimitArrays = 1048576
+	za60609bdlimitArrays = 4194304
 	za60609bdlimitMaps   = 65536
 )
 

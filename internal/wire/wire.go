@@ -69,12 +69,37 @@ type Method[Request, Reply any] struct {
 
 var methodNames [256]string
 
+// A Body is any request or reply.
+type Body interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// Bodies has a constructor for the request and the reply of every method
+// defined, so that no decoder can be added without being fuzzed.
+var Bodies []func() Body
+
+// Decode fills body from bytes that may be hostile. Generated decoders allocate
+// whatever a header announces, so it first checks that all of that is there.
+func Decode(b []byte, body msgp.Unmarshaler) error {
+	rest, err := msgp.Skip(b)
+	if err != nil {
+		return err
+	}
+	if len(rest) > 0 {
+		return fmt.Errorf("%d bytes follow the message", len(rest))
+	}
+	_, err = body.UnmarshalMsg(b)
+	return err
+}
+
 // Define declares a method that only the given roles may call.
-func Define[Request, Reply any, _ Message[Request], _ Message[Reply]](id byte, name string, callers ...cluster.Role) *Method[Request, Reply] {
+func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, name string, callers ...cluster.Role) *Method[Request, Reply] {
 	if id == pingMethod || methodNames[id] != "" {
 		panic(fmt.Sprintf("wire: method id %d of %s is taken", id, name))
 	}
 	methodNames[id] = name
+	Bodies = append(Bodies, func() Body { return Q(new(Request)) }, func() Body { return R(new(Reply)) })
 	return &Method[Request, Reply]{id, name, callers}
 }
 
@@ -87,7 +112,7 @@ func (m *Method[Request, Reply]) Go(p *Peer, request *Request, done func(*Reply,
 			return
 		}
 		reply := new(Reply)
-		if _, err := any(reply).(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
+		if err := Decode(body, any(reply).(msgp.Unmarshaler)); err != nil {
 			done(nil, Errorf(Failed, "%s: malformed reply from %s: %v", m.name, p.Name, err))
 			return
 		}
@@ -133,7 +158,7 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 			return
 		}
 		request := new(Request)
-		if _, err := any(request).(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
+		if err := Decode(body, any(request).(msgp.Unmarshaler)); err != nil {
 			c.reply(id, nil, Errorf(Invalid, "%s: malformed request: %v", m.name, err))
 			return
 		}
