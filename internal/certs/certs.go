@@ -39,18 +39,17 @@ func Beside(clusterFile string) string { return filepath.Join(filepath.Dir(clust
 func Files(name string) []string { return []string{authority + ".crt", name + ".crt", name + ".key"} }
 
 // Make fills dir with whatever it lacks of the authority's, the operator's and
-// the nodes' certificates, and returns how many it made. It replaces none.
-func Make(dir string, nodes []cluster.Node) (made int, err error) {
+// the nodes' certificates. It replaces none.
+func Make(dir string, nodes []cluster.Node) (err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return 0, err
+		return err
 	}
 	if !exists(dir, authority) {
 		ca := template(pkix.Name{CommonName: "Weft " + rand.Text()})
 		ca.IsCA, ca.BasicConstraintsValid, ca.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := issue(dir, authority, ca, nil); err != nil {
-			return 0, err
+			return err
 		}
-		made++
 	}
 	var ca tls.Certificate
 	for _, n := range append([]cluster.Node{{Name: Operator, Role: cluster.Operator}}, nodes...) {
@@ -59,18 +58,17 @@ func Make(dir string, nodes []cluster.Node) (made int, err error) {
 		}
 		if ca.Leaf == nil {
 			if ca, err = loadPair(dir, authority); err != nil {
-				return made, fmt.Errorf("signing for %s needs the authority's key: %w", n.Name, err)
+				return fmt.Errorf("signing for %s needs the authority's key: %w", n.Name, err)
 			}
 		}
 		leaf := template(pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{string(n.Role)}})
 		leaf.DNSNames, leaf.KeyUsage = []string{n.Name}, x509.KeyUsageDigitalSignature
 		leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 		if err := issue(dir, n.Name, leaf, &ca); err != nil {
-			return made, err
+			return err
 		}
-		made++
 	}
-	return made, nil
+	return nil
 }
 
 // Load returns the named node's configuration, for serving and for calling alike.

@@ -142,3 +142,12 @@ func (n Node) Machine() string {
 	host, _, _ := net.SplitHostPort(n.Addr)
 	return host
 }
+
+// URLs returns each gateway's JSON-RPC endpoint.
+func (f *File) URLs() []string {
+	var urls []string
+	for _, n := range f.WithRole(Gateway) {
+		urls = append(urls, "http://"+n.RPC)
+	}
+	return urls
+}

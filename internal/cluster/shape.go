@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"math"
 
 	"weft.dev/weft/internal/entry"
 )
@@ -33,4 +34,37 @@ func (s Shape) Nodes() []Node {
 		}
 	}
 	return nodes
+}
+
+// Shape counts the file's nodes. Replicas is that of group 0.
+func (f *File) Shape() Shape {
+	s := Shape{Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)), Groups: f.Groups}
+	for _, n := range f.WithRole(Host) {
+		if n.Group == 0 {
+			s.Replicas++
+		}
+	}
+	return s
+}
+
+// Validate rejects counts that make no network.
+func (s Shape) Validate() error {
+	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || s.Relays < 0 || s.Groups > math.MaxUint16 {
+		return fmt.Errorf("cannot make a network of %v: it needs a sequencer, a gateway, and 1 to %d groups of at least one host", s, math.MaxUint16)
+	}
+	return nil
+}
+
+func (s Shape) String() string {
+	count := func(n int, thing string) string {
+		if n != 1 {
+			thing += "s"
+		}
+		return fmt.Sprint(n, " ", thing)
+	}
+	text := count(s.Sequencers, "sequencer")
+	if s.Relays != 0 {
+		text += ", " + count(s.Relays, "relay")
+	}
+	return fmt.Sprintf("%s, %s of %s and %s", text, count(s.Groups, "group"), count(s.Replicas, "host"), count(s.Gateways, "gateway"))
 }

@@ -41,6 +41,7 @@ func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
+	shareCores(self, file)
 	paceCollector(self.Role)
 	return Serve(ctx, Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}, role)
 }

@@ -62,8 +62,7 @@ func New(t testing.TB, shape cluster.Shape) *Cluster {
 	})
 	c.must(reserved.Assign(c.File.Nodes))
 	c.must(c.File.Save(c.Path))
-	_, err := certs.Make(certs.Beside(c.Path), c.File.Nodes)
-	c.must(err)
+	c.must(certs.Make(certs.Beside(c.Path), c.File.Nodes))
 	return c
 }
 

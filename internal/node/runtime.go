@@ -49,3 +49,19 @@ func paceCollector(role cluster.Role) {
 func afterEachCollection(f func()) {
 	runtime.AddCleanup(new([64]byte), func(f func()) { f(); afterEachCollection(f) }, f)
 }
+
+// shareCores limits a host that shares its machine with others. Every core that
+// it may use costs memory and wakes to look for work, yet a hot group needs more
+// than an equal share. Setting GOMAXPROCS turns this off.
+func shareCores(self cluster.Node, file *cluster.File) {
+	if self.Role != cluster.Host || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	cores, hosts := runtime.GOMAXPROCS(0), 0
+	for _, n := range file.WithRole(cluster.Host) {
+		if n.Machine() == self.Machine() {
+			hosts++
+		}
+	}
+	runtime.GOMAXPROCS(min(cores, max(2, 4*cores/hosts)))
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/devnet"
+)
+
+const defaultDevDir = ".weft"
+
+func devCommand() *cobra.Command {
+	config := devnet.Config{Shape: devnet.DefaultShape, OnCrash: reportCrash}
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole network on this machine",
+		Long:  "Run a whole network on loopback, each node a process of its own.\nCtrl-C stops it; starting it again resumes it.",
+		Args:  cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	cmd.PersistentFlags().StringVar(&config.Dir, "dir", defaultDevDir, "the network's folder")
+	shapeFlags(cmd, &config.Shape)
+	flags.IntVar(&config.Port, "port", 8545, "the first gateway's port, for HTTP and WebSocket; the others follow (0: any)")
+	retentionFlag(cmd, &config.Retention)
+	cmd.AddCommand(controlCommands(&config.Dir)...)
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := config.Shape.Validate(); err != nil {
+			return err
+		}
+		if _, err := os.Stat(devnet.ClusterFile(config.Dir)); err == nil {
+			// A resumed network keeps what it had, unless a flag says otherwise.
+			s := &config.Shape
+			for name, value := range map[string]*int{
+				"groups": &s.Groups, "replicas": &s.Replicas, "sequencers": &s.Sequencers,
+				"relays": &s.Relays, "gateways": &s.Gateways, "port": &config.Port,
+			} {
+				if !flags.Changed(name) {
+					*value = 0
+				}
+			}
+			if !flags.Changed("retention") {
+				config.Retention = 0
+			}
+		}
+		return runDev(cmd.Context(), config)
+	}
+	return cmd
+}
+
+func shapeFlags(cmd *cobra.Command, shape *cluster.Shape) {
+	flags := cmd.Flags()
+	flags.IntVar(&shape.Groups, "groups", shape.Groups, "groups of hosts")
+	flags.IntVar(&shape.Replicas, "replicas", shape.Replicas, "hosts in each group")
+	flags.IntVar(&shape.Sequencers, "sequencers", shape.Sequencers, "sequencers")
+	flags.IntVar(&shape.Relays, "relays", shape.Relays, "relays, besides the one in each sequencer")
+	flags.IntVar(&shape.Gateways, "gateways", shape.Gateways, "gateways")
+}
+
+func retentionFlag(cmd *cobra.Command, retention *time.Duration) {
+	cmd.Flags().DurationVar(retention, "retention", cluster.DefaultRetentionSeconds*time.Second, "how long the log, receipts and old state are kept at least")
+}
+
+func runDev(ctx context.Context, config devnet.Config) error {
+	n, err := devnet.Launch(config)
+	if err != nil {
+		return err
+	}
+	defer n.Stop()
+	fmt.Printf("Starting %v in %s\n", n.File.Shape(), config.Dir)
+	if err := awaitReady(ctx, n.Control); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	} else if err == nil {
+		welcome(n, config.Dir)
+	}
+	<-ctx.Done()
+	fmt.Println("\nStopping. The same command resumes this network.")
+	return nil
+}
+
+func welcome(n *devnet.Network, dir string) {
+	url := n.URLs()[0]
+	fmt.Printf("\nFunded accounts (%d ETH each; everybody knows these keys)\n", cluster.DevEther)
+	for _, key := range cluster.DevKeys() {
+		fmt.Printf("  %s  0x%x\n", crypto.PubkeyToAddress(key.PublicKey), crypto.FromECDSA(key))
+	}
+	fmt.Printf("  Mnemonic: %s\n\n", cluster.DevMnemonic)
+	fmt.Printf("JSON-RPC  %s  (WebSocket on the same port)\n", strings.Join(n.URLs(), " "))
+	fmt.Printf("Chain ID  %d\nConsole   %s\nLogs      %s/logs\n\n", n.File.ChainID, url, dir)
+
+	weft, where := os.Args[0], ""
+	if strings.Contains(weft, "go-build") {
+		weft = "go run ./cmd/weft"
+	}
+	if dir != defaultDevDir {
+		where = " --dir " + dir
+	}
+	fmt.Println("Try, in another terminal")
+	fmt.Printf("  cast block-number --rpc-url %s\n", url)
+	fmt.Printf("  %s bench --rpc %s --workload steady --rate 500 --duration 10s\n", weft, url)
+	fmt.Printf("  %s dev pause group:0%s    (then resume; also kill, wipe, start)\n", weft, where)
+	fmt.Printf("  %s status%s\n\nReady. Ctrl-C stops every process.\n", weft, where)
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/launch"
+)
+
+func upCommand() *cobra.Command {
+	config := launch.Config{OnCrash: reportCrash}
+	cmd := &cobra.Command{
+		Use:   "up --cluster FILE --machine NAME --dir FOLDER",
+		Short: "Run all of one machine's nodes, without systemd",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			launcher, err := launch.Lock(config)
+			if err != nil {
+				return err
+			}
+			defer launcher.Stop()
+			control, err := launcher.Start()
+			if err != nil {
+				return err
+			}
+			// One node's trouble is no reason to stop the machine's others.
+			if err := awaitReady(cmd.Context(), control); err == nil {
+				fmt.Printf("Ready: every node on %s.\n", config.Machine)
+			} else if cmd.Context().Err() == nil {
+				fmt.Fprintln(os.Stderr, err)
+			}
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
+	clusterFlag(cmd, &config.ClusterFile)
+	requiredFlag(cmd, &config.Machine, "machine", "this machine, as the cluster file's addresses name it")
+	cmd.PersistentFlags().StringVar(&config.Dir, "dir", "/var/lib/weft", "the folder for the nodes' data and logs")
+	cmd.AddCommand(controlCommands(&config.Dir)...)
+	return cmd
+}
+
+// awaitReady waits for every node, saying now and then what it waits for.
+func awaitReady(ctx context.Context, control *launch.Control) error {
+	for {
+		round, cancel := context.WithTimeout(ctx, 10*time.Second)
+		err := control.WaitReady(round, launch.All)
+		cancel()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		fmt.Println("Still waiting:", err)
+	}
+}
+
+func reportCrash(p launch.Process) {
+	fmt.Fprintf(os.Stderr, "%s has ended (%s) and stays down until it is started; see %s\n", p.Name, p.Exit, p.Log)
+}
+
+// controlCommands are the subcommands that act on a launcher's nodes.
+func controlCommands(dir *string) []*cobra.Command {
+	var commands []*cobra.Command
+	for action, short := range map[launch.Action]string{
+		launch.Status: "List the nodes' processes",
+		launch.Kill:   "Kill nodes at once, as a crash would",
+		launch.Pause:  "Freeze nodes",
+		launch.Resume: "Wake frozen nodes",
+		launch.Wipe:   "Kill nodes and delete their data",
+		launch.Start:  "Start nodes that are down",
+	} {
+		cmd := &cobra.Command{
+			Use:   string(action) + " TARGET...",
+			Short: short,
+			Long:  short + ".\nA target is a node's name, group:N, role:ROLE, leader or all.",
+			Args:  cobra.MinimumNArgs(1),
+		}
+		if action == launch.Status {
+			cmd.Use, cmd.Args = "status [TARGET...]", cobra.ArbitraryArgs
+		}
+		asJSON := cmd.Flags().Bool("json", false, "print an array of {name, role, group, pid, dir, state, …}")
+		cmd.RunE = func(cmd *cobra.Command, targets []string) error {
+			control, err := launch.Attach(*dir)
+			if err != nil {
+				return err
+			}
+			if len(targets) == 0 {
+				targets = []string{launch.All}
+			}
+			var all []launch.Process
+			for _, target := range targets {
+				processes, err := control.Do(cmd.Context(), action, target)
+				if err != nil {
+					return err
+				}
+				all = append(all, processes...)
+			}
+			if *asJSON {
+				return printJSON(all)
+			}
+			return printProcesses(all)
+		}
+		commands = append(commands, cmd)
+	}
+	return commands
+}
+
+func printJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func printProcesses(processes []launch.Process) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tSTATE\tPID\tOPS\tDIR")
+	for _, p := range processes {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", p.Name, p.State, p.PID, p.Ops, p.Dir)
+	}
+	return table.Flush()
+}
