@@ -10,9 +10,12 @@ import (
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/deploy"
 	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/relay"
 )
 
-var roles = map[cluster.Role]node.Role{}
+var roles = map[cluster.Role]node.Role{
+	cluster.Relay: relay.Run,
+}
 
 func runCommand() *cobra.Command {
 	var clusterFile, name, dir string
