@@ -40,6 +40,7 @@ type File struct {
 	Groups int `json:"groups"`
 	// RetentionSeconds is how long the log, receipts and old versions are kept at least.
 	RetentionSeconds int                        `json:"retentionSeconds"`
+	Limits           Limits                     `json:"limits,omitzero"`
 	Nodes            []Node                     `json:"nodes"`
 	Genesis          map[common.Address]Account `json:"genesis"`
 }

@@ -1,0 +1,38 @@
+package cluster
+
+import "cmp"
+
+// Limits bound what clients may ask of each gateway. Gas is free, so nothing
+// else does. A zero takes the default, except for the rates, where it means no limit.
+type Limits struct {
+	RequestBytes  int `json:"requestBytes,omitempty"` // one HTTP body or WebSocket message
+	ReplyBytes    int `json:"replyBytes,omitempty"`   // all the replies to one request
+	BatchCalls    int `json:"batchCalls,omitempty"`
+	Connections   int `json:"connections,omitempty"`
+	Subscriptions int `json:"subscriptions,omitempty"` // and as many filters
+	// Sends and Reads bound the calls in flight, and HeldBytes their total size.
+	Sends     int `json:"sends,omitempty"`
+	Reads     int `json:"reads,omitempty"`
+	HeldBytes int `json:"heldBytes,omitempty"`
+	// CallGas bounds eth_call and its like. Transactions have the protocol's own limit.
+	CallGas uint64 `json:"callGas,omitempty"`
+	// CallsPerSecond is the rate of each client address that shows no key.
+	CallsPerSecond float64 `json:"callsPerSecond,omitempty"`
+	// Keys maps the SHA-256 of each API key, in hex, to its calls a second.
+	Keys       map[string]float64 `json:"keys,omitempty"`
+	RequireKey bool               `json:"requireKey,omitempty"`
+}
+
+// WithDefaults returns the limits that are in force.
+func (l Limits) WithDefaults() Limits {
+	l.RequestBytes = cmp.Or(l.RequestBytes, 5<<20)
+	l.ReplyBytes = cmp.Or(l.ReplyBytes, 64<<20)
+	l.BatchCalls = cmp.Or(l.BatchCalls, 1000)
+	l.Connections = cmp.Or(l.Connections, 20_000)
+	l.Subscriptions = cmp.Or(l.Subscriptions, 4096)
+	l.Sends = cmp.Or(l.Sends, 150_000) // a group's pause holds many
+	l.Reads = cmp.Or(l.Reads, 8192)
+	l.HeldBytes = cmp.Or(l.HeldBytes, 512<<20)
+	l.CallGas = cmp.Or(l.CallGas, 50_000_000)
+	return l
+}

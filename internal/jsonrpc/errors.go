@@ -1,0 +1,58 @@
+package jsonrpc
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// Error codes of JSON-RPC 2.0 and EIP-1474.
+const (
+	ParseError     = -32700
+	InvalidRequest = -32600
+	NoSuchMethod   = -32601
+	InvalidParams  = -32602
+	Internal       = -32603
+	Failed         = -32000 // any error without a code of its own
+	LimitExceeded  = -32005
+)
+
+// An Error is a failure as the client sees it.
+type Error struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+	Data    any    `json:"data,omitempty"`
+}
+
+// Errorf returns an Error without data.
+func Errorf(code int, format string, args ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// ErrorCode implements rpc.Error.
+func (e *Error) ErrorCode() int { return e.Code }
+
+// ErrorData implements rpc.DataError.
+func (e *Error) ErrorData() any { return e.Data }
+
+const nullID = "null"
+
+// appendReply starts a reply, up to the value of its last member.
+func appendReply(b []byte, id, member string) []byte {
+	b = append(append(b, `{"jsonrpc":"2.0","id":`...), id...)
+	return append(append(append(b, `,"`...), member...), `":`...)
+}
+
+func appendFailure(b []byte, id string, err error) []byte {
+	failure, ok := errors.AsType[*Error](err)
+	if !ok {
+		failure = &Error{Code: Failed, Message: err.Error()}
+	}
+	encoded, err := json.Marshal(failure)
+	if err != nil {
+		return appendFailure(b, id, err)
+	}
+	return append(append(appendReply(b, id, "error"), encoded...), '}')
+}

@@ -1,0 +1,244 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/gjson"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// readTimeout outlasts a change of leader and a group's short pause.
+	readTimeout = 30 * time.Second
+	// readsAtOnce is how many of a batch's reads run together.
+	readsAtOnce = 32
+	// maxDepth bounds the nesting of a request, which validation follows by recursion.
+	maxDepth = 64
+	// maxParams is more than any method takes.
+	maxParams = 8
+)
+
+// An exchange is one request and its reply.
+type exchange struct {
+	*Server
+	from   *client
+	socket *socket // nil over HTTP
+
+	turns      *semaphore.Weighted // for a batch's reads
+	replyBytes atomic.Int64
+	answered   chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
+}
+
+// A call is one well-formed element of a request.
+type call struct {
+	raw    string
+	id     string // as JSON; empty in a notification, which gets no reply
+	method string
+	params gjson.Result
+}
+
+var replies = sync.Pool{New: func() any { return new([]byte) }}
+
+// answer runs a request and calls deliver once, with a reply that it must not keep.
+func (e *exchange) answer(ctx context.Context, request []byte, deliver func(reply []byte)) {
+	if tooDeep(request) || !gjson.ValidBytes(request) {
+		deliver(appendFailure(nil, nullID, Errorf(ParseError, "parse error")))
+		return
+	}
+	if e.socket != nil {
+		e.answered = make(chan struct{})
+		defer close(e.answered)
+	}
+	parsed := gjson.ParseBytes(request)
+	if parsed.IsArray() {
+		deliver(e.batch(ctx, parsed))
+		return
+	}
+	buffer := replies.Get().(*[]byte)
+	reply := e.run(ctx, parsed, (*buffer)[:0])
+	deliver(reply)
+	if cap(reply) <= 64<<10 {
+		*buffer = reply
+		replies.Put(buffer)
+	}
+}
+
+func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
+	elements := first(batch, e.limits.BatchCalls+1)
+	if len(elements) == 0 {
+		return appendFailure(nil, nullID, Errorf(InvalidRequest, "empty batch"))
+	}
+	if len(elements) > e.limits.BatchCalls {
+		e.limited.WithLabelValues("batch size").Inc()
+		return appendFailure(nil, nullID, Errorf(InvalidRequest, "batch too large: at most %d calls; none ran", e.limits.BatchCalls))
+	}
+	e.turns = semaphore.NewWeighted(readsAtOnce)
+	answers := make([][]byte, len(elements))
+	var running sync.WaitGroup
+	for i, element := range elements {
+		running.Go(func() { answers[i] = e.run(ctx, element, nil) })
+	}
+	running.Wait()
+	var reply []byte
+	for _, answer := range answers {
+		if len(answer) > 0 {
+			reply = append(append(reply, ','), answer...)
+		}
+	}
+	if reply == nil {
+		return nil
+	}
+	reply[0] = '['
+	return append(reply, ']')
+}
+
+// run answers one call in the empty buffer b.
+func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []byte {
+	c, err := parseCall(element)
+	if err != nil {
+		return appendFailure(b, c.id, err)
+	}
+	reply, err := e.dispatch(ctx, &c, b)
+	switch {
+	case c.id == "":
+		return b
+	case err != nil:
+		return appendFailure(b, c.id, err)
+	}
+	return reply
+}
+
+func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byte, err error) {
+	defer func() {
+		if crash := recover(); crash != nil { // one client's input must not end everyone's calls
+			e.log.Error("a call crashed", "method", c.method, "panic", crash, "stack", string(debug.Stack()))
+			err = Errorf(Internal, "method handler crashed")
+		}
+	}()
+	if !e.from.Allow() {
+		return nil, e.exceeded("rate")
+	}
+	if send := e.api.Sends[c.method]; send != nil {
+		if !e.sends.TryAcquire(1) {
+			return nil, e.exceeded("sends in flight")
+		}
+		defer e.sends.Release(1)
+		e.calls.WithLabelValues("send").Inc()
+		reply, err = send(ctx, first(c.params, maxParams), appendReply(b, c.id, "result"))
+		return append(reply, '}'), err
+	}
+	if e.turns != nil {
+		if err := e.turns.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer e.turns.Release(1)
+	}
+	if !e.reads.TryAcquire(1) {
+		return nil, e.exceeded("reads in flight")
+	}
+	defer e.reads.Release(1)
+	e.calls.WithLabelValues("read").Inc()
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if c.method == "eth_subscribe" || c.method == "eth_unsubscribe" {
+		reply, err = e.subscription(ctx, c, appendReply(b, c.id, "result"))
+		return append(reply, '}'), err
+	}
+	return e.read(ctx, c, b)
+}
+
+// read has go-ethereum's server answer a call, as if it were a request of its own.
+func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) {
+	if e.replyBytes.Load() <= int64(e.limits.ReplyBytes) {
+		request := &http.Request{
+			Method:        http.MethodPost,
+			URL:           &url.URL{},
+			Header:        http.Header{"Content-Type": {"application/json"}},
+			Body:          io.NopCloser(strings.NewReader(c.raw)),
+			ContentLength: int64(len(c.raw)),
+		}
+		reply := recorder{bytes.NewBuffer(b)}
+		e.api.Reads.ServeHTTP(reply, request.WithContext(ctx))
+		if e.replyBytes.Add(int64(reply.Len())) <= int64(e.limits.ReplyBytes) {
+			return bytes.TrimSpace(reply.Bytes()), nil
+		}
+	}
+	e.limited.WithLabelValues("reply size").Inc()
+	return nil, Errorf(LimitExceeded, "response too large: at most %d bytes", e.limits.ReplyBytes)
+}
+
+// A recorder is an http.ResponseWriter that keeps the body.
+type recorder struct{ *bytes.Buffer }
+
+func (recorder) Header() http.Header { return http.Header{} }
+func (recorder) WriteHeader(int)     {}
+
+// parseCall returns an id for the reply even if it fails.
+func parseCall(element gjson.Result) (call, error) {
+	c := call{raw: element.Raw}
+	var version string
+	if element.IsObject() {
+		element.ForEach(func(name, value gjson.Result) bool {
+			switch name.Str {
+			case "jsonrpc":
+				version = value.Str
+			case "id":
+				c.id = value.Raw
+			case "method":
+				c.method = value.Str
+			case "params":
+				c.params = value
+			}
+			return true
+		})
+	}
+	structured := strings.HasPrefix(c.id, "{") || strings.HasPrefix(c.id, "[")
+	if version != "2.0" || c.method == "" || structured {
+		if c.id == "" || structured {
+			c.id = nullID
+		}
+		return c, Errorf(InvalidRequest, "invalid request")
+	}
+	return c, nil
+}
+
+// first returns up to n of an array's elements, and nothing for any other value.
+func first(array gjson.Result, n int) (elements []gjson.Result) {
+	if array.IsArray() {
+		array.ForEach(func(_, element gjson.Result) bool {
+			elements = append(elements, element)
+			return len(elements) < n
+		})
+	}
+	return elements
+}
+
+func tooDeep(request []byte) bool {
+	if bytes.Count(request, []byte("["))+bytes.Count(request, []byte("{")) <= maxDepth {
+		return false
+	}
+	depth, quoted := 0, false
+	for i := 0; i < len(request) && depth <= maxDepth; i++ {
+		switch c := request[i]; {
+		case c == '"':
+			quoted = !quoted
+		case quoted && c == '\\':
+			i++
+		case quoted:
+		case c == '[' || c == '{':
+			depth++
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return depth > maxDepth
+}
