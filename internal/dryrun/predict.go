@@ -36,12 +36,6 @@ type Prediction struct {
 // Predict finds the claims that the transactions need if they run in this order
 // with nothing in between, until their costs add up to the budget.
 func (v *View) Predict(ctx context.Context, batch []*Prediction, budget time.Duration) error {
-	for _, p := range batch {
-		// The sender's own "has sent" needs no witness: it is 0 until this very transaction.
-		if p.Message.Nonce == 0 {
-			v.known[entry.Key{Address: p.Message.From, Kind: entry.Nonce}] = entry.Witness{AsOf: entry.Forever}
-		}
-	}
 	for round := 0; ; round++ {
 		v.startRound()
 		state := &inOrder{base: guessing{v}}
@@ -86,6 +80,7 @@ func (v *View) runBatch(batch []*Prediction, state *inOrder, round int, budget t
 			continue
 		}
 		v.startRun(round, p.Message.Data)
+		state.message = p.Message
 		v.run(p, state)
 		p.guesses, budget = len(v.guesses), budget-p.Cost
 		for _, r := range p.results {
@@ -150,7 +145,7 @@ func (v *View) claims(p *Prediction) entry.Claims {
 	}
 	claims = Union(claims, p.Also)
 	for i := range claims {
-		if c := &claims[i]; c.Kind == entry.Logs {
+		if c := &claims[i]; c.Kind == entry.Logs || isFirstSend(p.Message, &c.Key) {
 			c.Witness = entry.Witness{AsOf: entry.Forever}
 		} else {
 			c.Witness = v.known[c.Key]
@@ -207,15 +202,26 @@ func Union(claims, more entry.Claims) entry.Claims {
 // inOrder lays the writes of a batch's earlier transactions over a state.
 type inOrder struct {
 	base    evm.State
+	message *evm.Message // the one that is running
 	written map[entry.Key]common.Hash
 	code    map[common.Hash][]byte
 }
 
 func (s *inOrder) Get(k entry.Key) (common.Hash, bool) {
-	if value, ok := s.written[k]; ok {
-		return value, true
+	if isFirstSend(s.message, &k) {
+		return common.Hash{}, true
 	}
-	return s.base.Get(k)
+	value, ok := s.base.Get(k) // even if it was written, the claim will need a witness
+	if written, found := s.written[k]; found {
+		value = written
+	}
+	return value, ok
+}
+
+// isFirstSend reports whether k is the "has sent" of a sender's first transaction.
+// That needs no witness, and so no home group: it is 0 until this very transaction.
+func isFirstSend(m *evm.Message, k *entry.Key) bool {
+	return m.Nonce == 0 && k.Kind == entry.Nonce && k.Address == m.From
 }
 
 func (s *inOrder) Code(address common.Address, hash common.Hash) ([]byte, bool) {

@@ -108,6 +108,7 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, reply *Reply,
 	q.open &^= 1 << i
 	switch wire.CodeOf(err) {
 	case 0:
+		q.members[i].failing.Store(false)
 		for j, m := range q.members {
 			if earlier&q.open&(1<<j) != 0 {
 				m.blame() // it had a head start and still lost
@@ -121,6 +122,7 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, reply *Reply,
 		q.pruned = err
 	default:
 		q.members[i].blame()
+		q.members[i].failing.Store(true)
 	}
 	q.failed, q.failure = q.failed|1<<i, err
 	q.mu.Unlock()

@@ -25,6 +25,7 @@ type Member struct {
 	cluster.Node
 	Peer         *wire.Peer
 	suspectUntil atomic.Int64 // on the clock of now
+	failing      atomic.Bool  // its last answer was an error
 }
 
 var started = time.Now()

@@ -17,7 +17,7 @@ const silence = 50 * time.Millisecond
 func Silent(members []*Member) bool {
 	alive := make(chan bool, len(members))
 	for _, m := range members {
-		if m.Suspect() {
+		if m.Suspect() && m.failing.Load() {
 			alive <- false
 		} else {
 			m.Peer.Ping(func(err error) { alive <- err == nil })

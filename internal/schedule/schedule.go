@@ -36,7 +36,9 @@ func (t *Task) Awaited() bool { return len(t.slot.waiters) > 0 }
 type Need struct {
 	Position entry.Position
 	Group    entry.Group    // a participant that keeps the wanted part
-	Since    entry.Position // recomputing may need that group's entries after here
+	// Since is before Position. If it is far before, a task that is itself being
+	// recomputed has the need, and may well need more of the entries in between.
+	Since entry.Position
 }
 
 // A slot is all that is known or wanted about one position.
@@ -154,9 +156,12 @@ func (g *Graph) start(t *Task) {
 	t.Inputs = make([]common.Hash, len(e.Claims))
 	for i := range e.Claims {
 		c := &e.Claims[i]
-		if c.Writer == 0 {
+		switch {
+		case c.Writer == 0:
 			t.Inputs[i] = c.Value
-		} else if t.Depth == 0 || !g.fromPublished(t, i) {
+		case t.Depth == 0:
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Writer - 1})
+		case !g.fromPublished(t, i):
 			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.AsOf})
 		}
 	}

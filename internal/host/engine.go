@@ -1,0 +1,303 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/execute"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/schedule"
+	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// storeEvery gathers writes, so that a busy key reaches the disk once for many entries.
+	storeEvery = 50 * time.Millisecond
+	// forgetEvery is how long, at least, whole outcomes stay in memory for others to ask for.
+	forgetEvery = 500 * time.Millisecond
+	// maxWait bounds how long a caller is kept waiting for a position.
+	maxWait        = time.Second
+	codeCacheBytes = 64 << 20
+)
+
+// An engine drives a schedule.Graph with sockets, cores and a store.
+type engine struct {
+	*host
+	ctx       context.Context
+	loops     *errgroup.Group
+	store     *store.Store
+	code      *lru.SizeConstrainedCache[common.Hash, []byte]
+	executors sync.Pool
+	follower  follower
+	rescuer   rescuer
+	unstored  signal
+
+	mu       sync.Mutex
+	graph    *schedule.Graph
+	watchers map[entry.Position][]watcher
+	advanced chan struct{} // closed when the mark or the store moves; nil if nobody waits
+}
+
+// A watcher waits for an outcome. It is told nil if that takes too long.
+type watcher struct {
+	since time.Time
+	tell  func(*entry.Outcome)
+}
+
+// A signal wakes one goroutine, and never blocks.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
+	stored, _ := s.Position()
+	e := &engine{
+		host: h, store: s,
+		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
+		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1)},
+		unstored: make(signal, 1),
+		graph:    schedule.New(h.env.Self.Group, stored),
+		watchers: map[entry.Position][]watcher{},
+	}
+	e.loops, e.ctx = errgroup.WithContext(ctx)
+	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
+	return e
+}
+
+// run returns the first failure: the context's, the store's, or wire.Pruned if
+// the log no longer reaches back to the store.
+func (e *engine) run() error {
+	e.loops.Go(e.followLog)
+	e.loops.Go(e.fetchMarks)
+	e.loops.Go(e.storeResults)
+	e.loops.Go(e.forget)
+	defer e.dismissWatchers(0)
+	return e.loops.Wait()
+}
+
+// change applies f to the graph, and starts whatever work that uncovers.
+func (e *engine) change(f func()) {
+	e.mu.Lock()
+	f()
+	ready, needs := e.graph.Ready(nil), e.graph.Needs()
+	e.mu.Unlock()
+	for _, need := range needs {
+		e.ask(need)
+	}
+	for _, t := range ready {
+		go e.execute(t)
+	}
+}
+
+// message decodes a transaction ahead of its turn. The gateway has checked it.
+func message(en *entry.Entry) *evm.Message {
+	tx, err := evm.Decode(en.Raw, en.Sender)
+	if err != nil {
+		return nil
+	}
+	return &tx.Message
+}
+
+// execute runs a task, and goes on with one that it made ready: a busy pool's
+// chain of swaps stays on one goroutine, with no hand-off between them.
+func (e *engine) execute(t *schedule.Task) {
+	x := e.executors.Get().(*execute.Executor)
+	defer e.executors.Put(x)
+	var ready []*schedule.Task
+	for library := e.library; t != nil; {
+		outcome := x.Run(t, t.Data.(*evm.Message), library)
+		if outcome == nil {
+			return // the engine has stopped
+		}
+		for _, code := range outcome.Code {
+			e.code.Add(crypto.Keccak256Hash(code), code)
+		}
+		if t.Depth == 0 {
+			e.metrics.executed[outcome.Verdict].Inc()
+		} else {
+			e.metrics.recomputed.Inc()
+			e.metrics.recomputeDepth.Observe(float64(t.Depth))
+		}
+
+		e.mu.Lock()
+		e.graph.Finish(t, outcome)
+		ready = e.graph.Ready(ready[:0])
+		watchers := e.watchers[outcome.Position]
+		delete(e.watchers, outcome.Position)
+		t = nil
+		for _, r := range ready {
+			if t == nil || r.Awaited() && !t.Awaited() {
+				t = r
+			}
+		}
+		e.mu.Unlock()
+
+		for _, r := range ready {
+			if r != t {
+				go e.execute(r)
+			}
+		}
+		for _, w := range watchers {
+			w.tell(outcome)
+		}
+		e.unstored.raise()
+	}
+}
+
+// library finds code that an entry's witness names. The log has all of it.
+func (e *engine) library(hash common.Hash) ([]byte, bool) {
+	if code, ok := e.code.Get(hash); ok {
+		return code, true
+	}
+	code, err := e.store.Code(hash)
+	for err != nil || crypto.Keccak256Hash(code) != hash {
+		if e.ctx.Err() != nil {
+			return nil, false
+		}
+		var reply *protocol.CodeReply
+		if reply, err = network.Ask(e.ctx, e.env.Network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, network.Patience); err == nil {
+			code = reply.Code
+		}
+	}
+	e.code.Add(hash, code)
+	return code, true
+}
+
+// storeResults moves the executed prefix from the graph to the store.
+func (e *engine) storeResults() error {
+	for {
+		select {
+		case <-e.unstored:
+		case <-e.store.Broken():
+			return e.store.Err()
+		case <-e.ctx.Done():
+			return e.ctx.Err()
+		}
+		e.mu.Lock()
+		tasks, through := e.graph.Prefix()
+		e.mu.Unlock()
+
+		results := make([]protocol.Result, len(tasks))
+		for i, t := range tasks {
+			en := t.Entry
+			results[i].Record = protocol.Record{Position: en.Position, Block: en.Block, Time: en.Time, Index: en.Index, Hash: en.Hash}
+			results[i].Outcome = t.Outcome.Keep(e.env.Self.Group)
+		}
+		if err := e.store.Apply(results, through); err != nil {
+			return err
+		}
+		// In small steps, because the lock is on the hot chain's way.
+		for left := len(tasks); left > 0; left -= 64 {
+			e.mu.Lock()
+			e.graph.Stored(min(left, 64))
+			e.mu.Unlock()
+		}
+		e.mu.Lock()
+		e.announce()
+		e.metrics.backlog.Set(float64(e.graph.Backlog()))
+		e.mu.Unlock()
+		e.metrics.stored.Set(float64(through))
+		time.Sleep(storeEvery)
+	}
+}
+
+func (e *engine) forget() error {
+	ticker := time.NewTicker(forgetEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-e.ctx.Done():
+			return e.ctx.Err()
+		}
+		e.mu.Lock()
+		e.graph.Forget()
+		e.mu.Unlock()
+		e.rescuer.forget()
+		e.dismissWatchers(maxWait)
+	}
+}
+
+func (e *engine) dismissWatchers(age time.Duration) {
+	var dismissed []watcher
+	e.mu.Lock()
+	for p, watchers := range e.watchers {
+		if time.Since(watchers[0].since) >= age {
+			dismissed = append(dismissed, watchers...)
+			delete(e.watchers, p)
+		}
+	}
+	e.mu.Unlock()
+	for _, w := range dismissed {
+		w.tell(nil)
+	}
+}
+
+// watch is called with the lock held.
+func (e *engine) watch(p entry.Position, tell func(*entry.Outcome)) {
+	e.watchers[p] = append(e.watchers[p], watcher{time.Now(), tell})
+}
+
+// announce is called with the lock held.
+func (e *engine) announce() {
+	if e.advanced != nil {
+		close(e.advanced)
+		e.advanced = nil
+	}
+}
+
+// until returns, with the lock held, once check finds nothing to wait for.
+// check names the position that is missing: the mark must reach it or, if it has,
+// its entry must finish. Otherwise until fails, with the lock released.
+func (e *engine) until(ctx context.Context, check func() (missing entry.Position)) error {
+	var deadline <-chan time.Time
+	for {
+		e.mu.Lock()
+		missing := check()
+		if missing == 0 {
+			return nil
+		}
+		var progress <-chan struct{}
+		if t := e.graph.Task(missing); missing <= e.graph.Mark() && t != nil && t.Outcome == nil {
+			finished := make(signal, 1)
+			e.watch(missing, func(*entry.Outcome) { finished.raise() })
+			progress = finished
+		} else {
+			if e.advanced == nil {
+				e.advanced = make(chan struct{})
+			}
+			progress = e.advanced
+			e.hurry(missing)
+		}
+		e.mu.Unlock()
+		if deadline == nil {
+			deadline = time.After(maxWait)
+		}
+		select {
+		case <-progress:
+			continue
+		case <-deadline:
+		case <-ctx.Done():
+		}
+		return e.lacks(missing)
+	}
+}
+
+func (e *engine) lacks(p entry.Position) error {
+	return wire.Errorf(wire.NotReady, "%s is not ready for position %d", e.env.Self.Name, p)
+}

@@ -1,0 +1,187 @@
+package host
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// A relay with nothing to say says so once a second. One that has been sending
+	// without a break is doubted much sooner.
+	idlePatience = 1300 * time.Millisecond
+	busyPatience = 40 * time.Millisecond
+	busyReplies  = 20
+
+	// currentFor is how long after asking for the log's end a host counts as up to date.
+	currentFor = 2500 * time.Millisecond
+	// maxBacklog bounds the entries in memory. The rest wait at the relay.
+	maxBacklog = 50_000
+)
+
+var started = time.Now()
+
+// A follower is what an engine knows of the log's end.
+type follower struct {
+	current   atomic.Int64 // when the last request that reached the end was sent
+	last      atomic.Uint64
+	hurry     signal
+	overtaken signal
+
+	// The engine's lock guards these.
+	wanted  entry.Position
+	overdue bool // a timer will hurry to awaited
+	awaited entry.Position
+}
+
+// current reports whether the engine is near enough to the log's end to give witnesses.
+func (e *engine) current() bool {
+	at := e.follower.current.Load()
+	return at != 0 && time.Since(started)-time.Duration(at) < currentFor
+}
+
+// followLog keeps one request for the group's next entries open at a relay.
+func (e *engine) followLog() error {
+	for streak := 0; ; {
+		request, patience := e.followRequest(), idlePatience
+		if streak >= busyReplies {
+			patience = busyPatience
+		}
+		if !e.current() {
+			e.env.SetNotReady("catching up with the log")
+			request.Need, patience = request.After, 4*busyPatience // answered at once
+		}
+		ctx, cancel := context.WithCancel(e.ctx)
+		sent, done := time.Now(), make(chan func() (bool, error), 1)
+		network.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
+			done <- func() (bool, error) { return e.receive(sent, reply, err) }
+		})
+		var got bool
+		var err error
+		select {
+		case receive := <-done:
+			got, err = receive()
+		case <-e.follower.overtaken:
+		case <-e.ctx.Done():
+			err = e.ctx.Err()
+		}
+		cancel()
+		if err != nil {
+			return err
+		}
+		if streak++; !got || time.Since(sent) > busyPatience/4 {
+			streak = 0
+		}
+	}
+}
+
+func (e *engine) followRequest() *protocol.FollowRequest {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for e.graph.Backlog() > maxBacklog && e.ctx.Err() == nil {
+		e.mu.Unlock()
+		time.Sleep(storeEvery / 4)
+		e.mu.Lock()
+	}
+	return &protocol.FollowRequest{Group: e.env.Self.Group, After: e.graph.Mark(), Durable: e.store.Durable()}
+}
+
+// receive adds a reply's entries, and reports whether any was new.
+func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error) (got bool, _ error) {
+	if err != nil {
+		return false, err
+	}
+	for entries := reply.Entries; len(entries) > 0; {
+		// A few at a time, so that the first runs while the rest are decoded.
+		var messages [16]*evm.Message
+		n := min(len(entries), len(messages))
+		for i := range n {
+			messages[i] = message(entries[i])
+		}
+		e.change(func() {
+			got = got || entries[n-1].Position > e.graph.Mark()
+			for i := range n {
+				e.graph.Add(entries[i], messages[i])
+			}
+		})
+		entries = entries[n:]
+	}
+	e.mu.Lock()
+	e.graph.Advance(reply.Mark)
+	e.announce()
+	e.mu.Unlock()
+	e.unstored.raise()
+	e.metrics.mark.Set(float64(reply.Mark))
+	e.follower.last.Store(uint64(reply.Last))
+	if reply.Mark >= reply.Last {
+		was := e.current()
+		e.follower.current.Store(int64(sent.Sub(started)))
+		if !was && e.current() {
+			e.env.SetReady()
+		}
+	}
+	return got, nil
+}
+
+// hurry has the mark brought up to a saved position. A quiet group hears of the
+// log's progress only when it asks: telling them all would cost a message to
+// every host for every batch. The lock is held.
+func (e *engine) hurry(p entry.Position) {
+	if p > e.graph.Mark() {
+		e.follower.wanted = max(e.follower.wanted, p)
+		e.follower.hurry.raise()
+	}
+}
+
+// expect notes that one of the group's entries is on its way. If it is late, the
+// relay is at fault, and hurrying finds another. The lock is held.
+func (e *engine) expect(p entry.Position) {
+	f := &e.follower
+	if f.awaited = max(f.awaited, p); f.overdue {
+		return
+	}
+	f.overdue = true
+	time.AfterFunc(network.Patience, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.hurry(p)
+		if f.overdue = false; f.awaited > max(p, e.graph.Mark()) {
+			e.expect(f.awaited)
+		}
+	})
+}
+
+// fetchMarks serves hurry.
+func (e *engine) fetchMarks() error {
+	for {
+		select {
+		case <-e.follower.hurry:
+		case <-e.ctx.Done():
+			return e.ctx.Err()
+		}
+		request := e.followRequest()
+		e.mu.Lock()
+		request.Need, e.follower.wanted = e.follower.wanted, 0
+		e.mu.Unlock()
+		if request.Need <= request.After || !e.current() {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(e.ctx, maxWait)
+		sent := time.Now()
+		reply, err := network.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, network.Patience/2)
+		cancel()
+		got, err := e.receive(sent, reply, err)
+		if wire.CodeOf(err) == wire.Pruned {
+			return err
+		}
+		if got && time.Since(sent) > network.Patience/2 {
+			e.follower.overtaken.raise()
+		}
+	}
+}

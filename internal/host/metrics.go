@@ -1,0 +1,44 @@
+package host
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/entry"
+)
+
+type metrics struct {
+	executed       [entry.Void + 1]prometheus.Counter
+	asked          prometheus.Counter
+	recomputed     prometheus.Counter
+	recomputeDepth prometheus.Histogram
+	mark           prometheus.Gauge
+	stored         prometheus.Gauge
+	backlog        prometheus.Gauge
+}
+
+func newMetrics(f promauto.Factory) *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return f.NewCounter(prometheus.CounterOpts{Name: "weft_host_" + name, Help: help})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return f.NewGauge(prometheus.GaugeOpts{Name: "weft_host_" + name, Help: help})
+	}
+	executed := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_host_executed_total", Help: "The group's entries run here."}, []string{"verdict"})
+	return &metrics{
+		executed: [...]prometheus.Counter{
+			entry.Committed: executed.WithLabelValues("committed"),
+			entry.Reverted:  executed.WithLabelValues("reverted"),
+			entry.Void:      executed.WithLabelValues("void"),
+		},
+		asked:      counter("asked_total", "Call results asked of other hosts."),
+		recomputed: counter("recomputed_total", "Entries run here because their participants were silent."),
+		recomputeDepth: f.NewHistogram(prometheus.HistogramOpts{
+			Name: "weft_host_recompute_depth", Help: "How many recomputed entries lay between each and the one that needed it.",
+			Buckets: prometheus.ExponentialBuckets(1, 4, 7),
+		}),
+		mark:    gauge("mark", "The position up to which the group's entries have arrived."),
+		stored:  gauge("stored", "The end of the executed prefix in the store."),
+		backlog: gauge("backlog", "Entries that have arrived and are not yet executed."),
+	}
+}

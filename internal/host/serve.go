@@ -1,0 +1,231 @@
+package host
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/schedule"
+	"weft.dev/weft/internal/wire"
+)
+
+const maxResultsBytes = 4 << 20
+
+func (h *host) serve() {
+	handle(h, protocol.Witness, (*engine).witness)
+	handle(h, protocol.Read, (*engine).read)
+	handle(h, protocol.Code, (*engine).ownCode)
+	handle(h, protocol.Logs, (*engine).logs)
+	handle(h, protocol.Outcomes, (*engine).outcomes)
+	handle(h, protocol.Scan, (*engine).scan)
+	handle(h, protocol.Digest, (*engine).digest)
+	protocol.Await.HandleInline(h.env.Server, func(_ context.Context, request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
+		if e := h.engine.Load(); e != nil {
+			e.await(request, reply)
+		} else {
+			reply(nil, h.notReady())
+		}
+	})
+}
+
+func handle[Request, Reply any](h *host, method *wire.Method[Request, Reply], answer func(*engine, context.Context, *Request) (*Reply, error)) {
+	method.Handle(h.env.Server, func(ctx context.Context, request *Request) (*Reply, error) {
+		e := h.engine.Load()
+		if e == nil {
+			return nil, h.notReady()
+		}
+		return answer(e, ctx, request)
+	})
+}
+
+func (h *host) notReady() error {
+	return wire.Errorf(wire.NotReady, "%s is not ready: %s", h.env.Self.Name, h.env.NotReady())
+}
+
+func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessReply, error) {
+	if !e.current() {
+		return nil, e.notReady()
+	}
+	err := e.until(ctx, func() entry.Position {
+		for _, want := range request.Wants {
+			if want.After != 0 {
+				if missing := e.missing(want.Key, want.After); missing != 0 {
+					return missing
+				}
+			}
+		}
+		return 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	versions := make([]schedule.Version, len(request.Wants))
+	for i, want := range request.Wants {
+		versions[i] = e.graph.Newest(want.Key)
+	}
+	e.mu.Unlock()
+	reply := &protocol.WitnessReply{Witnesses: make([]entry.Witness, len(versions))}
+	for i, v := range versions {
+		reply.Witnesses[i].AsOf = v.AsOf
+		if reply.Witnesses[i].Value, err = e.valueOf(request.Wants[i].Key, v); err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*protocol.ReadReply, error) {
+	versions := make([]schedule.Version, 0, len(request.Keys))
+	err := e.until(ctx, func() entry.Position {
+		if request.At > e.graph.Mark() {
+			return request.At
+		}
+		for _, k := range request.Keys[len(versions):] {
+			v, unfinished := e.graph.At(k, request.At)
+			if unfinished != 0 {
+				return unfinished
+			}
+			versions = append(versions, v)
+		}
+		return 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	e.mu.Unlock()
+	reply := &protocol.ReadReply{Values: make([]common.Hash, len(versions))}
+	for i, v := range versions {
+		if reply.Values[i], err = e.valueOf(request.Keys[i], v); err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+// missing returns what must arrive or finish before k is known as of p. The lock is held.
+func (e *engine) missing(k entry.Key, p entry.Position) entry.Position {
+	if p > e.graph.Mark() {
+		return p
+	}
+	_, unfinished := e.graph.At(k, p)
+	return unfinished
+}
+
+func (e *engine) valueOf(k entry.Key, v schedule.Version) (common.Hash, error) {
+	if e.env.Network.Placement().GroupOf(k.Address) != e.env.Self.Group {
+		return common.Hash{}, wire.Errorf(wire.Invalid, "group %d does not host %s", e.env.Self.Group, k.Address)
+	}
+	if v.Stored {
+		return e.store.Get(k, v.AsOf)
+	}
+	return v.Value, nil
+}
+
+// await is on the way of every receipt and every input, so it takes no goroutine
+// unless the outcome has to come from the disk or the log.
+func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
+	p := request.Position
+	tell := func(whole *entry.Outcome) {
+		if whole == nil {
+			reply(nil, e.lacks(p))
+			return
+		}
+		part := *whole
+		if request.State {
+			part.Logs, part.Output = nil, nil
+		} else if part.Code = nil; part.Verdict != entry.Void {
+			part.Changes = nil
+		}
+		reply(&part, nil)
+	}
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch t := e.graph.Task(p); {
+	case e.ctx.Err() != nil:
+		tell(nil)
+	case t != nil && t.Outcome != nil:
+		tell(t.Outcome)
+	case t != nil:
+		e.watch(p, tell)
+	case request.Recompute:
+		e.watch(p, tell)
+		go func() {
+			if en := e.fetchEntry(p-1, p); en != nil {
+				e.recompute(en)
+			}
+		}()
+	case p > e.graph.Mark() && !e.current():
+		tell(nil)
+	case p > e.graph.Mark():
+		e.watch(p, tell)
+		e.expect(p)
+	default:
+		go func() {
+			switch result, err := e.store.Result(p); {
+			case err != nil:
+				reply(nil, err)
+			case result == nil:
+				reply(nil, wire.Errorf(wire.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
+			default:
+				tell(result.Outcome)
+			}
+		}()
+	}
+}
+
+func (e *engine) ownCode(_ context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
+	if code, ok := e.code.Get(request.Hash); ok {
+		return &protocol.CodeReply{Code: code}, nil
+	}
+	code, err := e.store.Code(request.Hash)
+	return &protocol.CodeReply{Code: code}, err
+}
+
+// stored waits until the store has everything up to p.
+func (e *engine) stored(ctx context.Context, p entry.Position) error {
+	err := e.until(ctx, func() entry.Position {
+		if at, _ := e.store.Position(); at < p {
+			return p
+		}
+		return 0
+	})
+	if err == nil {
+		e.mu.Unlock()
+	}
+	return err
+}
+
+func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+	if err := e.stored(ctx, request.Last); err != nil {
+		return nil, err
+	}
+	events, err := e.store.Logs(request)
+	return &protocol.LogsReply{Events: events}, err
+}
+
+func (e *engine) outcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
+	if err := e.stored(ctx, request.Last); err != nil {
+		return nil, err
+	}
+	results, through, err := e.store.Results(request.After, request.Last, maxResultsBytes)
+	stored, _ := e.store.Position()
+	return &protocol.OutcomesReply{Results: results, Through: through, Stored: stored}, err
+}
+
+func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*protocol.ScanReply, error) {
+	if err := e.stored(ctx, request.At); err != nil {
+		return nil, err
+	}
+	return e.store.Scan(request)
+}
+
+func (e *engine) digest(ctx context.Context, request *protocol.DigestRequest) (*protocol.DigestReply, error) {
+	if err := e.stored(ctx, request.At); err != nil {
+		return nil, err
+	}
+	digest, err := e.store.Digest(request.At)
+	return &protocol.DigestReply{Digest: digest}, err
+}
