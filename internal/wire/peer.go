@@ -90,6 +90,9 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 		go p.run(ctx, p.link)
 	}
 	l := p.link
+	if done == nil {
+		return l.out.put(noReply, method, request)
+	}
 	if len(l.open) >= maxOpenCalls {
 		return errors.New("too many open calls")
 	}

@@ -120,6 +120,12 @@ func (m *Method[Request, Reply]) Go(p *Peer, request *Request, done func(*Reply,
 	})
 }
 
+// Send starts a call that gets no reply, and so gives no sign of a dead connection.
+// It keeps its order among the peer's other calls.
+func (m *Method[Request, Reply]) Send(p *Peer, request *Request) error {
+	return p.send(m.id, any(request).(msgp.Marshaler), nil)
+}
+
 // Call makes a call and waits for its reply.
 func (m *Method[Request, Reply]) Call(ctx context.Context, p *Peer, request *Request) (*Reply, error) {
 	return Wait(ctx, func(done func(*Reply, error)) { m.Go(p, request, done) })
@@ -162,7 +168,11 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 			c.reply(id, nil, Errorf(Invalid, "%s: malformed request: %v", m.name, err))
 			return
 		}
-		handle(c.ctx, request, func(reply *Reply, err error) { c.reply(id, any(reply).(msgp.Marshaler), err) })
+		handle(c.ctx, request, func(reply *Reply, err error) {
+			if id != noReply {
+				c.reply(id, any(reply).(msgp.Marshaler), err)
+			}
+		})
 	}
 	s.handlers[m.id].Store(&h)
 }

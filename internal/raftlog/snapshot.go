@@ -1,0 +1,136 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A snapshot's file is its data, its metadata, that one's length, and a checksum of them all.
+const (
+	snapshotFormat = "snapshot-%016x"
+	unfinished     = ".new"
+	// A snapshot is synced piece by piece, so that the log's syncs never queue behind much.
+	pieceBytes = 1 << 20
+)
+
+// ErrDamaged means that a snapshot does not match its checksum.
+var ErrDamaged = errors.New("the snapshot is damaged")
+
+func snapshotName(index uint64) string { return fmt.Sprintf(snapshotFormat, index) }
+
+func snapshotIndex(name string) (index uint64, finished bool) {
+	_, err := fmt.Sscanf(name, snapshotFormat, &index)
+	return index, err == nil && !strings.HasSuffix(name, unfinished)
+}
+
+// SaveSnapshot makes a snapshot durable, and drops what it makes needless.
+func (l *Log) SaveSnapshot(s *pb.Snapshot) error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	index := s.Metadata.GetIndex()
+	if index <= l.covered {
+		return nil
+	}
+	trailer, err := proto.Marshal(s.Metadata)
+	if err != nil {
+		return err
+	}
+	trailer = order.AppendUint32(trailer, uint32(len(trailer)))
+	trailer = order.AppendUint32(trailer, crc32.Update(crc32.Checksum(s.Data, castagnoli), castagnoli, trailer))
+	if err := l.writeFile(l.path(snapshotName(index)), s.Data, trailer); err != nil {
+		return fmt.Errorf("save a snapshot: %w", err)
+	}
+	return l.trim(index)
+}
+
+func (l *Log) writeFile(path string, data, trailer []byte) error {
+	f, err := l.fs.Create(path+unfinished, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var piece []byte // a vfs.File may change what it is given
+	for _, part := range append(slices.Collect(slices.Chunk(data, pieceBytes)), trailer) {
+		piece = append(piece[:0], part...)
+		if _, err := f.Write(piece); err != nil {
+			return err
+		}
+		if err := f.SyncData(); err != nil {
+			return err
+		}
+	}
+	if err := l.fs.Rename(path+unfinished, path); err != nil {
+		return err
+	}
+	return l.folder.Sync()
+}
+
+func (l *Log) trim(index uint64) error {
+	l.mu.Lock()
+	l.covered = index
+	var needless []string
+	for n := l.spares(); n > spareSegments; n-- {
+		needless, l.segments = append(needless, l.segments[0].name()), l.segments[1:]
+	}
+	l.mu.Unlock()
+	names, err := l.fs.List(l.dir)
+	for _, name := range names {
+		if other, _ := snapshotIndex(name); other > 0 && other != index {
+			needless = append(needless, name)
+		}
+	}
+	for _, name := range needless {
+		err = errors.Join(err, l.fs.Remove(l.path(name)))
+	}
+	return err
+}
+
+// ReadSnapshot returns the next piece of a snapshot's file, for Decode: an
+// empty one at its end, and os.ErrNotExist once there is a later snapshot.
+func (l *Log) ReadSnapshot(index uint64, offset int64) ([]byte, error) {
+	if offset < 0 {
+		return nil, os.ErrInvalid
+	}
+	f, err := l.fs.Open(l.path(snapshotName(index)))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	piece := make([]byte, pieceBytes)
+	n, err := f.ReadAt(piece, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return piece[:n], err
+}
+
+func (l *Log) loadSnapshot(index uint64) (*pb.Snapshot, error) {
+	file, err := l.readSynced(snapshotName(index))
+	if err != nil {
+		return nil, err
+	}
+	return Decode(file)
+}
+
+// Decode checks a snapshot's file and returns its contents.
+func Decode(file []byte) (*pb.Snapshot, error) {
+	end := len(file) - 8
+	if end < 0 || crc32.Checksum(file[:end+4], castagnoli) != order.Uint32(file[end+4:]) {
+		return nil, ErrDamaged
+	}
+	s, start := &pb.Snapshot{Metadata: &pb.SnapshotMetadata{}}, end-int(order.Uint32(file[end:]))
+	if start < 0 || proto.Unmarshal(file[start:end], s.Metadata) != nil {
+		return nil, ErrDamaged
+	}
+	s.Data = file[:start]
+	return s, nil
+}

@@ -1,0 +1,153 @@
+package sequencer
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/order"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/relay"
+)
+
+const durablePause = 50 * time.Millisecond
+
+// A compaction says when the Raft log is replaced by a snapshot.
+type compaction struct {
+	after      time.Duration
+	afterBytes int // or sooner, if the log has grown this much
+	keepBytes  int // of the log before a snapshot, so that a slow follower needs none
+}
+
+var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20}
+
+// A task is a committed record, or else reads that must see all earlier ones.
+type task struct {
+	record consensus.Record
+	round  *round // if this node proposed the record
+	reads  []read
+}
+
+// A snapshot is the state after a record, not yet encoded.
+type snapshot struct {
+	after  consensus.Record
+	seq    uint64
+	encode func() []byte
+}
+
+type applier struct {
+	compaction
+	s         *sequencer
+	relay     *relay.Relay
+	tasks     chan task
+	snapshots chan snapshot
+	saving    atomic.Bool
+
+	machine    *order.Machine
+	snapshotAt time.Time
+	bytes      int // applied since then
+}
+
+func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
+	return &applier{compaction: c, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+}
+
+func (a *applier) run() error {
+	for {
+		select {
+		case t := <-a.tasks:
+			if err := a.do(t); err != nil {
+				return fmt.Errorf("apply record %d of the Raft log: %w", t.record.Index, err)
+			}
+		case <-a.s.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (a *applier) do(t task) error {
+	switch {
+	case t.reads != nil:
+		for _, read := range t.reads {
+			read(a.machine, nil)
+		}
+	case t.record.Kind == consensus.Restored:
+		return a.restore(t.record.Data)
+	case len(t.record.Data) > 0:
+		return a.apply(t.record, t.round)
+	}
+	return nil
+}
+
+func (a *applier) restore(data []byte) (err error) {
+	a.snapshotAt, a.bytes = time.Now(), 0
+	if len(data) == 0 {
+		a.machine = order.New(a.s.env.Cluster)
+		return nil
+	}
+	a.machine, err = order.Restore(a.s.env.Cluster, data)
+	return err
+}
+
+func (a *applier) apply(record consensus.Record, r *round) error {
+	proposal := new(protocol.Proposal)
+	if r != nil {
+		proposal = r.proposal
+	} else if _, err := proposal.UnmarshalMsg(record.Data); err != nil {
+		return err
+	}
+	batch, replies := a.machine.Apply(proposal)
+	a.relay.Append(batch)
+	if r != nil {
+		for i, call := range r.submits {
+			call.reply(replies[i], nil)
+		}
+		a.s.inbox.release(r)
+		a.s.metrics.commit.Observe(time.Since(r.started).Seconds())
+	}
+	a.s.metrics.noteBatch(batch, replies)
+	a.bytes += len(record.Data)
+	a.maybeSnapshot(record)
+	return nil
+}
+
+func (a *applier) maybeSnapshot(after consensus.Record) {
+	if a.saving.Load() || a.bytes < a.afterBytes && time.Since(a.snapshotAt) < a.after {
+		return
+	}
+	if encode := a.machine.Snapshot(); encode != nil {
+		a.saving.Store(true)
+		a.snapshotAt, a.bytes, after.Data = time.Now(), 0, nil
+		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode}
+	}
+}
+
+// saveSnapshots replaces the start of the Raft log with a snapshot, once the
+// relay can no longer need those records to derive its batches again.
+func (a *applier) saveSnapshots() error {
+	for s := a.s; ; a.saving.Store(false) {
+		var next snapshot
+		select {
+		case next = <-a.snapshots:
+		case <-s.ctx.Done():
+			return nil
+		}
+		for a.relay.Durable() < next.seq {
+			select {
+			case <-time.After(durablePause):
+			case <-s.ctx.Done():
+				return nil
+			}
+		}
+		data, after := next.encode(), next.after
+		if err := s.log.SaveSnapshot(&pb.Snapshot{Metadata: after.Metadata(), Data: data}); err != nil {
+			return err
+		}
+		s.metrics.snapshots.Inc()
+		s.metrics.snapshotBytes.Set(float64(len(data)))
+		s.post(func() { s.raft.Compact(after, a.keepBytes) })
+	}
+}

@@ -1,0 +1,243 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/order"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	blockInterval = 100 * time.Millisecond
+	// While a proposal is uncommitted the next waits this long, and so grows.
+	// More and smaller ones would only queue for the same sync.
+	proposalGap = 500 * time.Microsecond
+
+	proposalBytes = 1 << 20 // exceeded only by a single request
+	requestBytes  = 32 << 20
+	openBytes     = 128 << 20 // of requests not yet applied
+	maxReads      = 1 << 16
+)
+
+var (
+	errNotLeader = wire.Errorf(wire.NotLeader, "this sequencer does not lead")
+	errDeposed   = wire.Errorf(wire.Failed, "the sequencer lost the lead; the request may yet be applied")
+)
+
+// A submit is an open Submit call.
+type submit struct {
+	request *protocol.SubmitRequest
+	bytes   int
+	reply   func(*protocol.SubmitReply, error)
+}
+
+// A read answers a call from the machine, or fails it.
+type read func(*order.Machine, error)
+
+// A round is a proposal on its way, with the calls that wait for it.
+type round struct {
+	end      protocol.LogEnd
+	proposal *protocol.Proposal
+	submits  []submit
+	bytes    int
+	started  time.Time
+}
+
+// An inbox holds the calls that the loop has not yet taken, in their order of arrival.
+type inbox struct {
+	filled chan struct{}
+
+	mu      sync.Mutex
+	open    bool // this node leads
+	submits []submit
+	reads   []read
+	bytes   int // of all open submits, here or further on
+}
+
+// add runs put on an inbox that is open and has room.
+func (in *inbox) add(put func()) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch {
+	case !in.open:
+		return errNotLeader
+	case in.bytes > openBytes || len(in.reads) > maxReads:
+		return wire.Errorf(wire.NotReady, "%v", errBusy)
+	}
+	put()
+	select {
+	case in.filled <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (in *inbox) takeRound() (r *round, more bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	r = &round{proposal: &protocol.Proposal{}}
+	n := 0
+	for ; n < len(in.submits) && (n == 0 || r.bytes+in.submits[n].bytes <= proposalBytes); n++ {
+		r.bytes += in.submits[n].bytes
+		r.proposal.Requests = append(r.proposal.Requests, in.submits[n].request)
+	}
+	r.submits, in.submits = in.submits[:n], in.submits[n:]
+	if len(in.submits) == 0 {
+		in.submits = nil
+	}
+	return r, in.submits != nil
+}
+
+func (in *inbox) takeReads() (reads []read) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	reads, in.reads = in.reads, nil
+	return reads
+}
+
+func (in *inbox) waiting() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(in.submits) > 0
+}
+
+func (in *inbox) setOpen(open bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.open = open
+}
+
+// release makes room for new submits in place of a round's.
+func (in *inbox) release(r *round) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.bytes -= r.bytes
+}
+
+func (in *inbox) fail(r *round, err error) {
+	in.release(r)
+	for _, s := range r.submits {
+		s.reply(nil, err)
+	}
+}
+
+func (s *sequencer) serveClients() {
+	protocol.Submit.HandleInline(s.env.Server, func(_ context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+		call, in := submit{request, request.Msgsize(), reply}, &s.inbox
+		if call.bytes > requestBytes {
+			reply(nil, wire.Errorf(wire.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
+		} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
+			reply(nil, err)
+		}
+	})
+	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
+	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
+}
+
+// serveRead answers a method from a state that holds all that was saved before the call.
+func serveRead[Request, Reply any](s *sequencer, method *wire.Method[Request, Reply], answer func(*order.Machine, *Request) *Reply) {
+	method.HandleInline(s.env.Server, func(_ context.Context, request *Request, reply func(*Reply, error)) {
+		call := func(m *order.Machine, err error) {
+			if err != nil {
+				reply(nil, err)
+			} else {
+				reply(answer(m, request), nil)
+			}
+		}
+		if err := s.inbox.add(func() { s.inbox.reads = append(s.inbox.reads, call) }); err != nil {
+			reply(nil, err)
+		}
+	})
+}
+
+// A leadership is what the loop keeps for one term as leader.
+type leadership struct {
+	rounds   []*round // uncommitted, oldest first
+	proposed time.Time
+	reads    []read // waiting for a quorum
+	token    uint64
+	buffer   []byte
+}
+
+func (s *sequencer) stepUp() {
+	s.lead = &leadership{}
+	s.inbox.setOpen(true)
+	s.metrics.leader.Set(1)
+}
+
+func (s *sequencer) stepDown() {
+	s.inbox.setOpen(false)
+	s.metrics.leader.Set(0)
+	for _, r := range s.lead.rounds {
+		s.inbox.fail(r, errDeposed)
+	}
+	for s.inbox.waiting() {
+		r, _ := s.inbox.takeRound()
+		s.inbox.fail(r, errNotLeader)
+	}
+	for _, read := range append(s.lead.reads, s.inbox.takeReads()...) {
+		read(nil, errNotLeader)
+	}
+	s.lead = nil
+}
+
+// propose puts the waiting requests, or a new block's start, in the log. It
+// returns when it should be called again at the latest.
+func (s *sequencer) propose(now time.Time) time.Duration {
+	l := s.lead
+	block := now.Truncate(blockInterval)
+	untilBlock := block.Add(blockInterval).Sub(now)
+	if !s.inbox.waiting() {
+		if block.Equal(l.proposed.Truncate(blockInterval)) {
+			return untilBlock
+		}
+	} else if wait := proposalGap - now.Sub(l.proposed); wait > 0 && len(l.rounds) > 0 {
+		return wait
+	}
+	l.proposed = now
+	for more := true; more; {
+		var r *round
+		r, more = s.inbox.takeRound()
+		r.proposal.WallMs, r.started = now.UnixMilli(), now
+		var err error
+		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
+			s.inbox.fail(r, wire.Errorf(wire.Failed, "encode a proposal: %v", err))
+		} else if r.end, err = s.raft.Propose(l.buffer); err != nil {
+			s.inbox.fail(r, errNotLeader)
+		} else {
+			l.rounds = append(l.rounds, r)
+			s.metrics.proposals.Inc()
+		}
+	}
+	return untilBlock
+}
+
+// take returns the round that has become the record, if this node proposed it.
+func (l *leadership) take(record consensus.Record) (r *round) {
+	if l != nil && len(l.rounds) > 0 && l.rounds[0].end == record.LogEnd {
+		r, l.rounds[0] = l.rounds[0], nil
+		l.rounds = l.rounds[1:]
+	}
+	return r
+}
+
+// confirm asks a quorum on behalf of all the waiting reads, unless it is being asked already.
+func (s *sequencer) confirm() {
+	if l := s.lead; l.reads == nil {
+		if l.reads = s.inbox.takeReads(); l.reads != nil {
+			l.token++
+			s.raft.Read(l.token)
+		}
+	}
+}
+
+func (l *leadership) confirmed(token uint64) (reads []read) {
+	if l != nil && token == l.token {
+		reads, l.reads = l.reads, nil
+	}
+	return reads
+}

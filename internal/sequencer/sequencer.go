@@ -1,0 +1,225 @@
+// Package sequencer runs a member of the Raft group that orders transactions.
+//
+// Its goroutines form a pipeline, and none waits for a later one unless that is far behind:
+//
+//	calls ─▶ loop ─▶ peers
+//	          │ ▲
+//	          │ └─▶ writer (package raftlog)
+//	          ▼
+//	       applier (package order) ─▶ replies, the embedded relay ─▶ snapshotter
+//
+// The loop owns the consensus.Node and the open calls; the applier owns the order.Machine.
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/raftlog"
+	"weft.dev/weft/internal/relay"
+)
+
+const (
+	maxEvents = 4096
+	// If the disk or the applier is this many steps behind, the loop waits for it,
+	// falls silent, and so gives up the lead.
+	maxBacklog = 8192
+)
+
+type sequencer struct {
+	env     *node.Env
+	ctx     context.Context
+	log     *raftlog.Log
+	metrics *metrics
+	applier *applier
+	inbox   inbox
+	events  chan func() // run by the loop
+	writes  chan []*consensus.Write
+
+	// The rest belongs to the loop.
+	raft      *consensus.Node
+	status    consensus.Status
+	lead      *leadership // nil unless this node leads
+	transport transport
+}
+
+// Run is a sequencer. It stops if its disk fails.
+func Run(ctx context.Context, env *node.Env) error { return run(ctx, env, usualCompaction) }
+
+func run(ctx context.Context, env *node.Env, c compaction) error {
+	log, stored, err := raftlog.Open(env.FS, env.FS.PathJoin(env.Dir, "raft"), env.Log)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	config := consensus.Config{ID: idOf(env.Self.Name), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log}
+	for _, m := range env.Network.WithRole(cluster.Sequencer) {
+		config.Seeds = append(config.Seeds, idOf(m.Name))
+	}
+	raft, err := consensus.New(config, stored)
+	if err != nil {
+		return err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	embedded, err := relay.Embed(ctx, env)
+	if err != nil {
+		return err
+	}
+	s := &sequencer{
+		env: env, ctx: ctx, log: log, raft: raft, metrics: newMetrics(env),
+		inbox:  inbox{filled: make(chan struct{}, 1)},
+		events: make(chan func(), maxEvents),
+		writes: make(chan []*consensus.Write, maxBacklog),
+	}
+	s.applier = newApplier(s, embedded, c)
+	s.serveClients()
+	s.servePeers()
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, embedded.Wait} {
+		workers.Go(work)
+	}
+	return workers.Wait()
+}
+
+// idOf returns a sequencer's id in Raft. It outlasts the node's disk and address.
+func idOf(name string) uint64 { return xxhash.Sum64String(name)%consensus.MaxID + 1 }
+
+func (s *sequencer) loop() error {
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
+	for {
+		select {
+		case event := <-s.events:
+			event()
+		case <-s.inbox.filled:
+		case <-alarm.C:
+		case <-ticker.C:
+			s.raft.Tick()
+			s.report()
+		case <-s.ctx.Done():
+			s.resign()
+			return nil
+		}
+		for range len(s.events) {
+			(<-s.events)()
+		}
+		s.flush()
+		if s.lead != nil {
+			alarm.Reset(s.propose(time.Now()))
+			s.confirm()
+			s.flush()
+		}
+	}
+}
+
+// flush passes on the work that Raft has for the others.
+func (s *sequencer) flush() {
+	out := s.raft.Output()
+	if len(out.Writes) > 0 {
+		put(s.ctx, s.writes, out.Writes)
+	}
+	for _, m := range out.Messages {
+		s.send(m)
+	}
+	for _, record := range out.Committed {
+		put(s.ctx, s.applier.tasks, task{record: record, round: s.lead.take(record)})
+	}
+	for _, token := range out.Reads {
+		if reads := s.lead.confirmed(token); reads != nil {
+			put(s.ctx, s.applier.tasks, task{reads: reads})
+		}
+	}
+	s.followStatus()
+}
+
+func (s *sequencer) followStatus() {
+	status, leading := s.raft.Status(), s.raft.Leading()
+	if status.Leader != 0 && s.metrics.noteLeader(status.Term) {
+		s.env.Log.Info("a sequencer leads", "leader", s.nameOf(status.Leader), "term", status.Term)
+	}
+	if s.lead != nil && (!leading || status.Term != s.status.Term) {
+		s.stepDown()
+	}
+	if s.lead == nil && leading {
+		s.stepUp()
+	}
+	s.status = status
+}
+
+// report tells the operator how the node is doing.
+func (s *sequencer) report() {
+	s.metrics.term.Set(float64(s.status.Term))
+	switch {
+	case len(s.status.Unheard) > 0:
+		var names []string
+		for _, id := range s.status.Unheard {
+			names = append(names, s.nameOf(id))
+		}
+		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
+	case !s.status.Recovered || len(s.applier.tasks) > maxBacklog/8:
+		s.env.SetNotReady("catching up with the log")
+	case s.status.Leader == 0 || s.status.Leader == s.raft.ID && s.lead == nil:
+		s.env.SetNotReady("no sequencer leads")
+	default:
+		s.env.SetReady()
+	}
+}
+
+// write syncs all the writes that are waiting at once.
+func (s *sequencer) write() error {
+	for {
+		select {
+		case writes := <-s.writes:
+			for range len(s.writes) {
+				writes = append(writes, <-s.writes...)
+			}
+			start := time.Now()
+			if err := s.log.Write(writes); err != nil {
+				return fmt.Errorf("write the Raft log: %w", err)
+			}
+			s.metrics.noteWrite(writes, time.Since(start))
+			s.post(func() {
+				for _, w := range writes {
+					s.raft.Saved(w)
+				}
+			})
+		case <-s.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// post hands an event to the loop, waiting for room.
+func (s *sequencer) post(event func()) { put(s.ctx, s.events, event) }
+
+var errBusy = errors.New("the sequencer is overloaded")
+
+// offer hands an event to the loop if there is room. Half is kept for post, so
+// that the loop never waits for a worker that waits for the loop.
+func (s *sequencer) offer(event func()) error {
+	if len(s.events) < maxEvents/2 {
+		select {
+		case s.events <- event:
+			return nil
+		default:
+		}
+	}
+	return errBusy
+}
+
+func put[T any](ctx context.Context, c chan<- T, value T) {
+	select {
+	case c <- value:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,170 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/raftlog"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	pieceTimeout     = 10 * time.Second
+	maxSnapshotBytes = 4 << 30
+	resignTimeout    = 200 * time.Millisecond
+)
+
+// transport is the loop's state for talking to other sequencers.
+type transport struct {
+	buffer   []byte
+	inbound  map[uint64]context.Context // each peer's latest connection to this node
+	fetching bool                       // a snapshot
+}
+
+func (s *sequencer) member(id uint64) *network.Member {
+	for _, m := range s.env.Network.WithRole(cluster.Sequencer) {
+		if idOf(m.Name) == id {
+			return m
+		}
+	}
+	return nil
+}
+
+func (s *sequencer) nameOf(id uint64) string {
+	if m := s.member(id); m != nil {
+		return m.Name
+	}
+	return fmt.Sprintf("%x", id)
+}
+
+// encode returns a request that is good until the next call.
+func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
+	request := &protocol.RaftRequest{From: m.From, Survey: m.Survey, Report: m.Report}
+	if m.Raft != nil {
+		s.transport.buffer, _ = proto.MarshalOptions{}.MarshalAppend(s.transport.buffer[:0], m.Raft) // every message is valid
+		request.Raft = s.transport.buffer
+	}
+	return request
+}
+
+func (s *sequencer) send(m consensus.Message) {
+	to, peer := m.To, s.member(m.To)
+	switch kind := m.Raft.GetType(); {
+	case peer == nil:
+		s.raft.SnapshotSent(to, false)
+	case kind == pb.MsgApp || kind == pb.MsgAppResp: // the bulk of the traffic, so spare the replies
+		if protocol.Raft.Send(peer.Peer, s.encode(m)) != nil {
+			s.raft.Unreachable(to)
+		}
+	case kind == pb.MsgSnap:
+		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
+			if err != nil {
+				s.env.Log.Warn("a snapshot did not arrive", "at", peer.Name, "err", err)
+			}
+			go s.post(func() { s.raft.SnapshotSent(to, err == nil) })
+		})
+	default:
+		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
+			if err != nil {
+				_ = s.offer(func() { s.raft.Unreachable(to) }) // the next heartbeat fails too
+			}
+		})
+	}
+}
+
+// resign spares the others an election time-out when this node is stopped.
+func (s *sequencer) resign() {
+	s.raft.Resign()
+	ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
+	defer cancel()
+	for _, m := range s.raft.Output().Messages {
+		if peer := s.member(m.To); peer != nil {
+			_, _ = protocol.Raft.Call(ctx, peer.Peer, s.encode(m)) // if it fails they elect someone anyway
+		}
+	}
+}
+
+func (s *sequencer) servePeers() {
+	s.transport.inbound = map[uint64]context.Context{}
+	protocol.Raft.HandleInline(s.env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
+		m := consensus.Message{From: request.From, Survey: request.Survey, Report: request.Report}
+		if len(request.Raft) > 0 {
+			m.Raft = new(pb.Message)
+			if err := proto.Unmarshal(request.Raft, m.Raft); err != nil {
+				reply(nil, wire.Errorf(wire.Invalid, "malformed Raft message: %v", err))
+				return
+			}
+		}
+		done := func(err error) { reply(&protocol.None{}, err) }
+		if m.Raft.GetType() != pb.MsgSnap {
+			done(s.offer(func() { s.receive(connection, m) }))
+		} else if err := s.offer(func() { s.receiveSnapshot(m, done) }); err != nil {
+			done(err)
+		}
+	})
+	protocol.RaftSnapshot.Handle(s.env.Server, func(_ context.Context, request *protocol.RaftSnapshotRequest) (*protocol.RaftSnapshotReply, error) {
+		piece, err := s.log.ReadSnapshot(request.Index, request.Offset)
+		return &protocol.RaftSnapshotReply{Data: piece}, err
+	})
+}
+
+func (s *sequencer) receive(connection context.Context, m consensus.Message) {
+	if inbound, from := s.transport.inbound, m.From; inbound[from] != connection {
+		inbound[from] = connection
+		context.AfterFunc(connection, func() {
+			s.post(func() {
+				if inbound[from] == connection {
+					delete(inbound, from)
+					s.raft.Disconnected(from)
+				}
+			})
+		})
+	}
+	s.raft.Step(m)
+}
+
+// receiveSnapshot fetches the data that the message lacks, and then steps it.
+func (s *sequencer) receiveSnapshot(m consensus.Message, done func(error)) {
+	source := s.member(m.From)
+	if source == nil || s.transport.fetching {
+		done(wire.Errorf(wire.NotReady, "%s can't fetch a snapshot now", s.env.Self.Name))
+		return
+	}
+	s.transport.fetching = true
+	go func() {
+		snapshot, err := s.fetchSnapshot(source, m.Raft.GetSnapshot().GetMetadata().GetIndex())
+		s.post(func() {
+			if s.transport.fetching = false; err == nil {
+				m.Raft.Snapshot = snapshot
+				s.raft.Step(m)
+			}
+			done(err)
+		})
+	}()
+}
+
+func (s *sequencer) fetchSnapshot(source *network.Member, index uint64) (*pb.Snapshot, error) {
+	for file := []byte(nil); len(file) < maxSnapshotBytes; {
+		ctx, cancel := context.WithTimeout(s.ctx, pieceTimeout)
+		piece, err := protocol.RaftSnapshot.Call(ctx, source.Peer, &protocol.RaftSnapshotRequest{Index: index, Offset: int64(len(file))})
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		if len(piece.Data) == 0 {
+			s.env.Log.Info("fetched a snapshot of the Raft log", "from", source.Name, "index", index, "bytes", len(file))
+			return raftlog.Decode(file)
+		}
+		file = append(file, piece.Data...)
+	}
+	return nil, errors.New("the snapshot is too large")
+}
