@@ -124,19 +124,18 @@ func compareKeys(a, b entry.Key) int {
 	return cmp.Or(a.Address.Cmp(b.Address), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Slot[:], b.Slot[:]))
 }
 
-// facts divides the oracle's state among the groups, in the form in which hosts keep it.
-func (a *auditor) facts() map[entry.Group][]fact {
-	a.oracle.flush()
-	facts := map[entry.Group][]fact{}
+// State yields every key that is not zero, in the form in which hosts keep it, and in no order.
+// Of the senders, a host knows only whether they have sent.
+func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key, common.Hash)) {
+	o.flush()
 	add := func(key entry.Key, value common.Hash) {
 		if value != (common.Hash{}) {
-			g := a.net.Placement().GroupOf(key.Address)
-			facts[g] = append(facts[g], fact{key, value})
+			yield(key, value)
 		}
 	}
-	for address, account := range a.oracle.world.accounts {
-		if _, sends := a.senders[address]; sends {
-			account.nonce = min(account.nonce, 1) // a host knows only whether a sender has sent
+	for address, account := range o.world.accounts {
+		if _, sends := senders[address]; sends {
+			account.nonce = min(account.nonce, 1)
 		}
 		add(entry.Key{Address: address, Kind: entry.Nonce}, uint256.NewInt(account.nonce).Bytes32())
 		add(entry.Key{Address: address, Kind: entry.Balance}, account.balance.Bytes32())
@@ -144,9 +143,18 @@ func (a *auditor) facts() map[entry.Group][]fact {
 			add(entry.Key{Address: address, Kind: entry.Code}, account.codeHash)
 		}
 	}
-	for key, value := range a.oracle.world.slots {
+	for key, value := range o.world.slots {
 		add(entry.Key{Address: key.address, Kind: entry.Storage, Slot: key.slot}, value)
 	}
+}
+
+// facts divides the oracle's state among the groups.
+func (a *auditor) facts() map[entry.Group][]fact {
+	facts := map[entry.Group][]fact{}
+	a.oracle.State(a.senders, func(key entry.Key, value common.Hash) {
+		g := a.net.Placement().GroupOf(key.Address)
+		facts[g] = append(facts[g], fact{key, value})
+	})
 	return facts
 }
 

@@ -207,17 +207,22 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
 		return
 	}
+	for _, out := range outcomes {
+		if got := ReceiptOf(msg, out.Outcome); got != want {
+			a.Mismatches.Addf("position %d (%v): %s says %v; the replay %v", e.Position, e.Hash, out.host, got, want)
+		}
+	}
+}
+
+// ReceiptOf summarises what hosts made of msg.
+func ReceiptOf(msg *core.Message, o *entry.Outcome) Receipt {
 	var created common.Address
 	if msg.To == nil {
 		created = crypto.CreateAddress(msg.From, msg.Nonce)
 	}
-	for _, out := range outcomes {
-		logs := make([]*types.Log, len(out.Logs))
-		for i, log := range out.Logs {
-			logs[i] = &types.Log{Address: log.Address, Topics: log.Topics, Data: log.Data}
-		}
-		if got := NewReceipt(out.Verdict == entry.Committed, out.GasUsed, created, logs); got != want {
-			a.Mismatches.Addf("position %d (%v): %s says %v; the replay %v", e.Position, e.Hash, out.host, got, want)
-		}
+	logs := make([]*types.Log, len(o.Logs))
+	for i, log := range o.Logs {
+		logs[i] = &types.Log{Address: log.Address, Topics: log.Topics, Data: log.Data}
 	}
+	return NewReceipt(o.Verdict == entry.Committed, o.GasUsed, created, logs)
 }
