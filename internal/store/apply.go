@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/klauspost/compress/s2"
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
@@ -19,6 +20,8 @@ const (
 	// checkedKeys is how many keys of each Apply are compared with the disk:
 	// all of a quiet group's, and likely the hot ones of a busy group's.
 	checkedKeys = 8
+	// epochResults bounds an epoch, and so the history that each compaction rewrites.
+	epochResults = 1 << 18
 	// keptWrites bounds the scratch space that outlives an Apply.
 	keptWrites = 1 << 13
 )
@@ -36,6 +39,7 @@ type write struct {
 type scratch struct {
 	index   map[entry.Key]int
 	writes  []write
+	changed []*write
 	loggers map[common.Address][]byte // to the keys of their packs
 	unfiled []common.Address          // the loggers of the open pack
 	pack    []byte
@@ -77,6 +81,9 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 		return err
 	}
 	w.finish(batch, &h)
+	if s.inEpoch += len(results); s.inEpoch >= epochResults {
+		s.startEpoch(&h)
+	}
 	return s.commit(batch, &h)
 }
 
@@ -101,7 +108,7 @@ func (w *scratch) reset() {
 	}
 	clear(w.index)
 	clear(w.loggers)
-	w.writes, w.unfiled, w.pack = w.writes[:0], w.unfiled[:0], w.pack[:0]
+	w.writes, w.changed, w.unfiled, w.pack = w.writes[:0], w.changed[:0], w.unfiled[:0], w.pack[:0]
 }
 
 func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
@@ -179,7 +186,9 @@ func (w *scratch) closePack(batch *pebble.Batch, last entry.Position) {
 		return
 	}
 	w.key = packKey(w.key[:0], last)
-	put(batch, w.key, w.pack)
+	// Pebble would compress it too, but only after it had filled a memtable.
+	w.value = s2.Encode(w.value[:cap(w.value)], w.pack)
+	put(batch, w.key, w.value)
 	for _, address := range w.unfiled {
 		w.loggers[address] = appendPosition(w.loggers[address], last)
 	}
@@ -197,17 +206,27 @@ func (w *scratch) writeOf(c *entry.Change) *write {
 	return &w.writes[i]
 }
 
-// finish adds the records that sum up the whole Apply.
+// finish adds the records that sum up the whole Apply. In key order each
+// insertion finds most of its way through the memtable already in the CPU's cache.
 func (w *scratch) finish(batch *pebble.Batch, h *head) {
 	epoch := h.epoch()
 	for i := range w.writes {
-		k := &w.writes[i]
-		if !k.changed {
-			continue
+		if w.writes[i].changed {
+			w.changed = append(w.changed, &w.writes[i])
 		}
+	}
+	slices.SortFunc(w.changed, func(a, b *write) int {
+		if a.key.Address != b.key.Address {
+			return a.key.Address.Cmp(b.key.Address)
+		}
+		return a.key.Slot.Cmp(b.key.Slot)
+	})
+	for _, k := range w.changed {
 		w.key = newestKey(w.key[:0], &k.key)
 		w.value = appendItem(w.value[:0], k.newest.position, common.TrimLeftZeroes(k.newest.value[:]))
 		put(batch, w.key, w.value)
+	}
+	for _, k := range w.changed {
 		if k.newest.position > 0 {
 			w.key = versionsKey(w.key[:0], epoch, &k.key, k.newest.position)
 			put(batch, w.key, k.versions)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/klauspost/compress/s2"
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
@@ -179,11 +180,12 @@ func (s *Store) packsWithLogs(h *head, request *protocol.LogsRequest, visit pack
 }
 
 func visitPack(it *pebble.Iterator, visit packVisitor) (more bool, err error) {
-	pack, err := it.ValueAndErr()
+	compressed, err := it.ValueAndErr()
 	if err != nil {
 		return false, err
 	}
-	if len(pack) < packHeaderBytes {
+	pack, err := s2.Decode(nil, compressed)
+	if err != nil || len(pack) < packHeaderBytes {
 		return false, errMalformed
 	}
 	return visit(pack)

@@ -57,6 +57,7 @@ type Store struct {
 
 	writing sync.Mutex
 	unsaved bool // head is ahead of its record
+	inEpoch int  // results since the epoch began, or the store was opened
 	scratch scratch
 }
 
@@ -199,9 +200,8 @@ func (s *Store) expire(before entry.Position) (*pebble.IterOptions, error) {
 	old := s.head.Load()
 	h := *old
 	h.oldest = max(h.oldest, min(before, h.position))
-	h.epochs = slices.Clone(h.epochs)
 	if h.lastResult > h.epoch() {
-		h.epochs = append(h.epochs, h.position)
+		s.startEpoch(&h)
 	}
 	var expired *pebble.IterOptions
 	batch := s.db.NewBatch()
@@ -217,6 +217,11 @@ func (s *Store) expire(before entry.Position) (*pebble.IterOptions, error) {
 		return nil, batch.Close()
 	}
 	return expired, s.commit(batch, &h)
+}
+
+// startEpoch takes effect with the next Apply, so readers know an epoch before it has records.
+func (s *Store) startEpoch(h *head) {
+	h.epochs, s.inEpoch = append(slices.Clip(h.epochs), h.position), 0
 }
 
 // dropZeros removes the keys that became zero in the expired epochs and stayed
