@@ -2,15 +2,18 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -21,7 +24,7 @@ func tune(disk vfs.FS, options Options, corrupt func(error)) *pebble.Options {
 	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
 	o := &pebble.Options{
-		FS:                 disk,
+		FS:                 blobGuard{disk, corrupt},
 		Logger:             logger{log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The network's log is the write-ahead log.
@@ -56,11 +59,47 @@ func tune(disk vfs.FS, options Options, corrupt func(error)) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           2 << 10,
 			MaxBlobReferenceDepth: 1 << 20,
-			RewriteMinimumAge:     time.Minute,
-			TargetGarbageRatio:    0.2,
+			TargetGarbageRatio:    1,
 		}
 	}
+	// Code, which stays, shares no such file with what expires. So none needs rewriting.
+	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if len(start) == 0 || start[0] <= codeSpace {
+			end = []byte{codeSpace + 1}
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
 	return o
+}
+
+// A blobGuard finds a missing blob file or a damaged footer before Pebble does,
+// because version 2.1 panics on those instead of reporting them.
+type blobGuard struct {
+	vfs.FS
+	corrupt func(error)
+}
+
+func (g blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, ".blob") {
+		if err := g.readFooter(name); pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+			g.corrupt(err)
+			return nil, fmt.Errorf("%s: %w", name, errMalformed)
+		}
+	}
+	return g.FS.Open(name, options...)
+}
+
+func (g blobGuard) readFooter(name string) error {
+	file, err := g.FS.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
 }
 
 // classify tells the troubles of a machine, which pass, from damage to the

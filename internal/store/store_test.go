@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -246,6 +247,26 @@ func TestReadsAreRightWhileWritingAndPruning(t *testing.T) {
 	}
 }
 
+func TestPruningFreesTheDisk(t *testing.T) {
+	m, fs := &model{Rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewMem()
+	s := open(t, fs)
+	for range 60 {
+		results := m.grow(100)
+		for _, r := range results {
+			for _, log := range r.Outcome.Logs {
+				rand.NewChaCha8(word(m.Uint64())).Read(log.Data)
+			}
+		}
+		must(t, errors.Join(s.Apply(results, m.through), s.Prune(m.through-min(m.through, 400)), s.Sync()))
+	}
+	written := uint64(len(encode(m.results)))
+	for deadline := time.Now().Add(time.Minute); s.DiskBytes() > written/3; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d of %d bytes remain", s.DiskBytes(), written)
+		}
+	}
+}
+
 func TestAResultThatDoesNotFollowBreaksTheStore(t *testing.T) {
 	s, k := open(t, vfs.NewMem()), entry.Key{Kind: entry.Balance}
 	must(t, s.Apply(count(k, 1), 1))
@@ -295,6 +316,9 @@ func flipBit(t *testing.T, fs vfs.FS, path string, r *rand.Rand) bool {
 		return false
 	}
 	b, at := []byte{0}, r.Int64N(info.Size())
+	if r.IntN(2) == 0 { // footers are small, and read by other code
+		at = info.Size() - 1 - at%min(info.Size(), 64)
+	}
 	_, err = f.ReadAt(b, at)
 	must(t, err)
 	b[0] ^= 1 << r.IntN(8)
