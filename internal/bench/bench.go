@@ -82,6 +82,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer node.Close()
+	if config.CheckLive && !node.weft {
+		return nil, errors.New("only a Weft network's receipts can be checked during the load")
+	}
 	b := &bench{Config: config, node: node, oracle: verify.New(node.chainID)}
 
 	began := time.Now()
@@ -248,7 +251,11 @@ func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error
 			report.Errors["eth_call: "+failure.Error()] = waits.Failed
 		}
 	}
-	state := verify.StateCheck{At: b.node.stateAt(r.last), Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
+	// Other nodes are at their quickest when they keep no past state.
+	state := verify.StateCheck{At: "latest", Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
+	if b.node.weft {
+		state.At = verify.AtPosition(r.last)
+	}
 	if checked.Values, checked.OfValues, err = b.oracle.CheckState(ctx, b.node, state, &b.found); err != nil || !b.node.weft {
 		return err
 	}

@@ -27,10 +27,7 @@ func (c *courier) watchBlocks() error {
 	}
 	go func() {
 		for c.ctx.Err() == nil {
-			var block *struct {
-				Timestamp    hexutil.Uint64
-				Transactions []common.Hash
-			}
+			var block *struct{ Transactions []common.Hash }
 			if c.CallContext(c.ctx, &block, "eth_getBlockByNumber", last+1, false) != nil || block == nil {
 				pipe.Sleep(c.ctx, pollEvery)
 				continue
@@ -38,7 +35,7 @@ func (c *courier) watchBlocks() error {
 			last++
 			for i, hash := range block.Transactions {
 				if f := c.takeByHash(hash); f != nil {
-					c.confirm(f, Answer{Position: uint64(last)<<indexBits | uint64(i), Block: uint32(last), Time: uint32(block.Timestamp)}, false)
+					c.confirm(f, Answer{Position: uint64(last)<<indexBits | uint64(i)}, false)
 				}
 			}
 		}
@@ -65,11 +62,11 @@ func (c *courier) settle(ctx context.Context) error {
 	missing := slices.AppendSeq(c.owed, maps.Values(c.flying))
 	c.mu.Unlock()
 
-	fetches, ctx := errgroup.WithContext(ctx)
+	fetches, fetchCtx := errgroup.WithContext(ctx)
 	fetches.SetLimit(64)
 	for _, f := range missing {
 		fetches.Go(func() error {
-			answer, err := c.fetchReceipt(ctx, f.hash)
+			answer, err := c.fetchReceipt(fetchCtx, f.hash)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			r := &c.records[f.index]
@@ -81,7 +78,30 @@ func (c *courier) settle(ctx context.Context) error {
 			return nil
 		})
 	}
-	return fetches.Wait()
+	if err := fetches.Wait(); err != nil {
+		return err
+	}
+	return c.dateReceipts(ctx)
+}
+
+// dateReceipts gives a time to the receipts that came without one.
+func (c *courier) dateReceipts(ctx context.Context) error {
+	times := map[uint32]uint32{}
+	for i := range c.records {
+		r := &c.records[i]
+		if !r.hasReceipt || r.Time != 0 {
+			continue
+		}
+		if times[r.Block] == 0 {
+			var block struct{ Timestamp hexutil.Uint64 }
+			if err := c.CallContext(ctx, &block, "eth_getBlockByNumber", hexutil.Uint64(r.Block), false); err != nil {
+				return fmt.Errorf("fetching block %d: %w", r.Block, err)
+			}
+			times[r.Block] = uint32(block.Timestamp)
+		}
+		r.Time = times[r.Block]
+	}
+	return nil
 }
 
 func (e *endpoint) fetchReceipt(ctx context.Context, hash common.Hash) (Answer, error) {

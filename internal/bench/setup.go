@@ -47,6 +47,9 @@ func (b *bench) plan(ctx context.Context) (*workload.Plan, error) {
 	if err != nil || plan.Funding.Sign() == 0 {
 		return plan, err
 	}
+	if funds.Cmp(plan.Funding) < 0 {
+		return nil, fmt.Errorf("the load needs %v wei, but its funder %v has %v", plan.Funding, funder.Address, funds)
+	}
 	if err := b.fund(ctx, funder, plan); err != nil {
 		return nil, fmt.Errorf("funding the load from %v: %w", funder.Address, err)
 	}
