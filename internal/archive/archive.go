@@ -56,6 +56,10 @@ type Archive struct {
 // A layout says what is where. Its slices and maps are replaced, never changed.
 type layout struct {
 	Eras []era // oldest first; the last is being written
+	// Restart says for some groups after which position their entries are kept although their era is gone.
+	Restart map[entry.Group]entry.Position
+	// Spared is the last position that may have been spared for one of them.
+	Spared entry.Position
 }
 
 // An era is a run of whole blocks, named by where it starts.
@@ -92,6 +96,11 @@ func Open(options Options) (*Archive, error) {
 			BackgroundError: func(err error) { options.Log.Error("the archive's disk failed", "error", err) },
 		},
 	}
+	// Entries are written once, to blob files, and compactions move only their keys.
+	tuning.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
+	}
+	tuning.Levels[0].BlockSize = 16 << 10
 	db, err := pebble.Open(options.Dir, tuning)
 	if err != nil {
 		return nil, err
@@ -122,6 +131,13 @@ func (a *Archive) Head() protocol.Head {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	return a.head
+}
+
+// Spared returns the last position whose entry must be read from the archive, and not from a copy in memory.
+func (a *Archive) Spared() entry.Position {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.layout.Spared
 }
 
 // Flush makes all that has been written survive a crash, and returns its Seq.

@@ -13,9 +13,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/archive"
-	"weft.dev/weft/internal/archive/logtest"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/order/logtest"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -62,7 +62,7 @@ func grow(t *testing.T, log *logtest.Log, a *archive.Archive, batches int) {
 			must(t, a.Write(log.Batches[a.Head().Seq:]))
 		}
 		for a.Due() {
-			must(t, a.Prune())
+			must(t, a.Prune(nil))
 		}
 	}
 }
@@ -203,12 +203,12 @@ func TestAnUnsettledAttemptIsNotPruned(t *testing.T) {
 	log, a := logtest.New(file, 2), open(t, vfs.NewMem(), "a", time.Second)
 	log.StepMs = 5000
 	must(t, a.Write([]*entry.Batch{log.Grow(3), log.Grow(0), log.Grow(0)}))
-	must(t, a.Prune()) // the genesis
-	if !a.Due() || a.Prune() == nil {
+	must(t, a.Prune(nil)) // the genesis
+	if !a.Due() || a.Prune(nil) == nil {
 		t.Fatal("the era of an unsettled attempt was pruned, or was never due")
 	}
 	must(t, a.Write([]*entry.Batch{log.Grow(0)}))
-	must(t, a.Prune())
+	must(t, a.Prune(nil))
 }
 
 // BenchmarkWrite reports the CPU time for an entry at 25,000 a second of log time,
@@ -240,7 +240,7 @@ func BenchmarkWrite(b *testing.B) {
 	total := run(func(batches []*entry.Batch) {
 		must(b, a.Write(batches))
 		for a.Due() {
-			must(b, a.Prune())
+			must(b, a.Prune(nil))
 		}
 	})
 	sum := a.DB().Metrics().Total()

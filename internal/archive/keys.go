@@ -19,6 +19,7 @@ const (
 	entries  = 'e' // position → entry
 	groups   = 'g' // group, the last of some positions → those positions
 	hashes   = 'h' // the start of a hash, position
+	spared   = 'k' // position → an entry that a stopped group needs; only in the oldest era
 	senders  = 's' // sender, nonce, position
 	verdicts = 'v' // position → verdict, gas used
 )

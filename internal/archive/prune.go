@@ -16,9 +16,11 @@ func (a *Archive) Due() bool {
 	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Time+uint64(a.options.Retention.Seconds()) < a.head.Time
 }
 
-// Prune drops the oldest era, which must be Due. It refuses while one of its
-// attempts is unsettled, because that one's sender could no longer be counted.
-func (a *Archive) Prune() error {
+// Prune drops the oldest era, which must be Due, but spares what each group g
+// needs to restart after position durable[g]. It refuses while an attempt of
+// that era is unsettled, because that one's sender could no longer be counted.
+func (a *Archive) Prune(durable []entry.Position) error {
+	var kept layout
 	w := &writer{batch: a.db.NewBatch(), era: lasting}
 	defer w.batch.Close()
 	err := a.Read(func(v *View) error {
@@ -27,6 +29,9 @@ func (a *Archive) Prune() error {
 			return err
 		}
 		v.foldSenders(w, void)
+		if kept, err = v.spare(w, durable); err != nil {
+			return err
+		}
 		return w.batch.DeleteRange(key{}.number(v.Eras[0].Block), key{}.number(v.Eras[1].Block), nil)
 	})
 	if err != nil {
@@ -34,13 +39,12 @@ func (a *Archive) Prune() error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	layout := a.layout
-	layout.Eras = layout.Eras[1:]
-	w.setLayout(layout)
+	kept.Eras = a.layout.Eras[1:]
+	w.setLayout(kept)
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	a.layout = layout
+	a.layout = kept
 	return nil
 }
 

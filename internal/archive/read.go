@@ -31,6 +31,13 @@ func BatchSize(b *entry.Batch) int {
 
 // Entry returns the entry at a position.
 func (v *View) Entry(p entry.Position) (*entry.Entry, error) {
+	if p <= v.Spared {
+		if value, ok := v.get(v.Eras[0].table(spared).position(p)); ok {
+			e := new(entry.Entry)
+			v.decode(value, e)
+			return e, v.failure
+		}
+	}
 	i := v.eraOf(p)
 	switch {
 	case p == 0:
@@ -76,8 +83,8 @@ func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 
 // Follow returns a page of a group's entries after a position, and the position that the page covers.
 func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry, mark entry.Position, err error) {
-	if oldest := v.Eras[0].First; after+1 < oldest {
-		return nil, 0, pruned("position", after+1, oldest)
+	if start := v.start(g); after < start {
+		return nil, 0, pruned("position", after+1, start+1)
 	}
 	size := 0
 	for p := range v.positions(g, after) {
@@ -91,6 +98,14 @@ func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry,
 		page, size = append(page, e), size+EntrySize(e)
 	}
 	return page, max(after, v.Head.Position), v.failure
+}
+
+// start returns the position after which the archive has all of a group's entries.
+func (v *View) start(g entry.Group) entry.Position {
+	if p, ok := v.Restart[g]; ok {
+		return p
+	}
+	return v.Eras[0].First - 1
 }
 
 // positions yields those of a group's entries after a position.

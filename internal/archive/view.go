@@ -83,7 +83,11 @@ func (v *View) scan(start, end key, first, next func(*pebble.Iterator) bool) ite
 			v.fail(err)
 			return
 		}
-		for ok := first(it); ok && v.failure == nil && yield(it.Key(), it.Value()); ok = next(it) {
+		for ok := first(it); ok; ok = next(it) {
+			value, err := it.ValueAndErr()
+			if v.fail(err); v.failure != nil || !yield(it.Key(), value) {
+				break
+			}
 		}
 		v.fail(it.Close())
 	}

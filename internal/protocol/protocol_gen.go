@@ -3128,6 +3128,220 @@ func (z *Report) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Restart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Group"
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	// string "Durable"
+	o = append(o, 0xa7, 0x44, 0x75, 0x72, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Durable))
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendUint64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = entry.Group(zb0002)
+			}
+		case "Durable":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Durable")
+					return
+				}
+				z.Durable = entry.Position(zb0003)
+			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Restart) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestartsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Restarts"
+	o = append(o, 0x81, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Restarts)))
+	for za0001 := range z.Restarts {
+		// map header, size 3
+		// string "Group"
+		o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint16(o, uint16(z.Restarts[za0001].Group))
+		// string "Durable"
+		o = append(o, 0xa7, 0x44, 0x75, 0x72, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendUint64(o, uint64(z.Restarts[za0001].Durable))
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendUint64(o, z.Restarts[za0001].Time)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestartsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Restarts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restarts")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Restarts) >= int(zb0002) {
+				z.Restarts = (z.Restarts)[:zb0002]
+			} else {
+				z.Restarts = make([]Restart, zb0002)
+			}
+			for za0001 := range z.Restarts {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restarts", za0001)
+					return
+				}
+				if zb0003 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restarts", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						{
+							var zb0004 uint16
+							zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Restarts", za0001, "Group")
+								return
+							}
+							z.Restarts[za0001].Group = entry.Group(zb0004)
+						}
+					case "Durable":
+						{
+							var zb0005 uint64
+							zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Restarts", za0001, "Durable")
+								return
+							}
+							z.Restarts[za0001].Durable = entry.Position(zb0005)
+						}
+					case "Time":
+						z.Restarts[za0001].Time, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restarts", za0001, "Time")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restarts", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestartsReply) Msgsize() (s int) {
+	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Restarts) * (20 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2

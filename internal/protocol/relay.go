@@ -28,6 +28,8 @@ var (
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
 	// has witnessed, for ever; hosts answer too, for their own contracts.
 	Code = wire.Define[CodeRequest, CodeReply](36, "Code", host, gateway, operator)
+	// Restarts tells what the relay's own followers have said of their disks.
+	Restarts = wire.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
 )
 
 // A FollowRequest is answered as soon as the group has an entry after After, or
@@ -128,4 +130,16 @@ type CodeRequest struct {
 // A CodeReply holds code.
 type CodeReply struct {
 	Code []byte
+}
+
+// A RestartsReply has an element for each group whose hosts the relay has heard.
+type RestartsReply struct {
+	Restarts []Restart
+}
+
+// A Restart is the lowest Durable that a group's hosts gave in their last seconds with a relay.
+type Restart struct {
+	Group   entry.Group
+	Durable entry.Position
+	Time    uint64 // the log's, when one was last heard
 }

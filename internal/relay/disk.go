@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -19,6 +20,12 @@ const (
 	pruneInterval = time.Second
 )
 
+// The archive's folder has these beside it at times.
+const (
+	damaged = ".damaged"
+	copied  = ".copy"
+)
+
 func (r *Relay) path(suffix string) string { return r.env.FS.PathJoin(r.env.Dir, "relay"+suffix) }
 
 // open opens the archive, or an empty one in place of a damaged one. The channel reports later damage.
@@ -26,7 +33,7 @@ func (r *Relay) open() (<-chan error, error) {
 	a, damage, err := r.openArchive()
 	if err != nil && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.ENOSPC) { // locked or full is not damaged
 		r.env.Log.Warn("the relay sets its damaged archive aside", "error", err)
-		if err = r.discard(true); err == nil {
+		if err = r.setAside(); err == nil {
 			a, damage, err = r.openArchive()
 		}
 	}
@@ -66,19 +73,17 @@ func (r *Relay) close(save bool) (err error) {
 	return err
 }
 
-// discard removes the closed archive. A damaged one is kept for an operator to look at, until the next.
-func (r *Relay) discard(damaged bool) error {
-	aside := r.path(".old")
-	if damaged {
-		aside = r.path(".damaged")
-	}
-	if err := r.env.FS.RemoveAll(aside); err != nil {
+// setAside keeps a closed, damaged archive for an operator to look at, until the next.
+func (r *Relay) setAside() error {
+	return errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.path(damaged)), r.env.FS.Rename(r.path(""), r.path(damaged)))
+}
+
+// adoptCopy puts the copy of another's archive in place of the closed one.
+func (r *Relay) adoptCopy() error {
+	if err := errors.Join(r.env.FS.RemoveAll(r.path("")), r.env.FS.Rename(r.path(copied), r.path(""))); err != nil {
 		return err
 	}
-	if err := r.env.FS.Rename(r.path(""), aside); err != nil || damaged {
-		return err
-	}
-	return r.env.FS.RemoveAll(aside)
+	return snapshot.SyncFolder(r.env.FS, r.env.Dir)
 }
 
 // write moves batches from memory to the archive.
@@ -131,7 +136,7 @@ func (r *Relay) flush() error {
 // prune drops the eras that are due, and says when to try again.
 func (r *Relay) prune(ctx context.Context) time.Duration {
 	for r.archive.Due() && ctx.Err() == nil {
-		if err := r.archive.Prune(); err != nil {
+		if err := r.archive.Prune(r.durablePositions(ctx)); err != nil {
 			r.env.Log.Warn("the relay keeps more than its retention", "why", err)
 			return 10 * pruneInterval
 		}
@@ -139,16 +144,27 @@ func (r *Relay) prune(ctx context.Context) time.Duration {
 	return pruneInterval
 }
 
-// read answers from the archive as it is.
-func read[Reply any](r *Relay, answer func(*archive.View) (*Reply, error)) (reply *Reply, err error) {
+// withArchive keeps the archive from being replaced while a caller from outside uses it.
+func (r *Relay) withArchive(use func(*archive.Archive) error) error {
 	r.disk.RLock()
 	defer r.disk.RUnlock()
 	if r.archive == nil {
-		return nil, wire.Errorf(wire.NotReady, "the relay has no archive now")
+		return wire.Errorf(wire.NotReady, "the relay has no archive now")
 	}
-	err = r.archive.Read(func(v *archive.View) (err error) {
-		reply, err = answer(v)
-		return err
+	return use(r.archive)
+}
+
+func (r *Relay) checkpoint(dir string) error {
+	return r.withArchive(func(a *archive.Archive) error { return snapshot.Checkpoint(a.DB(), dir) })
+}
+
+// read answers from the archive as it is.
+func read[Reply any](r *Relay, answer func(*archive.View) (*Reply, error)) (reply *Reply, err error) {
+	err = r.withArchive(func(a *archive.Archive) error {
+		return a.Read(func(v *archive.View) (err error) {
+			reply, err = answer(v)
+			return err
+		})
 	})
 	return reply, err
 }

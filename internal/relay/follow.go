@@ -56,6 +56,9 @@ func (ps *polls) wakeAll() {
 // follow answers the poll now or later. It does not block.
 func (m *recent) follow(p *poll) {
 	m.mu.Lock()
+	if p.Durable != 0 {
+		m.reports.note(p.Group, p.Durable, m.head.Time)
+	}
 	decided := m.decide(p, p.since)
 	m.mu.Unlock()
 	if decided {

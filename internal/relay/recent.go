@@ -16,7 +16,7 @@ import (
 const (
 	// windowBytes of written batches stay in memory: a little over a second at full load.
 	windowBytes   = 48 << 20
-	windowBatches = 8192
+	windowBatches = 2048
 	// Appending waits while more than backlogBytes are unwritten.
 	backlogBytes = 256 << 20
 	hurryBytes   = 8 << 20
@@ -38,6 +38,7 @@ type recent struct {
 	closed  bool
 	changed chan struct{} // if not nil, closed when the head or written moves
 	polls   polls
+	reports reports
 
 	hurry chan struct{} // asks for a write
 	gap   chan struct{} // asks for the batches before ahead
@@ -65,7 +66,7 @@ func (q *queue) pop() *entry.Batch {
 
 func newRecent() *recent {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
-	return &recent{hurry: signal(), gap: signal(), grew: signal(), polls: polls{idle: map[entry.Group][]*poll{}}}
+	return &recent{hurry: signal(), gap: signal(), grew: signal(), reports: reports{}, polls: polls{idle: map[entry.Group][]*poll{}}}
 }
 
 // restart forgets the batches in memory, and goes on from a new archive's head.

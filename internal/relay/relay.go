@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/archive"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/snapshot"
 )
 
 // A Relay is a running relay.
@@ -72,11 +73,12 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	go func() {
 		defer close(r.stopped)
 		ctx, cancel := context.WithCancel(ctx)
-		var delivery sync.WaitGroup
-		delivery.Go(func() { r.recent.deliver(ctx) })
+		var servers sync.WaitGroup
+		servers.Go(func() { r.recent.deliver(ctx) })
+		servers.Go(func() { snapshot.Serve(ctx, env, r.checkpoint) })
 		r.failure = r.run(ctx, damage)
 		cancel()
-		delivery.Wait()
+		servers.Wait()
 	}()
 	return r, nil
 }
@@ -91,7 +93,11 @@ func (r *Relay) run(ctx context.Context, damage <-chan error) error {
 		r.env.Log.Warn("the relay replaces its archive", "why", why)
 		r.durable.Store(0)
 		_ = r.close(false) // it is given up anyway
-		err := r.discard(!errors.Is(why, errLeftBehind))
+		replace := r.setAside
+		if errors.Is(why, errCopied) {
+			replace = r.adoptCopy
+		}
+		err := replace()
 		if err == nil {
 			damage, err = r.open()
 		}
@@ -125,12 +131,11 @@ func (r *Relay) measure() {
 	gauge("position", "The end of the relay's log.", func() uint64 { return uint64(r.recent.end().Position) })
 	gauge("seq", "The relay's newest batch.", func() uint64 { return r.recent.end().Seq })
 	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
-	gauge("disk_bytes", "The size of the relay's archive.", func() uint64 {
-		r.disk.RLock()
-		defer r.disk.RUnlock()
-		if r.archive == nil {
-			return 0
-		}
-		return r.archive.DB().Metrics().DiskSpaceUsage()
+	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
+		_ = r.withArchive(func(a *archive.Archive) error { // none has no size
+			size = a.DB().Metrics().DiskSpaceUsage()
+			return nil
+		})
+		return size
 	})
 }

@@ -11,13 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/archive/logtest"
 	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
+	"weft.dev/weft/internal/order/logtest"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/wire"
@@ -246,5 +246,45 @@ func (r *rig) scribble(name, part string) {
 		info, _ := f.Stat()
 		_, _ = f.WriteAt([]byte("scribble"), info.Size()/3)
 		f.Close()
+	}
+}
+
+func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
+	const stopped = entry.Group(2)
+	r := newRig(t, 20)
+	r.log.StepMs = 200
+	r.grow(50, 5)
+	durable := r.log.Head().Position - 20
+	// Each group is heard by one relay only, which the others have to ask.
+	report := func(g entry.Group, durable entry.Position) {
+		last := r.log.Head().Position
+		if _, err := ask(r, r.sequencers[0], protocol.Follow, &protocol.FollowRequest{Group: g, After: last, Need: last, Durable: durable}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	report(stopped, durable)
+	for range 40 {
+		r.grow(10, 5)
+		for _, g := range []entry.Group{0, 1, 3} {
+			report(g, r.log.Head().Position)
+		}
+	}
+	for _, name := range r.sequencers {
+		r.eventually("it has pruned", func() bool {
+			_, err := ask(r, name, protocol.Block, &protocol.BlockRequest{Number: 300})
+			return wire.CodeOf(err) == wire.Pruned
+		})
+	}
+	for _, name := range r.sequencers { // or their memory would still have it all
+		r.Stop(name)
+		r.embed(name)
+	}
+	r.Start(r.standalone, relay.Run)
+	last := r.log.Head().Position
+	if got, want := r.follow(r.standalone, stopped, durable, last, last), positions(r.log.Of(stopped, durable)); !slices.Equal(got, want) {
+		t.Errorf("the stopped group got %d entries, want %d", len(got), len(want))
+	}
+	if _, err := ask(r, r.standalone, protocol.Follow, &protocol.FollowRequest{Group: 0, After: durable}); wire.CodeOf(err) != wire.Pruned {
+		t.Errorf("a live group's old entries: %v", err)
 	}
 }

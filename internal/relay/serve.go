@@ -31,6 +31,9 @@ func (r *Relay) serve() {
 	protocol.Block.Handle(s, r.block)
 	protocol.Sender.Handle(s, r.sender)
 	protocol.Code.Handle(s, r.code())
+	protocol.Restarts.Handle(s, func(context.Context, *protocol.None) (*protocol.RestartsReply, error) {
+		return &protocol.RestartsReply{Restarts: r.recent.restarts()}, nil
+	})
 }
 
 func (r *Relay) followOld(p *poll) {
@@ -63,10 +66,15 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 	if err := r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Position >= last }, false); err != nil {
 		return nil, err
 	}
+	var spared entry.Position
+	_ = r.withArchive(func(a *archive.Archive) error { // memory serves without one
+		spared = a.Spared()
+		return nil
+	})
 	reply, size := &protocol.EntriesReply{}, 0
 	for _, p := range request.Positions {
 		e := r.recent.entry(p)
-		if e == nil {
+		if e == nil || p <= spared {
 			var err error
 			if e, err = read(r, func(v *archive.View) (*entry.Entry, error) { return v.Entry(p) }); err != nil {
 				return nil, err

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -24,15 +25,15 @@ const (
 	headInterval = 250 * time.Millisecond
 )
 
-var errLeftBehind = errors.New("the others have pruned the batches that it lacks")
+var errCopied = errors.New("the others had pruned the batches that it lacked, so it has copied an archive")
 
 // A tailer fetches batches from whichever source has failed least lately.
 type tailer struct {
 	*Relay
 	failedAt map[*network.Member]time.Time
-	failures int // in a row
-	pruned   bool
-	due      atomic.Uint64 // a Seq that was saved a while ago: any good source has it
+	failures int               // in a row
+	ahead    []*network.Member // the sources that have said Pruned in that row
+	due      atomic.Uint64     // a Seq that was saved a while ago: any good source has it
 }
 
 // tail fetches batches: always if the relay stands alone, and otherwise to fill gaps.
@@ -77,17 +78,37 @@ func (t *tailer) fetch(ctx context.Context) error {
 	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
 	if err == nil && len(reply.Batches) > 0 {
 		t.recent.extend(ctx, reply.Batches)
-		t.failures, t.pruned = 0, false
+		t.failures, t.ahead = 0, nil
 		if reply.End < due {
 			t.failedAt[source] = time.Now()
 		}
 		return nil
 	}
-	t.failedAt[source], t.pruned = time.Now(), t.pruned || wire.CodeOf(err) == wire.Pruned
-	if t.failures++; t.failures >= len(sources) {
-		pause(ctx, retryPause)
+	if t.failedAt[source] = time.Now(); wire.CodeOf(err) == wire.Pruned {
+		t.ahead = append(t.ahead, source)
 	}
+	if t.failures++; t.failures < len(sources) {
+		return nil
+	}
+	if len(t.ahead) > 0 && t.copyArchive(ctx) {
+		return errCopied
+	}
+	pause(ctx, retryPause)
 	return nil
+}
+
+// copyArchive fetches the whole archive of a relay that has pruned what this one lacks.
+func (t *tailer) copyArchive(ctx context.Context) bool {
+	t.env.Log.Warn("the relay is too far behind, and copies an archive", "from", t.ahead[0].Name)
+	err := t.env.FS.RemoveAll(t.path(copied))
+	if err == nil {
+		err = snapshot.Fetch(ctx, t.env, t.ahead, t.path(copied), nil)
+	}
+	if t.failures, t.ahead = 0, nil; err != nil {
+		t.env.Log.Warn("the relay could not copy an archive", "error", err)
+		pause(ctx, time.Second)
+	}
+	return err == nil
 }
 
 // shunned returns when the source failed, or zero if that was not lately.

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/order"
+	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
 )
 
@@ -20,6 +21,8 @@ type Log struct {
 	Senders   int // how many there are
 	Contracts int
 	StepMs    int64 // between batches
+	// Avoid, if set, names the contracts that get no new entries.
+	Avoid func(common.Address) bool
 
 	Batches  []*entry.Batch
 	Entries  []*entry.Entry // position p is at index p-1
@@ -29,6 +32,8 @@ type Log struct {
 	random  *rand.Rand
 	next    map[common.Address]uint64
 	wallMs  int64
+	groups  int
+	writers map[entry.Key][]entry.Position
 }
 
 // New returns an empty log.
@@ -36,6 +41,7 @@ func New(file *cluster.File, seed uint64) *Log {
 	return &Log{
 		Senders: 20, Contracts: 30, StepMs: 40, Verdicts: map[entry.Position]entry.Verdict{},
 		machine: order.New(file), random: rand.New(rand.NewPCG(seed, 0)), next: file.GenesisNonces(), wallMs: 1.7e12,
+		groups: file.Groups, writers: map[entry.Key][]entry.Position{},
 	}
 }
 
@@ -69,6 +75,13 @@ func (l *Log) Grow(n int) *entry.Batch {
 			l.next[request.Submissions[i].Attempt.Sender] = admission.Next
 		}
 	}
+	for _, e := range b.Entries {
+		for _, c := range e.Claims {
+			if c.Write {
+				l.writers[c.Key] = append(l.writers[c.Key], e.Position)
+			}
+		}
+	}
 	for _, s := range b.Settled {
 		l.Verdicts[s.Position] = s.Verdict
 	}
@@ -90,13 +103,27 @@ func (l *Log) attempt() entry.Attempt {
 	first := l.random.IntN(l.Contracts)
 	for i := range 1 + l.random.IntN(3) {
 		contract := Address(1<<23 + (first+i)%l.Contracts)
+		if l.Avoid != nil && l.Avoid(contract) {
+			continue
+		}
 		for slot := range 4 {
 			k := entry.Key{Address: contract, Slot: crypto.Keccak256Hash([]byte{byte(slot)})}
-			a.Claims = append(a.Claims, entry.Claim{Key: k, Write: slot == 0, Witness: entry.Witness{Value: common.BytesToHash(a.Hash[:8+slot]), AsOf: asOf}})
+			a.Claims = append(a.Claims, entry.Claim{Key: k, Write: slot == 0, Witness: entry.Witness{Value: l.Value(k, asOf), AsOf: asOf}})
 		}
 	}
 	return a
 }
+
+// Value is a key's value at a position: each writer leaves a part of its own hash.
+func (l *Log) Value(k entry.Key, at entry.Position) common.Hash {
+	if i, _ := slices.BinarySearch(l.writers[k], at+1); i > 0 {
+		return common.BytesToHash(l.Entries[l.writers[k][i-1]-1].Hash[:12])
+	}
+	return common.BytesToHash(k.Address[:10])
+}
+
+// GroupOf returns the group of an address.
+func (l *Log) GroupOf(address common.Address) entry.Group { return placement.ByHash(address, l.groups) }
 
 // Select returns the entries after a position that pass the test.
 func (l *Log) Select(after entry.Position, test func(*entry.Entry) bool) []*entry.Entry {

@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// reachSeconds is how far back recomputing an entry's inputs can lead, with
+	// room to spare: the sequencer accepts no witness older than four seconds.
+	reachSeconds = 10
+	commitBytes  = 4 << 20
+)
+
+// spare copies into the second era what groups would lack without the first:
+// their entries after their durable positions, and the entries from which the
+// inputs of those can be recomputed. The next pruning does the same again, so a
+// copy that is no longer needed goes with its era.
+//
+// It returns the new layout, less its eras.
+func (v *View) spare(w *writer, durable []entry.Position) (layout, error) {
+	heir, last := v.Eras[1], v.Head.Position
+	if i := v.find(func(e era) bool { return e.Time > heir.Time+reachSeconds }); i+1 < len(v.Eras) {
+		last = v.Eras[i+1].First - 1
+	}
+	kept := layout{Restart: map[entry.Group]entry.Position{}}
+	c := &closure{roots: map[entry.Position]bool{}, published: map[entry.Key][]entry.Witness{}}
+	for i, after := range durable {
+		g := entry.Group(i)
+		if after = max(after, v.start(g)); after < heir.First-1 {
+			kept.Restart[g] = after
+		}
+		for p := range v.positions(g, after) {
+			if p > last {
+				break
+			}
+			if p < heir.First {
+				w.set(heir.table(groups).group(g).position(p), pack(nil, uint64(p)))
+			}
+			c.roots[p], kept.Spared = true, max(kept.Spared, p)
+			heap.Push(&c.todo, p)
+		}
+	}
+	return kept, v.copyClosure(c, heir)
+}
+
+// copyClosure commits as it goes: nobody looks at the copies until their era is the oldest.
+func (v *View) copyClosure(c *closure, heir era) error {
+	w := &writer{batch: v.archive.db.NewBatch(), era: heir}
+	defer w.batch.Close()
+	for p := c.next(); p != 0; p = c.next() {
+		e, err := v.Entry(p)
+		if wire.CodeOf(err) == wire.Pruned { // a host went back, or the retention is very short
+			v.archive.options.Log.Warn("an entry that a group needs to restart is gone", "position", p)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		c.visit(e)
+		w.value, _ = e.MarshalMsg(w.value[:0])
+		w.set(w.table(spared).position(p), w.value)
+		if w.batch.Len() > commitBytes {
+			if err := w.batch.Commit(pebble.NoSync); err != nil {
+				return err
+			}
+			w.batch.Reset()
+		}
+	}
+	return w.batch.Commit(pebble.NoSync)
+}
+
+// A closure walks from some entries back to all that their inputs come from, newest first.
+//
+// Like recomputation, it stops where a witness in the log already tells an input.
+// A host may walk in another order and not meet that witness, so the walk writes
+// it into the claim. The outcome is the same, and no spared entry names a writer
+// that was not spared.
+type closure struct {
+	roots     map[entry.Position]bool
+	todo      positionHeap
+	current   entry.Position
+	published map[entry.Key][]entry.Witness
+}
+
+// next returns the newest position that has not been visited, or 0.
+func (c *closure) next() entry.Position {
+	for len(c.todo) > 0 {
+		if p := heap.Pop(&c.todo).(entry.Position); p != c.current {
+			c.current = p
+			return p
+		}
+	}
+	return 0
+}
+
+// visit settles each of the entry's inputs: by a witness, or by walking on to its writer.
+func (c *closure) visit(e *entry.Entry) {
+	if e.Previous != 0 {
+		heap.Push(&c.todo, e.Previous)
+	}
+	for i := range e.Claims {
+		claim := &e.Claims[i]
+		if claim.Writer == 0 {
+			continue
+		}
+		// Witnesses from this entry on are of no use to it, or to any before it.
+		known := slices.DeleteFunc(c.published[claim.Key], func(w entry.Witness) bool { return w.AsOf >= e.Position })
+		j := slices.IndexFunc(known, func(w entry.Witness) bool { return w.AsOf >= claim.Writer })
+		if !slices.Contains(known, claim.Witness) {
+			known = append(known, claim.Witness)
+		}
+		c.published[claim.Key] = known
+		if j < 0 || c.roots[e.Position] { // a group's own entries stay as its hosts first saw them
+			heap.Push(&c.todo, claim.Writer)
+		} else {
+			claim.Witness, claim.Writer = known[j], 0
+		}
+	}
+}
+
+// A positionHeap gives its highest first.
+type positionHeap []entry.Position
+
+func (h positionHeap) Len() int           { return len(h) }
+func (h positionHeap) Less(i, j int) bool { return h[i] > h[j] }
+func (h positionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *positionHeap) Push(p any)        { *h = append(*h, p.(entry.Position)) }
+
+func (h *positionHeap) Pop() any {
+	p := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return p
+}

@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+)
+
+const (
+	// A host that has been silent for a few times this long, while others of its
+	// group were heard, holds nothing back: it can copy from them.
+	graceSeconds  = 5
+	gatherTimeout = time.Second
+)
+
+// reports are what hosts say of their disks, by group.
+type reports map[entry.Group]*report
+
+// A report is the lowest Durable of two periods. They end only when a host is
+// heard, so a group that stops is remembered as it was.
+type report struct {
+	current, previous entry.Position
+	began, heard      uint64 // the log's time
+}
+
+func (rs reports) note(g entry.Group, durable entry.Position, now uint64) {
+	r := rs[g]
+	switch {
+	case r == nil:
+		rs[g] = &report{durable, durable, now, now}
+	case now >= r.began+graceSeconds:
+		*r = report{durable, r.current, now, now}
+	default:
+		r.current, r.heard = min(r.current, durable), now
+	}
+}
+
+func (m *recent) restarts() (all []protocol.Restart) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for g, r := range m.reports {
+		all = append(all, protocol.Restart{Group: g, Durable: min(r.current, r.previous), Time: r.heard})
+	}
+	return all
+}
+
+// durablePositions returns where each group would restart, by what all relays have heard.
+// A group that none has heard may need everything.
+func (r *Relay) durablePositions(ctx context.Context) []entry.Position {
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
+	all := r.recent.restarts()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, other := range r.env.Network.Others(r.env.Network.Relays()) {
+		calls.Go(func() {
+			if reply, err := protocol.Restarts.Call(ctx, other.Peer, &protocol.None{}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				all = append(all, reply.Restarts...)
+			}
+		})
+	}
+	calls.Wait()
+	return lowest(all, r.env.Network.Groups())
+}
+
+// lowest returns each group's lowest position among those that were heard last.
+func lowest(all []protocol.Restart, groups int) []entry.Position {
+	heard := map[entry.Group]uint64{}
+	for _, r := range all {
+		heard[r.Group] = max(heard[r.Group], r.Time)
+	}
+	durable := make([]entry.Position, groups)
+	for _, r := range all {
+		if g := int(r.Group); g < groups && r.Time+graceSeconds >= heard[r.Group] && (durable[g] == 0 || r.Durable < durable[g]) {
+			durable[g] = r.Durable
+		}
+	}
+	return durable
+}
