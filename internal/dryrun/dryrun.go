@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -44,6 +45,9 @@ func (b Blocked) Error() string { return fmt.Sprintf("group %d does not answer",
 
 // A Runner is safe for concurrent use.
 type Runner struct {
+	// Clock is monotonic. A simulation replaces it before the first run.
+	Clock func() time.Duration
+
 	source   Source
 	machines sync.Pool
 	memory   memory
@@ -53,6 +57,8 @@ type Runner struct {
 // On returns a runner that reads from the source.
 func On(source Source, chainID uint64) *Runner {
 	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
+	started := time.Now()
+	r.Clock = func() time.Duration { return time.Since(started) }
 	r.machines.New = func() any { return evm.NewMachine(chainID) }
 	return r
 }

@@ -18,8 +18,6 @@ const (
 	shardKeys    = 4096 // in each of two generations
 )
 
-var started = time.Now()
-
 // A recollection is what earlier runs taught about a key.
 type recollection struct {
 	likely     common.Hash // only ever a guess
@@ -27,7 +25,9 @@ type recollection struct {
 	freshUntil time.Duration
 }
 
-func (r *recollection) fresh() bool { return r.freshUntil != 0 && time.Since(started) < r.freshUntil }
+func (r *recollection) fresh(clock func() time.Duration) bool {
+	return r.freshUntil != 0 && clock() < r.freshUntil
+}
 
 // memory keeps the keys used lately.
 type memory [memoryShards]shard
@@ -60,7 +60,7 @@ func (s *shard) put(k entry.Key, r recollection) {
 }
 
 // witnessed remembers a version. It is fresh only if it was the newest when asked for.
-func (m *memory) witnessed(k entry.Key, w entry.Witness, newest bool) {
+func (m *memory) witnessed(k entry.Key, w entry.Witness, newest bool, now time.Duration) {
 	s := m.shard(&k)
 	s.Lock()
 	defer s.Unlock()
@@ -69,7 +69,7 @@ func (m *memory) witnessed(k entry.Key, w entry.Witness, newest bool) {
 	}
 	r := recollection{likely: w.Value, witness: w}
 	if newest {
-		r.freshUntil = time.Since(started) + freshFor
+		r.freshUntil = now + freshFor
 	}
 	s.put(k, r)
 }

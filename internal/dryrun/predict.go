@@ -104,10 +104,10 @@ func (v *View) run(p *Prediction, state *inOrder) {
 			continue
 		}
 		v.withMachine(func(m *evm.Machine) {
-			start := time.Now()
+			start := v.runner.Clock()
 			p.results[i] = m.Run(env, p.Message, state)
 			if i == 0 {
-				p.Cost = cost(time.Since(start), p.results[0].PeakGas)
+				p.Cost = cost(v.runner.Clock()-start, p.results[0].PeakGas)
 			}
 		})
 	}

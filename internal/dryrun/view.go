@@ -140,7 +140,7 @@ func (v *View) usable(k entry.Key, r *recollection) (entry.Witness, bool) {
 	if k.Kind == entry.Code && r.witness.Value != (common.Hash{}) {
 		return entry.Witness{Value: r.witness.Value, AsOf: entry.Forever}, !v.exact || v.at >= r.witness.AsOf
 	}
-	return r.witness, !v.exact && r.fresh() && r.witness.AsOf >= v.after[k]
+	return r.witness, !v.exact && r.fresh(v.runner.Clock) && r.witness.AsOf >= v.after[k]
 }
 
 // likeness names "the nth slot of this contract that such a call has not seen
@@ -201,7 +201,7 @@ func (v *View) fetch(ctx context.Context) ([]Answer, error) {
 }
 
 func (v *View) learn(g guess, w entry.Witness) {
-	v.runner.memory.witnessed(g.key, w, !v.exact)
+	v.runner.memory.witnessed(g.key, w, !v.exact, v.runner.Clock())
 	if g.like != (entry.Key{}) && w.Value != g.value {
 		v.runner.memory.expect(g.like, w.Value)
 	}
