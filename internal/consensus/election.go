@@ -55,12 +55,16 @@ func (n *Node) tickElection() {
 	}
 }
 
-// noteContact puts off the election if m, already stepped, came from the leader.
+// noteContact times the next election by m, which has been stepped.
 func (n *Node) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		if s := n.raft.BasicStatus(); m.GetTerm() == s.GetTerm() {
 			n.election = election{standIn: silenceTicks + n.Rand.IntN(jitterTicks), term: s.GetTerm()}
+		}
+	case pb.MsgVoteResp: // a split vote is not a slow one
+		if s := n.raft.BasicStatus(); m.GetReject() && m.GetTerm() == s.GetTerm() && s.RaftState == raft.StateCandidate {
+			n.election.term, n.election.standIn = s.GetTerm(), heartbeatTicks+n.Rand.IntN(jitterTicks)
 		}
 	}
 }

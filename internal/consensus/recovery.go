@@ -219,6 +219,9 @@ func (n *Node) admit(m *pb.Message) bool {
 	case pb.MsgPreVote:
 		// This keeps every candidate within one term of a quorum.
 		n.adoptTerm(max(m.GetTerm(), 1) - 1)
+		if m.GetTerm() <= r.abstain { // the candidate must move past that term
+			n.send(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &n.ID, To: m.From, Term: n.raft.BasicStatus().Term, Reject: new(true)})
+		}
 		fallthrough
 	case pb.MsgVote:
 		return m.GetTerm() > r.abstain && r.reaches(protocol.LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()})

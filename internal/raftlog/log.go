@@ -88,7 +88,7 @@ func (l *Log) Write(writes []*consensus.Write) error {
 	if err := l.flush(); err != nil || l.size < l.limit {
 		return err
 	}
-	return l.rotate()
+	return l.rotate(false)
 }
 
 // encode adds a record: whether the log starts afresh, the state, and the entries.
@@ -125,7 +125,7 @@ func (l *Log) flush() error {
 }
 
 // rotate begins the next segment.
-func (l *Log) rotate() (err error) {
+func (l *Log) rotate(afresh bool) (err error) {
 	if l.file != nil {
 		if err := l.file.Close(); err != nil {
 			return err
@@ -137,7 +137,7 @@ func (l *Log) rotate() (err error) {
 	if err := l.folder.Sync(); err != nil {
 		return err
 	}
-	l.encode(false, nil) // the state must outlive the earlier segments
+	l.encode(afresh, nil) // the state must outlive the earlier segments
 	return l.flush()
 }
 
@@ -161,11 +161,11 @@ func (l *Log) nextFile() (vfs.File, error) {
 	return l.fs.Create(l.path(next.name()), vfs.WriteCategoryUnspecified)
 }
 
-// spares counts the oldest segments, which the snapshot covers. The newest
-// two never count: the last may not hold a record yet.
+// spares counts the oldest segments, which end before the snapshot's entry: that one
+// shows whether the rest continue it. The newest two never count, as the last may be empty.
 func (l *Log) spares() int {
 	n := 0
-	for n+2 < len(l.segments) && l.segments[n+1].after <= l.covered {
+	for n+2 < len(l.segments) && l.segments[n+1].after < l.covered {
 		n++
 	}
 	return n

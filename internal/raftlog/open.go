@@ -66,7 +66,8 @@ func (l *Log) open(log *slog.Logger) (stored consensus.Stored, err error) {
 			return stored, err
 		}
 	}
-	return stored, l.rotate()
+	// Entries that do not continue the snapshot must not be mixed with those to come.
+	return stored, l.rotate(len(stored.Entries) == 0)
 }
 
 func (l *Log) makeFolder() (err error) {

@@ -1,0 +1,220 @@
+package consensus
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A world is nodes on a fake network with fake disks. It fails the test as soon
+// as two nodes commit different records, or a read misses a committed one.
+type world struct {
+	t        *testing.T
+	rand     *rand.Rand
+	seeds    []uint64
+	machines []*machine // by id, from 1
+	flight   []Message
+	cut      map[[2]uint64]bool
+	loss     float64
+	delay    float64 // the chance that a message or a write waits another step
+
+	log    map[uint64]Record // what anyone has committed
+	end    uint64
+	reads  []uint64 // for each token, end when it was asked
+	trace  uint32
+	counts map[string]int
+}
+
+type machine struct {
+	*Node   // nil while it is down
+	id      uint64
+	disk    Stored
+	unsaved []*Write
+	applied Record
+}
+
+func newWorld(t *testing.T, seed uint64, size int) *world {
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]uint64]bool{}, log: map[uint64]Record{}, counts: map[string]int{}}
+	for id := range uint64(size) {
+		w.seeds = append(w.seeds, id+1)
+	}
+	for range size {
+		w.add()
+	}
+	return w
+}
+
+func (w *world) add() *machine {
+	m := &machine{id: uint64(len(w.machines) + 1)}
+	w.machines = append(w.machines, m)
+	w.start(m)
+	return m
+}
+
+func (w *world) start(m *machine) {
+	node, err := New(Config{ID: m.id, Seeds: w.seeds, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	m.Node, m.unsaved, m.applied = node, nil, Record{}
+}
+
+func (w *world) isolate(m *machine) {
+	for _, other := range w.machines {
+		w.cut[[2]uint64{m.id, other.id}], w.cut[[2]uint64{other.id, m.id}] = true, true
+	}
+}
+
+func (w *world) heal() { clear(w.cut) }
+
+// save adds to the disk without changing earlier copies of it.
+func (m *machine) save(s Stored) {
+	d := &m.disk
+	if s.Snapshot.GetMetadata().GetIndex() > d.Snapshot.GetMetadata().GetIndex() {
+		d.Snapshot, d.Entries = s.Snapshot, nil
+	}
+	if len(s.Entries) > 0 {
+		d.Entries = slices.Concat(d.Entries[:s.Entries[0].GetIndex()-d.Snapshot.Metadata.GetIndex()-1], s.Entries)
+	}
+	if s.State != nil {
+		d.State = s.State
+	}
+}
+
+func (m *machine) compact() {
+	first := m.disk.Snapshot.GetMetadata().GetIndex()
+	if len(m.unsaved) > 0 || m.applied.Index <= first || m.applied.Index > m.disk.State.GetCommit() {
+		return
+	}
+	m.disk.Snapshot, m.disk.Entries = &pb.Snapshot{Metadata: m.applied.Metadata()}, m.disk.Entries[m.applied.Index-first:]
+	m.Compact(m.applied, 0)
+}
+
+// tick lets one tick pass, in which a message can make a few hops.
+func (w *world) tick() {
+	for _, m := range w.machines {
+		if m.Node != nil {
+			m.Tick()
+		}
+	}
+	for range 3 {
+		for _, m := range w.machines {
+			if m.Node != nil {
+				w.serve(m)
+			}
+		}
+		flight := w.flight
+		w.flight = nil
+		for _, message := range flight {
+			w.deliver(message)
+		}
+	}
+}
+
+func (w *world) deliver(message Message) {
+	if w.rand.Float64() < w.delay {
+		w.flight = append(w.flight, message)
+		return
+	}
+	from, to := w.machines[message.From-1], w.machines[message.To-1]
+	arrives := to.Node != nil && !w.cut[[2]uint64{from.id, to.id}] && w.rand.Float64() >= w.loss
+	if message.Raft.GetType() == pb.MsgSnap && from.Node != nil {
+		from.SnapshotSent(to.id, arrives)
+	}
+	if arrives {
+		w.trace = crc32.Update(w.trace, crc32.IEEETable, []byte{byte(from.id), byte(to.id), byte(message.Raft.GetType())})
+		message.Raft = proto.CloneOf(message.Raft)
+		to.Step(message)
+	}
+}
+
+func (w *world) serve(m *machine) {
+	for len(m.unsaved) > 0 && w.rand.Float64() >= w.delay {
+		m.save(m.unsaved[0].Stored)
+		m.Saved(m.unsaved[0])
+		m.unsaved = m.unsaved[1:]
+	}
+	out := m.Output()
+	w.flight, m.unsaved = append(w.flight, out.Messages...), append(m.unsaved, out.Writes...)
+	for _, r := range out.Committed {
+		known, ok := w.log[r.Index]
+		switch {
+		case ok && (known.Term != r.Term || r.Kind != Restored && !bytes.Equal(known.Data, r.Data)):
+			w.t.Fatalf("node %d committed %+v, but another %+v", m.id, r, known)
+		case r.Kind != Restored && r.Index != m.applied.Index+1:
+			w.t.Fatalf("node %d went from record %d to %d", m.id, m.applied.Index, r.Index)
+		case !ok:
+			w.log[r.Index], w.end = r, max(w.end, r.Index)
+		}
+		m.applied = r
+	}
+	for _, token := range out.Reads {
+		if w.counts["reads"]++; m.applied.Index < w.reads[token] {
+			w.t.Fatalf("node %d read at %d, but %d was committed before", m.id, m.applied.Index, w.reads[token])
+		}
+	}
+}
+
+// work has each node that thinks it leads propose and read.
+func (w *world) work() {
+	for _, m := range w.machines {
+		if m.Node != nil && m.Leading() {
+			m.Propose(fmt.Append(nil, w.rand.Uint64()))
+			m.Read(uint64(len(w.reads)))
+			w.reads = append(w.reads, w.end)
+		}
+	}
+}
+
+func (w *world) run(ticks int) {
+	for range ticks {
+		w.work()
+		w.tick()
+	}
+}
+
+func (w *world) until(what string, holds func() bool) (ticks int) {
+	w.t.Helper()
+	for ; !holds(); ticks++ {
+		if ticks > 2000 {
+			for _, m := range w.machines {
+				if m.Node != nil {
+					w.t.Logf("node %d: %+v, log %+v, applied %d, floor %+v, followers %+v", m.id, m.Status(), m.last(), m.applied.Index, m.recovery.floor, m.Followers())
+				}
+			}
+			w.t.Fatalf("never happened: %s", what)
+		}
+		w.run(1)
+	}
+	return ticks
+}
+
+// progress waits until each of the machines has applied a new record.
+func (w *world) progress(machines ...*machine) (ticks int) {
+	w.t.Helper()
+	end := w.end
+	return w.until("progress", func() bool {
+		return !slices.ContainsFunc(machines, func(m *machine) bool { return m.applied.Index <= end+2 })
+	})
+}
+
+// roles returns the leader and then the others.
+func (w *world) roles() (leader *machine, others []*machine) {
+	w.t.Helper()
+	w.progress(w.machines...)
+	for _, m := range w.machines {
+		if m.Leading() {
+			leader = m
+		} else {
+			others = append(others, m)
+		}
+	}
+	return leader, others
+}
