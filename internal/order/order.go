@@ -72,7 +72,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	if len(replies) > 0 {
 		gateways := m.liveGateways()
 		for _, reply := range replies {
-			reply.Head, reply.Gateways = m.head, gateways
+			reply.Head, reply.WallMs, reply.Gateways = m.head, m.wallMs, gateways
 		}
 	}
 	if m.writers.age(m.clockMs, m.head.Position) {

@@ -27,15 +27,15 @@ func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
-	for za0012 := range z.Missing {
-		o = msgp.AppendBytes(o, (z.Missing[za0012])[:])
+	for za0014 := range z.Missing {
+		o = msgp.AppendBytes(o, (z.Missing[za0014])[:])
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0014 := range z.Keys {
-		o, err = z.Keys[za0014].MarshalMsg(o)
+	for za0016 := range z.Keys {
+		o, err = z.Keys[za0016].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0014)
+			err = msgp.WrapError(err, "Keys", za0016)
 			return
 		}
 	}
@@ -88,10 +88,10 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Missing = make([]common.Hash, zb0003)
 	}
-	for za0012 := range z.Missing {
-		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0012])[:])
+	for za0014 := range z.Missing {
+		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0014])[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0012)
+			err = msgp.WrapError(err, "Missing", za0014)
 			return
 		}
 	}
@@ -115,10 +115,10 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Keys = make([]entry.Key, zb0004)
 	}
-	for za0014 := range z.Keys {
-		bts, err = z.Keys[za0014].UnmarshalMsg(bts)
+	for za0016 := range z.Keys {
+		bts, err = z.Keys[za0016].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0014)
+			err = msgp.WrapError(err, "Keys", za0016)
 			return
 		}
 	}
@@ -129,8 +129,8 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Admission) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Holder) + msgp.ArrayHeaderSize
-	for za0014 := range z.Keys {
-		s += z.Keys[za0014].Msgsize()
+	for za0016 := range z.Keys {
+		s += z.Keys[za0016].Msgsize()
 	}
 	return
 }
@@ -416,6 +416,68 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockRequest) Msgsize() (s int) {
 	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + msgp.Uint64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 4 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Candidate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Transaction.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Transaction")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
+	o = msgp.AppendInt(o, z.Voids)
+	o = msgp.AppendUint64(o, z.Shape)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Transaction.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Transaction")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		z.Replaces = entry.Position(zb0002)
+	}
+	z.Voids, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voids")
+		return
+	}
+	z.Shape, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shape")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Candidate) Msgsize() (s int) {
+	s = 1 + z.Transaction.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size
 	return
 }
 
@@ -1458,6 +1520,112 @@ func (z *FollowRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HandOverReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBool(o, z.Saved)
+	o, err = z.Place.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if z.Outcome == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Outcome.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	if z.Refusal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refusal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HandOverReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Saved, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Saved")
+		return
+	}
+	bts, err = z.Place.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Outcome = nil
+	} else {
+		if z.Outcome == nil {
+			z.Outcome = new(entry.Outcome)
+		}
+		bts, err = z.Outcome.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Refusal = nil
+	} else {
+		if z.Refusal == nil {
+			z.Refusal = new(Refusal)
+		}
+		bts, err = z.Refusal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HandOverReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + z.Place.Msgsize()
+	if z.Outcome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outcome.Msgsize()
+	}
+	if z.Refusal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refusal.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -2477,6 +2645,267 @@ func (z OutcomesRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PlaceReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placings)))
+	for za0001 := range z.Placings {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Placings[za0001].Claims.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placings", za0001, "Claims")
+			return
+		}
+		o, err = z.Placings[za0001].Admission.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placings", za0001, "Admission")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Doubt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Placings")
+		return
+	}
+	if zb0002 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Placings) >= int(zb0002) {
+		z.Placings = (z.Placings)[:zb0002]
+	} else {
+		z.Placings = make([]Placing, zb0002)
+	}
+	for za0001 := range z.Placings {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placings", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Placings[za0001].Claims.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placings", za0001, "Claims")
+			return
+		}
+		bts, err = z.Placings[za0001].Admission.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placings", za0001, "Admission")
+			return
+		}
+	}
+	z.Doubt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubt")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PlaceReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Placings {
+		s += 1 + z.Placings[za0001].Claims.Msgsize() + z.Placings[za0001].Admission.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PlaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
+	for za0001 := range z.Candidates {
+		o, err = z.Candidates[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Candidates", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
+	for za0002 := range z.After {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.After[za0002].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0002, "Key")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z.After[za0002].After))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Candidates")
+		return
+	}
+	if zb0002 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Candidates) >= int(zb0002) {
+		z.Candidates = (z.Candidates)[:zb0002]
+	} else {
+		z.Candidates = make([]Candidate, zb0002)
+	}
+	for za0001 := range z.Candidates {
+		bts, err = z.Candidates[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Candidates", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	if zb0003 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.After) >= int(zb0003) {
+		z.After = (z.After)[:zb0003]
+	} else {
+		z.After = make([]Want, zb0003)
+	}
+	for za0002 := range z.After {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0002)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		bts, err = z.After[za0002].Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0002, "Key")
+			return
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", za0002, "After")
+				return
+			}
+			z.After[za0002].After = entry.Position(zb0005)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PlaceRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Candidates {
+		s += z.Candidates[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.After {
+		s += 1 + z.After[za0002].Key.Msgsize() + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Placing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Claims.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	o, err = z.Admission.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Admission")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Placing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Claims.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	bts, err = z.Admission.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Admission")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Placing) Msgsize() (s int) {
+	s = 1 + z.Claims.Msgsize() + z.Admission.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3006,6 +3435,89 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
 	s = 1 + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Message"
+	o = append(o, 0x84, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+	o = msgp.AppendString(o, z.Message)
+	// string "Gap"
+	o = append(o, 0xa3, 0x47, 0x61, 0x70)
+	o = msgp.AppendBool(o, z.Gap)
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendUint64(o, z.Next)
+	// string "Retry"
+	o = append(o, 0xa5, 0x52, 0x65, 0x74, 0x72, 0x79)
+	o = msgp.AppendBool(o, z.Retry)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Message":
+			z.Message, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Message")
+				return
+			}
+		case "Gap":
+			z.Gap, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gap")
+				return
+			}
+		case "Next":
+			z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		case "Retry":
+			z.Retry, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retry")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Refusal) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Message) + 4 + msgp.BoolSize + 5 + msgp.Uint64Size + 6 + msgp.BoolSize
 	return
 }
 
@@ -4168,13 +4680,14 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
 		return
 	}
+	o = msgp.AppendInt64(o, z.WallMs)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gateways)))
 	for za0001 := range z.Gateways {
 		o = msgp.AppendString(o, z.Gateways[za0001])
@@ -4208,13 +4721,18 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
+		return
+	}
+	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WallMs")
 		return
 	}
 	var zb0002 uint32
@@ -4325,7 +4843,7 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Gateways {
 		s += msgp.StringPrefixSize + len(z.Gateways[za0001])
 	}
@@ -4843,6 +5361,70 @@ func (z *TailRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TailRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o = msgp.AppendBytes(o, z.Raw)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Raw")
+		return
+	}
+	if zb0002 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Raw == nil || uint32(cap(z.Raw)) < zb0002 {
+		z.Raw = make([]byte, zb0002)
+	} else {
+		z.Raw = z.Raw[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Raw, bts[:zb0002])
+	bts = bts[zb0002:]
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Transaction) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw)
 	return
 }
 

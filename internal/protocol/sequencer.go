@@ -56,6 +56,7 @@ type LeaseRequest struct {
 // A SubmitReply answers each lease request and submission, in order.
 type SubmitReply struct {
 	Head       Head
+	WallMs     int64    // the leader's clock, which decides when the next block begins
 	Gateways   []string // those heard from lately, sorted
 	Leases     []LeaseReply
 	Admissions []Admission

@@ -10,6 +10,8 @@
 package schedule
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/entry"
@@ -35,7 +37,7 @@ func (t *Task) Awaited() bool { return len(t.slot.waiters) > 0 }
 // A Need is an outcome that this host will not produce by itself.
 type Need struct {
 	Position entry.Position
-	Group    entry.Group    // a participant that keeps the wanted part
+	Group    entry.Group // a participant that keeps the wanted part
 	// Since is before Position. If it is far before, a task that is itself being
 	// recomputed has the need, and may well need more of the entries in between.
 	Since entry.Position
@@ -46,7 +48,6 @@ type slot struct {
 	position entry.Position
 	task     *Task            // if this host runs it
 	parts    []*entry.Outcome // what others have told
-	asked    []entry.Group
 	waiters  []waiter
 	used     int // the generation in which it was last of use
 }
@@ -195,18 +196,21 @@ func (g *Graph) await(w waiter, need Need) {
 			return
 		}
 	}
+	if s.task == nil && !s.awaits(need.Group) {
+		g.needs = append(g.needs, need)
+	}
 	w.task.missing++
 	s.waiters = append(s.waiters, w)
-	if s.task != nil {
-		return
-	}
-	for _, asked := range s.asked {
-		if asked == need.Group {
-			return
+}
+
+// awaits reports whether anyone waits for the part that a group keeps.
+func (s *slot) awaits(group entry.Group) bool {
+	return slices.ContainsFunc(s.waiters, func(w waiter) bool {
+		if w.claim == previousAttempt {
+			return w.task.Entry.PreviousGroup == group
 		}
-	}
-	s.asked = append(s.asked, need.Group)
-	g.needs = append(g.needs, need)
+		return w.task.Entry.Claims[w.claim].Group == group
+	})
 }
 
 // take gives the waiter its input, if the outcome has it.
@@ -271,15 +275,7 @@ func (g *Graph) Needs() []Need {
 // Lacks reports whether a need is still unmet, with no run here that will meet it.
 func (g *Graph) Lacks(need Need) bool {
 	s := g.slots[need.Position]
-	if s == nil || s.task != nil {
-		return false
-	}
-	for _, w := range s.waiters {
-		if w.claim == previousAttempt || w.task.Entry.Claims[w.claim].Group == need.Group {
-			return true
-		}
-	}
-	return false
+	return s != nil && s.task == nil && s.awaits(need.Group)
 }
 
 // Task returns this host's run of a position, or nil if it has none in memory.

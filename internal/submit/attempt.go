@@ -1,0 +1,260 @@
+package submit
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/dryrun"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+)
+
+const (
+	// A prediction that has waited this long at the gate is made again.
+	predictionLife = 25 * time.Millisecond
+	// late is how long a transaction may have waited before it counts as backlog.
+	late = 500 * time.Millisecond
+	// After a heavy run a sender rests for a multiple of its cost: gas is free, so
+	// nothing else would keep one sender from taking all of a key's time.
+	heavyRest = 4
+	// entryCost is a host's work for an entry besides the EVM's.
+	entryCost = 10 * time.Microsecond
+)
+
+// attempt tries to give positions to the start of a run.
+func (s *sender) attempt(run []*job) {
+	if first := run[0]; first.steering != nil {
+		s.lane.acquire(first.steering, first.voids > 3)
+		first.leased, first.steering = first.steering, nil
+	}
+	predictions := s.predict(run)
+	if len(predictions) == 0 {
+		return
+	}
+	var cost time.Duration
+	for _, p := range predictions {
+		cost += p.Cost
+	}
+	if holder := s.lane.holder(run, predictions); holder != "" {
+		s.throughLane(holder, run[:len(predictions)], predictions)
+	} else {
+		s.direct(run, predictions)
+	}
+	if cost > 2*runBudget {
+		time.Sleep(heavyRest * cost)
+	}
+}
+
+// predict returns claims for as many of the run's first jobs as can go now. If
+// that is none, it has dealt with the reason.
+func (s *sender) predict(run []*job) []*dryrun.Prediction {
+	predictions, err := s.dryRun(run)
+	if err != nil {
+		s.env.Log.Warn("a dry run failed", "tx", run[0].tx.Hash, "err", err)
+		time.Sleep(100 * time.Millisecond)
+		return nil
+	}
+	for i, p := range predictions {
+		j := run[i]
+		unfunded := p.Claims != nil && errors.Is(p.Result.Err, evm.ErrInsufficientFunds) && !j.funded && !j.doubt && !j.saved.Load()
+		switch {
+		case p.Claims != nil && !unfunded:
+			j.timeline.Predicted = time.Since(j.timeline.Arrived)
+			continue
+		case i > 0:
+		case unfunded:
+			s.checkFunds(j)
+		case p.Blocked != nil:
+			s.waitFor(j, p.Blocked.Group)
+		}
+		return predictions[:i]
+	}
+	return predictions
+}
+
+func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
+	if time.Since(run[0].timeline.Arrived) > late {
+		s.catchUp <- struct{}{}
+		defer func() { <-s.catchUp }()
+	}
+	predictions := make([]*dryrun.Prediction, len(run))
+	for i, j := range run {
+		// What an earlier attempt needed of a group that is down now is no reason to wait.
+		j.also = slices.DeleteFunc(j.also, func(c entry.Claim) bool {
+			return s.hosts.Down(s.env.Network.Placement().GroupOf(c.Address)) != nil
+		})
+		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: s.log.envs(j.voids > 0), Also: j.also}
+	}
+	return predictions, s.runner.Recent(s.unfinished()).Predict(s.ctx, predictions, runBudget)
+}
+
+// unfinished returns what the sender's live attempts write: the next must be predicted on top of that.
+func (s *sender) unfinished() map[entry.Key]entry.Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.after)
+}
+
+// waitFor parks the sender until a group is back.
+func (s *sender) waitFor(j *job, g entry.Group) {
+	back := s.hosts.Down(g)
+	if back == nil {
+		return
+	}
+	defer s.stats.stopWaiting(g)
+	if s.stats.startWaiting(g) > maxGroupJobs && !j.saved.Load() {
+		s.refuse(j, &Refusal{Message: fmt.Sprintf("group %d is down and too many transactions wait for it: try again later", g), Retry: true})
+		return
+	}
+	for {
+		select {
+		case <-back:
+		case <-s.ctx.Done():
+		case <-s.wake:
+			if run, _ := s.nextRun(); run[0] == j {
+				continue
+			} // an earlier nonce has come, or needs a retry
+		}
+		return
+	}
+}
+
+// checkFunds refuses a transfer that the sender cannot afford. A witness may be
+// out of date, and the original of a duplicate may have spent the money, so
+// this asks the end of the log about both.
+func (s *sender) checkFunds(j *job) {
+	s.mu.Lock()
+	first := s.jobs[0] == j
+	s.mu.Unlock()
+	if !first { // an earlier transaction may yet bring the money
+		s.sleep(time.After(10 * time.Millisecond))
+		return
+	}
+	head, err := s.env.Network.Latest(s.ctx)
+	if err != nil {
+		return
+	}
+	value, err := s.runner.At(head.Position).Get(s.ctx, entry.Key{Address: s.address, Kind: entry.Balance})
+	if err != nil {
+		return
+	}
+	found, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Find, &protocol.FindRequest{Seq: head.Seq, Hash: j.tx.Hash}, network.Patience)
+	if err != nil {
+		return
+	}
+	balance := new(uint256.Int).SetBytes(value[:])
+	if j.funded = len(found.Entries) > 0 || !balance.Lt(&j.tx.Value); !j.funded {
+		s.refuse(j, &Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, s.address, balance, &j.tx.Value)})
+	}
+}
+
+// direct submits predictions as they are, once the gate lets them through.
+func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
+	first := s.gate.ticket(predictions[0].Claims, predictions[0].Cost+entryCost)
+	if !s.gate.enter(first) {
+		s.refuse(run[0], &Refusal{Message: "a contract that this transaction uses is overloaded: try again later", Retry: true})
+		return
+	}
+	if first.admitted != nil {
+		since := time.Now()
+		select {
+		case <-first.admitted:
+		case <-s.ctx.Done():
+			return
+		}
+		if time.Since(since) > predictionLife {
+			var err error
+			// Not through predict, which might wait for a group with the ticket in hand.
+			if predictions, err = s.dryRun(run[:len(predictions)]); err != nil || predictions[0].Claims == nil {
+				s.gate.leave(first)
+				return
+			}
+		}
+	}
+	tickets := []*ticket{first}
+	for _, p := range predictions[1:] {
+		if p.Claims == nil {
+			break
+		}
+		t := s.gate.ticket(p.Claims, p.Cost+entryCost)
+		if !s.gate.follow(t) {
+			break
+		}
+		tickets = append(tickets, t)
+	}
+	request := &part{submissions: make([]protocol.Submission, len(tickets))}
+	for i, j := range run[:len(tickets)] {
+		j.timeline.Admitted = time.Since(j.timeline.Arrived)
+		request.submissions[i] = submission(j.tx, predictions[i].Claims, j.replaces)
+	}
+	if placings, err := s.submit(request); err == nil {
+		s.admitted(run, placings, tickets, request.doubt)
+	}
+}
+
+// submit sends submissions, and once more with whatever code the log turned out to lack.
+func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
+	if err := p.log.send(request); err != nil {
+		return nil, err
+	}
+	placings := make([]protocol.Placing, len(request.submissions))
+	again, missing := &part{}, map[common.Hash]bool{}
+	var indices []int
+	for i, a := range request.admissions {
+		claims := request.submissions[i].Attempt.Claims
+		placings[i] = protocol.Placing{Claims: claims, Admission: a}
+		for _, hash := range a.Missing {
+			k := slices.IndexFunc(claims, func(c entry.Claim) bool { return c.Kind == entry.Code && c.Value == hash })
+			if code, err := p.runner.Code(p.ctx, claims[k].Address, hash); err == nil && !missing[hash] {
+				again.code, missing[hash] = append(again.code, code), true
+			}
+		}
+		if a.Status == protocol.UnknownCode || a.Status == protocol.NonceGap && again.code != nil {
+			again.submissions, indices = append(again.submissions, request.submissions[i]), append(indices, i)
+		}
+	}
+	if again.code == nil {
+		return placings, nil
+	}
+	if err := p.log.send(again); err != nil {
+		return nil, err
+	}
+	for k, i := range indices {
+		placings[i].Admission = again.admissions[k]
+	}
+	request.doubt = request.doubt || again.doubt
+	return placings, nil
+}
+
+// throughLane has a lease holder make the attempts.
+func (s *sender) throughLane(holder string, run []*job, predictions []*dryrun.Prediction) {
+	request := &protocol.PlaceRequest{}
+	for i, j := range run {
+		j.timeline.Admitted, j.timeline.Leased = time.Since(j.timeline.Arrived), true
+		request.Candidates = append(request.Candidates, protocol.Candidate{
+			Transaction: j.transaction(), Replaces: j.replaces, Voids: j.voids, Shape: shape(predictions[i].Result),
+		})
+	}
+	for k, p := range s.unfinished() {
+		request.After = append(request.After, protocol.Want{Key: k, After: p})
+	}
+	reply, err := s.lane.place(holder, request)
+	if err != nil {
+		reply = &protocol.PlaceReply{Doubt: true}
+		for _, j := range run {
+			j.doubt = true
+		}
+	}
+	if len(reply.Placings) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	s.admitted(run, reply.Placings, nil, reply.Doubt)
+}

@@ -1,0 +1,317 @@
+package submit
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"weft.dev/weft/internal/dryrun"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	leaseFor = 600 * time.Millisecond
+	// A lease is judged each time this many senders have been through it. If hardly
+	// any needed it, it is in a busy key's way: it ends, and the key gets a rest.
+	leaseTrial     = 64
+	leaseLeastNeed = 4
+	leaseRest      = 150 * time.Millisecond
+
+	laneBudget    = 10 * time.Millisecond
+	maxLaneBatch  = 1024
+	maxLaneQueued = 1 << 16
+)
+
+// A lane serves the keys that this gateway has leased. All transactions that write
+// them come here, and are predicted in order, a batch at a time, on the state that
+// the batch before left. Nobody else writes in between, so their claims are exact.
+type lane struct {
+	*Pipeline
+	requests chan *laneRequest
+
+	mu     sync.RWMutex
+	leases map[entry.Key]*lease         // this gateway's, and others' that it has heard of
+	after  map[entry.Key]entry.Position // the writes that the next batch must see
+}
+
+type lease struct {
+	holder string
+	until  time.Time
+	// Of this gateway's own, in the current trial:
+	used, needed int
+}
+
+type laneRequest struct {
+	*protocol.PlaceRequest
+	txs         []*evm.Tx
+	predictions []*dryrun.Prediction
+	reply       func(*protocol.PlaceReply, error)
+}
+
+func newLane(p *Pipeline) *lane {
+	return &lane{Pipeline: p, requests: make(chan *laneRequest, maxLaneQueued), leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{}}
+}
+
+// shape is a digest of the keys that a run used, and how.
+func shape(r *evm.Result) (digest uint64) {
+	for i := range r.Accesses {
+		a := &r.Accesses[i]
+		h := xxhash.Sum64(a.Key.Address[:])*31 ^ xxhash.Sum64(a.Key.Slot[:]) + uint64(a.Key.Kind)
+		if a.After != a.Before {
+			h *= 3
+		}
+		digest += h
+	}
+	return digest
+}
+
+// acquire asks for a lease on keys, or learns who has one.
+func (l *lane) acquire(keys []entry.Key, steal bool) {
+	request := &part{leases: []protocol.LeaseRequest{{Keys: keys, ForMs: uint32(leaseFor.Milliseconds()), Steal: steal}}}
+	if l.log.send(request) == nil {
+		if request.grants[0].Holder == l.env.Self.Name {
+			l.metrics.leases.Inc()
+		}
+		l.granted(keys, request.grants[0])
+	}
+}
+
+func (l *lane) granted(keys []entry.Key, grant protocol.LeaseReply) {
+	l.mu.Lock()
+	for i, writer := range grant.Writers {
+		l.after[keys[i]] = max(l.after[keys[i]], writer)
+	}
+	l.mu.Unlock()
+	l.note(grant.Holder, keys)
+}
+
+// heard notes a lease that stopped a submission.
+func (l *lane) heard(holder string, keys []entry.Key) {
+	if holder != l.env.Self.Name && l.homes.neighbour(holder) == nil {
+		time.Sleep(leaseFor / 20) // the holder seems dead: its lease will run out
+		return
+	}
+	l.note(holder, keys)
+}
+
+func (l *lane) note(holder string, keys []entry.Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	until := time.Now().Add(leaseFor)
+	if holder != l.env.Self.Name {
+		until = time.Now().Add(leaseRest) // hearsay must not outlive the lease by much
+	}
+	for _, k := range keys {
+		switch known := l.leases[k]; {
+		case holder == "":
+			delete(l.leases, k)
+		case known != nil && known.holder == holder:
+			known.until = until
+		default:
+			l.leases[k] = &lease{holder: holder, until: until}
+		}
+	}
+}
+
+// holder returns the gateway that has leased a key of the predicted jobs, or nothing.
+func (l *lane) holder(run []*job, predictions []*dryrun.Prediction) string {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if len(l.leases) == 0 {
+		return ""
+	}
+	now := time.Now()
+	holderOf := func(k entry.Key) string {
+		if known := l.leases[k]; known != nil && now.Before(known.until) {
+			return known.holder
+		}
+		return ""
+	}
+	for i, p := range predictions {
+		for _, k := range run[i].leased {
+			if holder := holderOf(k); holder != "" {
+				return holder
+			}
+		}
+		for j := range p.Claims {
+			if c := &p.Claims[j]; c.Write {
+				if holder := holderOf(c.Key); holder != "" {
+					return holder
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// place sends a run to a holder's lane.
+func (l *lane) place(holder string, request *protocol.PlaceRequest) (*protocol.PlaceReply, error) {
+	if holder == l.env.Self.Name {
+		return wire.Wait(l.ctx, func(done func(*protocol.PlaceReply, error)) { l.enqueue(l.ctx, request, done) })
+	}
+	if n := l.homes.neighbour(holder); n != nil {
+		return call(l.ctx, n, protocol.Place, request)
+	}
+	return &protocol.PlaceReply{}, nil
+}
+
+func (l *lane) enqueue(_ context.Context, request *protocol.PlaceRequest, reply func(*protocol.PlaceReply, error)) {
+	r := &laneRequest{PlaceRequest: request, reply: reply}
+	for i := range request.Candidates {
+		tx, err := decode(&request.Candidates[i].Transaction)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		r.txs = append(r.txs, tx)
+	}
+	select {
+	case l.requests <- r:
+	default:
+		reply(&protocol.PlaceReply{}, nil)
+	}
+}
+
+func (l *lane) run() {
+	sweep := time.NewTicker(time.Second)
+	defer sweep.Stop()
+	var batch []*laneRequest
+	for l.ctx.Err() == nil {
+		if len(batch) == 0 {
+			select {
+			case r := <-l.requests:
+				batch = append(batch, r)
+			case <-l.ctx.Done():
+			case <-sweep.C:
+				l.sweep()
+			}
+		}
+		for len(batch) < maxLaneBatch && len(l.requests) > 0 {
+			batch = append(batch, <-l.requests)
+		}
+		if len(batch) > 0 {
+			batch = l.serve(batch)
+		}
+	}
+}
+
+func (l *lane) sweep() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.leases, func(_ entry.Key, known *lease) bool { return time.Now().After(known.until) })
+}
+
+// serve predicts and submits a batch, and returns the requests for which there was no time.
+func (l *lane) serve(batch []*laneRequest) (rest []*laneRequest) {
+	l.mu.Lock()
+	after := l.after
+	l.after = map[entry.Key]entry.Position{}
+	l.mu.Unlock()
+	var predictions []*dryrun.Prediction
+	for _, r := range batch {
+		for _, want := range r.After {
+			after[want.Key] = max(after[want.Key], want.After)
+		}
+		r.predictions = nil
+		for i, tx := range r.txs {
+			r.predictions = append(r.predictions, &dryrun.Prediction{Message: &tx.Message, Envs: l.log.envs(r.Candidates[i].Voids > 2)})
+		}
+		predictions = append(predictions, r.predictions...)
+	}
+	failed := l.runner.Recent(after).Predict(l.ctx, predictions, laneBudget) != nil
+
+	request := &part{}
+	var served []*laneRequest
+	for i, r := range batch {
+		n := 0
+		for ; !failed && n < len(r.txs) && r.predictions[n].Claims != nil; n++ {
+			s := submission(r.txs[n], r.predictions[n].Claims, r.Candidates[n].Replaces)
+			s.Leased = true
+			request.submissions = append(request.submissions, s)
+		}
+		if n == 0 && i > 0 && !failed && r.predictions[0].Blocked == nil {
+			rest = append(rest, r)
+		} else {
+			r.predictions, served = r.predictions[:n], append(served, r)
+		}
+	}
+	request.leases = l.review(served)
+	placings, err := l.submit(request)
+	if err != nil {
+		return nil // the gateway has stopped
+	}
+	l.metrics.leased.Add(float64(len(placings)))
+	l.remember(after, placings)
+	for i, grant := range request.grants {
+		l.granted(request.leases[i].Keys, grant)
+	}
+	for _, r := range served {
+		n := len(r.predictions)
+		r.reply(&protocol.PlaceReply{Placings: placings[:n], Doubt: request.doubt}, nil)
+		placings = placings[n:]
+	}
+	return rest
+}
+
+// remember notes what a batch writes. Of earlier writes it keeps those to leased
+// keys: the rest have run by now, or do not steer anything.
+func (l *lane) remember(earlier map[entry.Key]entry.Position, placings []protocol.Placing) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for k, p := range earlier {
+		if l.leases[k] != nil {
+			l.after[k] = max(l.after[k], p)
+		}
+	}
+	for _, p := range placings {
+		for i := range p.Claims {
+			if c := &p.Claims[i]; c.Write && c.AsOf != entry.Forever && p.Admission.Status == protocol.Placed {
+				l.after[c.Key] = max(l.after[c.Key], p.Admission.Place.Position)
+			}
+		}
+	}
+}
+
+// review renews the leases that a batch uses, and ends those that do no good: a
+// transaction needs the lane if it touches other keys here than it seemed to alone.
+func (l *lane) review(served []*laneRequest) (requests []protocol.LeaseRequest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	used := map[entry.Key]*lease{}
+	for _, r := range served {
+		if len(r.predictions) == 0 {
+			continue
+		}
+		// Only a sender's last transaction counts, so that no one sender can keep a lease alive.
+		last := len(r.predictions) - 1
+		p, candidate := r.predictions[last], r.Candidates[last]
+		for i := range p.Claims {
+			if known := l.leases[p.Claims[i].Key]; known != nil && known.holder == l.env.Self.Name {
+				used[p.Claims[i].Key] = known
+				if known.used++; candidate.Voids > 0 || candidate.Shape != shape(p.Result) {
+					known.needed++
+				}
+			}
+		}
+	}
+	for k, known := range used {
+		request := protocol.LeaseRequest{Keys: []entry.Key{k}, ForMs: uint32(leaseFor.Milliseconds())}
+		switch {
+		case known.used >= leaseTrial && known.needed*leaseTrial < leaseLeastNeed*known.used:
+			request.ForMs, request.RestMs = 0, uint32(leaseRest.Milliseconds())
+			requests = append(requests, request)
+		case time.Until(known.until) < leaseFor*2/3:
+			requests = append(requests, request)
+		}
+		if known.used >= leaseTrial {
+			known.used, known.needed = 0, 0
+		}
+	}
+	return requests
+}

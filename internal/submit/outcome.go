@@ -1,0 +1,192 @@
+package submit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/dryrun"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	// diagnoseFor bounds the study of a void attempt. Without it the retry only predicts worse.
+	diagnoseFor = 50 * time.Millisecond
+	// maxSuspects bounds the runs that look for the inputs which led an attempt astray.
+	maxSuspects = 24
+	maxAlso     = 2048
+
+	orphanAge   = 600 * time.Millisecond
+	adoptEvery  = 200 * time.Millisecond
+	retryPause  = 100 * time.Millisecond
+	maxVoidRest = 250 * time.Millisecond
+)
+
+// outcome waits for as long as it takes, unless the gateway stops or the entry is forgotten.
+func (p *Pipeline) outcome(place *entry.Place) (*entry.Outcome, error) {
+	for {
+		outcome, err := p.env.Network.Outcome(p.ctx, place)
+		if err == nil || p.ctx.Err() != nil || wire.CodeOf(err) == wire.Pruned {
+			return outcome, err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome) {
+	p.log.settle(entry.Settlement{Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed})
+}
+
+// await follows a placed attempt to its end. claims is nil if they are not known here.
+func (s *sender) await(j *job, place entry.Place, claims entry.Claims, t *ticket) {
+	outcome, err := s.outcome(&place)
+	s.gate.leave(t)
+	s.mu.Lock()
+	// A witness fetched before this attempt may still be fresh, so the sender's
+	// next transaction needs the bound a little longer; many must not pile up.
+	if len(s.after) > 64 {
+		for i := range claims {
+			if k := claims[i].Key; s.after[k] == place.Position {
+				delete(s.after, k)
+			}
+		}
+	}
+	s.mu.Unlock()
+	if err != nil {
+		s.finish(j, Result{Saved: true}, err)
+		return
+	}
+	s.settle(s.address, j.tx.Nonce, outcome)
+	if outcome.Verdict != entry.Void {
+		s.stats.claimed(claims)
+		s.finish(j, Result{place, outcome, true}, nil)
+		return
+	}
+	s.metrics.voids.Inc()
+	j.replaces = place.Position
+	s.diagnose(j, place, claims, outcome)
+	if j.voids > 4 { // it defeats leases too, so it must not be allowed to take much
+		time.Sleep(min(time.Duration(j.voids)*10*time.Millisecond, maxVoidRest))
+	}
+	s.mu.Lock()
+	j.placed = false
+	s.mu.Unlock()
+	s.nudge()
+}
+
+// diagnose replays a void attempt on the inputs that it really got, to learn what
+// it needed and which of its inputs had led the prediction astray.
+func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *entry.Outcome) {
+	if claims == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, diagnoseFor)
+	defer cancel()
+	view := s.runner.Recent(nil)
+	replay := func() (result *evm.Result, err error) {
+		err = view.Do(ctx, func(m *evm.Machine, state evm.State) {
+			result = m.Run(evm.Env{Block: place.Block, Time: place.Time}, &j.tx.Message, state)
+		})
+		return result, err
+	}
+	var stale []*entry.Claim
+	actual := make(map[entry.Key]common.Hash, len(void.Changes))
+	for _, c := range void.Changes {
+		actual[c.Key] = c.Before
+		view.Assume(c.Key, c.Before)
+	}
+	for i := range claims {
+		if value, ok := actual[claims[i].Key]; ok && value != claims[i].Value {
+			stale = append(stale, &claims[i])
+		}
+	}
+	truth, err := replay()
+	if err != nil {
+		j.voids++
+		return
+	}
+	needed := dryrun.ClaimsOf(truth)
+	if covers(claims, needed) && len(void.Changes) == len(claims) {
+		return // it was void only because the sender's previous attempt was
+	}
+	j.voids++
+	if j.also = dryrun.Union(dryrun.Union(nil, claims), needed); len(j.also) > maxAlso {
+		j.also = needed
+	}
+	// Most contracts have a few paths, and the union of two attempts covers them.
+	// One that goes somewhere new each time needs its inputs to hold still.
+	if j.voids < 2 {
+		return
+	}
+	var steering, all []entry.Key
+	for i, c := range stale {
+		all = append(all, c.Key)
+		if i >= maxSuspects || ctx.Err() != nil {
+			continue
+		}
+		view.Assume(c.Key, c.Value)
+		if other, err := replay(); err == nil && shape(other) != shape(truth) {
+			steering = append(steering, c.Key)
+		}
+		view.Assume(c.Key, actual[c.Key])
+	}
+	if j.steering = steering; steering == nil || j.voids > 5 {
+		j.steering = all
+	}
+}
+
+func covers(claims, needed entry.Claims) bool {
+	widened := dryrun.Union(slices.Clone(claims), needed)
+	return slices.EqualFunc(claims, widened, func(a, b entry.Claim) bool { return a.Write == b.Write })
+}
+
+// findOriginal answers a transaction whose nonce is used: by itself, or by another.
+func (s *sender) findOriginal(j *job, next uint64) {
+	for ; s.ctx.Err() == nil; time.Sleep(retryPause) {
+		request := &protocol.FindRequest{Seq: s.log.news.Load().head.Seq, Hash: j.tx.Hash}
+		found, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Find, request, network.Patience)
+		if wire.CodeOf(err) == wire.Pruned {
+			found = &protocol.EntriesReply{}
+		} else if err != nil {
+			continue
+		}
+		if len(found.Entries) == 0 {
+			// No copy of it can be applied any more, so this holds even after doubt.
+			message := fmt.Sprintf("nonce too low: address %s, tx: %d state: %d", s.address, j.tx.Nonce, max(next, j.tx.Nonce+1))
+			s.finish(j, Result{}, &Refusal{Message: message})
+			return
+		}
+		place := found.Entries[len(found.Entries)-1].Place
+		j.saved.Store(true)
+		s.await(j, place, nil, nil)
+		return
+	}
+}
+
+// adoptOrphans finishes what other gateways, or this one before a restart, left
+// in the log: a logged transaction runs even if nobody waits for it any more.
+func (p *Pipeline) adoptOrphans() {
+	request := &protocol.OrphansRequest{Gateway: p.env.Self.Name, AgeMs: uint32(orphanAge.Milliseconds())}
+	for ; p.ctx.Err() == nil; time.Sleep(adoptEvery) {
+		reply, _, err := network.AskLeader(p.ctx, p.env.Network, protocol.Orphans, request)
+		if err != nil {
+			continue
+		}
+		for _, e := range reply.Entries {
+			tx, err := decode(&protocol.Transaction{Hash: e.Hash, Sender: e.Sender, Raw: e.Raw})
+			if _, known := p.byHash.Load(e.Hash); known || err != nil {
+				continue
+			}
+			if _, err := p.enqueue(tx, true, e); err == nil {
+				p.metrics.adopted.Inc()
+			}
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package submit
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/entry"
+)
+
+const (
+	keptTimelines = 1 << 16
+	// One transaction in heatSample is counted towards the hottest keys.
+	heatSample = 16
+	heatWindow = 2 * time.Second
+	hotKeys    = 64
+)
+
+// A Timeline says where a transaction's time went at its sender's home gateway.
+// The steps are counted from its arrival, and are those of its last attempt.
+type Timeline struct {
+	Arrived   time.Time
+	Predicted time.Duration
+	Admitted  time.Duration // through the gate, or sent to a lease holder
+	Placed    time.Duration
+	Finished  time.Duration
+	Attempts  int
+	Leased    bool
+}
+
+// Stats is a gateway's state for an operator.
+type Stats struct {
+	InProgress int
+	AtGate     int
+	Waiting    map[entry.Group]int // senders whose next transaction needs a group that is down
+	Hot        []HotKey            // the most written lately, estimated from a sample
+}
+
+// A HotKey is a key with its writes a second through this gateway.
+type HotKey struct {
+	Key  entry.Key
+	Rate float64
+}
+
+type stats struct {
+	mu         sync.Mutex
+	waiting    map[entry.Group]int
+	troubledAt time.Time
+	heat, cold map[entry.Key]int // this window's writes, and the last one's
+	heatSince  time.Time
+	timelines  []keptTimeline // a ring
+	finishes   int
+}
+
+type keptTimeline struct {
+	hash common.Hash
+	Timeline
+}
+
+func (s *stats) startWaiting(g entry.Group) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting == nil {
+		s.waiting = map[entry.Group]int{}
+	}
+	s.waiting[g]++
+	return s.waiting[g]
+}
+
+func (s *stats) stopWaiting(g entry.Group) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting[g]--; s.waiting[g] == 0 {
+		delete(s.waiting, g)
+	}
+	s.troubledAt = time.Now()
+}
+
+// troubled reports whether transactions have lately been held up for long.
+func (s *stats) troubled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.waiting) > 0 || time.Since(s.troubledAt) < gapPatience
+}
+
+func (s *stats) finished(j *job) {
+	j.timeline.Finished = time.Since(j.timeline.Arrived)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j.timeline.Finished > time.Second && j.err == nil {
+		s.troubledAt = time.Now()
+	}
+	if kept := (keptTimeline{j.tx.Hash, j.timeline}); len(s.timelines) < keptTimelines {
+		s.timelines = append(s.timelines, kept)
+	} else {
+		s.timelines[s.finishes%keptTimelines] = kept
+	}
+	s.finishes++
+}
+
+func (s *stats) claimed(claims entry.Claims) {
+	if rand.N(heatSample) != 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.turnHeat()
+	for i := range claims {
+		if claims[i].Write {
+			s.heat[claims[i].Key]++
+		}
+	}
+}
+
+func (s *stats) turnHeat() {
+	if age := time.Since(s.heatSince); age >= heatWindow {
+		if s.cold, s.heat, s.heatSince = s.heat, map[entry.Key]int{}, time.Now(); age >= 2*heatWindow {
+			s.cold = nil
+		}
+	}
+}
+
+// Stats returns what the gateway is doing.
+func (p *Pipeline) Stats() Stats {
+	s := &p.stats
+	stats := Stats{InProgress: int(p.jobs.Load()), AtGate: p.gate.backlog()}
+	s.mu.Lock()
+	s.turnHeat()
+	stats.Waiting = maps.Clone(s.waiting)
+	cold := s.cold
+	s.mu.Unlock()
+	for k, writes := range cold {
+		stats.Hot = append(stats.Hot, HotKey{k, float64(writes*heatSample) / heatWindow.Seconds()})
+	}
+	slices.SortFunc(stats.Hot, func(a, b HotKey) int { return cmp.Compare(b.Rate, a.Rate) })
+	stats.Hot = stats.Hot[:min(len(stats.Hot), hotKeys)]
+	return stats
+}
+
+// Timeline returns that of a transaction which ended here lately. Only its sender's home has it.
+func (p *Pipeline) Timeline(hash common.Hash) (Timeline, bool) {
+	s := &p.stats
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.timelines {
+		if s.timelines[i].hash == hash && s.timelines[i].Attempts > 0 {
+			return s.timelines[i].Timeline, true
+		}
+	}
+	return Timeline{}, false
+}
+
+type metrics struct {
+	committed, reverted, refused, unknown prometheus.Counter
+	voids, leases, leased, adopted        prometheus.Counter
+	predict, gate, order, execute, total  prometheus.Observer
+}
+
+func newMetrics(f promauto.Factory, p *Pipeline) *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return f.NewCounter(prometheus.CounterOpts{Name: "weft_gateway_" + name, Help: help})
+	}
+	gauge := func(name, help string, value func() float64) {
+		f.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_gateway_" + name, Help: help}, value)
+	}
+	gauge("in_progress", "Transactions that have no final outcome yet.", func() float64 { return float64(p.jobs.Load()) })
+	gauge("at_gate", "Senders that wait for a congested key.", func() float64 { return float64(p.gate.backlog()) })
+	ends := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_transactions_total", Help: "Transactions ended at this gateway, their senders' home."}, []string{"result"})
+	steps := f.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from arrival to outcome.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
+	}, []string{"step"})
+	return &metrics{
+		committed: ends.WithLabelValues("committed"), reverted: ends.WithLabelValues("reverted"),
+		refused: ends.WithLabelValues("refused"), unknown: ends.WithLabelValues("unknown"),
+		voids:   counter("voids_total", "Attempts that turned out void."),
+		leases:  counter("leases_total", "Leases taken."),
+		leased:  counter("leased_attempts_total", "Attempts predicted in order under this gateway's leases."),
+		adopted: counter("adopted_total", "Orphans taken over."),
+		predict: steps.WithLabelValues("predict"), gate: steps.WithLabelValues("gate"), order: steps.WithLabelValues("order"),
+		execute: steps.WithLabelValues("execute"), total: steps.WithLabelValues("total"),
+	}
+}
+
+func (m *metrics) finished(j *job) {
+	_, refused := errors.AsType[*Refusal](j.err)
+	switch {
+	case refused:
+		m.refused.Inc()
+	case j.err != nil:
+		m.unknown.Inc()
+	case j.result.Outcome.Verdict == entry.Committed:
+		m.committed.Inc()
+	default:
+		m.reverted.Inc()
+	}
+	if t := &j.timeline; j.err == nil && t.Attempts > 0 {
+		total := time.Since(t.Arrived)
+		m.predict.Observe(t.Predicted.Seconds())
+		m.gate.Observe((t.Admitted - t.Predicted).Seconds())
+		m.order.Observe((t.Placed - t.Admitted).Seconds())
+		m.execute.Observe((total - t.Placed).Seconds())
+		m.total.Observe(total.Seconds())
+	}
+}
