@@ -19,7 +19,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(benchCommand(), verifyCommand())
-	root.AddCommand(devCommand(), initCommand(), certsCommand(), upCommand(), runCommand())
+	root.AddCommand(devCommand(), initCommand(), certsCommand(), upCommand(), runCommand(), statusCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {

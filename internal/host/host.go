@@ -27,6 +27,7 @@ type host struct {
 func Run(ctx context.Context, env *node.Env) error {
 	h := &host{env: env, metrics: newMetrics(env.Metrics)}
 	h.serve()
+	env.OnHealth(h.describe)
 	s, err := store.Open(env.FS, env.FS.PathJoin(env.Dir, "state"), store.Options{
 		Log:  env.Log,
 		Owns: func(a common.Address) bool { return env.Network.Placement().GroupOf(a) == env.Self.Group },
@@ -53,4 +54,10 @@ func (h *host) follow(ctx context.Context, s *store.Store) error {
 		return err
 	}
 	return nil
+}
+
+func (h *host) describe(health *protocol.HealthReply) {
+	if e := h.engine.Load(); e != nil {
+		health.Position, _ = e.store.Position()
+	}
 }

@@ -4,6 +4,7 @@ package node
 
 import (
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -29,7 +31,10 @@ type Env struct {
 	Log     *slog.Logger
 	Metrics promauto.Factory // names start with weft_
 
-	state atomic.Pointer[string]
+	state      atomic.Pointer[string]
+	mu         sync.Mutex
+	progress   float64
+	describers []func(*protocol.HealthReply)
 }
 
 // SetReady says that the node does its job.

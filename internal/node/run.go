@@ -90,6 +90,7 @@ func Serve(ctx context.Context, c Config, role Role) error {
 	}
 	defer env.Network.Close()
 	registerMetrics(env, registry)
+	serveHealth(env)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup

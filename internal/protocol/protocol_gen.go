@@ -15,6 +15,466 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "NextBlocks"
+	o = append(o, 0x87, 0xaa, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NextBlocks)))
+	for za0015 := range z.NextBlocks {
+		o = msgp.AppendUint64(o, z.NextBlocks[za0015])
+	}
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendFloat64(o, z.Rate)
+	// string "VoidRate"
+	o = append(o, 0xa8, 0x56, 0x6f, 0x69, 0x64, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendFloat64(o, z.VoidRate)
+	// string "GroupRates"
+	o = append(o, 0xaa, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x52, 0x61, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.GroupRates)))
+	for za0016 := range z.GroupRates {
+		o = msgp.AppendFloat64(o, z.GroupRates[za0016])
+	}
+	// string "Contracts"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
+	for za0017 := range z.Contracts {
+		// map header, size 3
+		// string "Key"
+		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+		o, err = z.Contracts[za0017].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contracts", za0017, "Key")
+			return
+		}
+		// string "Group"
+		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint16(o, uint16(z.Contracts[za0017].Group))
+		// string "Rate"
+		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+		o = msgp.AppendFloat64(o, z.Contracts[za0017].Rate)
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0018 := range z.Keys {
+		// map header, size 3
+		// string "Key"
+		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+		o, err = z.Keys[za0018].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0018, "Key")
+			return
+		}
+		// string "Group"
+		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint16(o, uint16(z.Keys[za0018].Group))
+		// string "Rate"
+		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+		o = msgp.AppendFloat64(o, z.Keys[za0018].Rate)
+	}
+	// string "Latest"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Latest)))
+	for za0019 := range z.Latest {
+		o, err = z.Latest[za0019].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest", za0019)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "NextBlocks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextBlocks")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.NextBlocks) >= int(zb0002) {
+				z.NextBlocks = (z.NextBlocks)[:zb0002]
+			} else {
+				z.NextBlocks = make([]uint64, zb0002)
+			}
+			for za0015 := range z.NextBlocks {
+				z.NextBlocks[za0015], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NextBlocks", za0015)
+					return
+				}
+			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		case "VoidRate":
+			z.VoidRate, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VoidRate")
+				return
+			}
+		case "GroupRates":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GroupRates")
+				return
+			}
+			if zb0003 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.GroupRates) >= int(zb0003) {
+				z.GroupRates = (z.GroupRates)[:zb0003]
+			} else {
+				z.GroupRates = make([]float64, zb0003)
+			}
+			for za0016 := range z.GroupRates {
+				z.GroupRates[za0016], bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GroupRates", za0016)
+					return
+				}
+			}
+		case "Contracts":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contracts")
+				return
+			}
+			if zb0004 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Contracts) >= int(zb0004) {
+				z.Contracts = (z.Contracts)[:zb0004]
+			} else {
+				z.Contracts = make([]Heat, zb0004)
+			}
+			for za0017 := range z.Contracts {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Contracts", za0017)
+					return
+				}
+				if zb0005 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Contracts", za0017)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Key":
+						bts, err = z.Contracts[za0017].Key.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Contracts", za0017, "Key")
+							return
+						}
+					case "Group":
+						{
+							var zb0006 uint16
+							zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Contracts", za0017, "Group")
+								return
+							}
+							z.Contracts[za0017].Group = entry.Group(zb0006)
+						}
+					case "Rate":
+						z.Contracts[za0017].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Contracts", za0017, "Rate")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Contracts", za0017)
+							return
+						}
+					}
+				}
+			}
+		case "Keys":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if zb0007 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Keys) >= int(zb0007) {
+				z.Keys = (z.Keys)[:zb0007]
+			} else {
+				z.Keys = make([]Heat, zb0007)
+			}
+			for za0018 := range z.Keys {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0018)
+					return
+				}
+				if zb0008 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Keys", za0018)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Key":
+						bts, err = z.Keys[za0018].Key.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Keys", za0018, "Key")
+							return
+						}
+					case "Group":
+						{
+							var zb0009 uint16
+							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Keys", za0018, "Group")
+								return
+							}
+							z.Keys[za0018].Group = entry.Group(zb0009)
+						}
+					case "Rate":
+						z.Keys[za0018].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Keys", za0018, "Rate")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Keys", za0018)
+							return
+						}
+					}
+				}
+			}
+		case "Latest":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latest")
+				return
+			}
+			if zb0010 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Latest) >= int(zb0010) {
+				z.Latest = (z.Latest)[:zb0010]
+			} else {
+				z.Latest = make([]Sighting, zb0010)
+			}
+			for za0019 := range z.Latest {
+				bts, err = z.Latest[za0019].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Latest", za0019)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ActivityReply) Msgsize() (s int) {
+	s = 1 + 11 + msgp.ArrayHeaderSize + (len(z.NextBlocks) * (msgp.Uint64Size)) + 5 + msgp.Float64Size + 9 + msgp.Float64Size + 11 + msgp.ArrayHeaderSize + (len(z.GroupRates) * (msgp.Float64Size)) + 10 + msgp.ArrayHeaderSize
+	for za0017 := range z.Contracts {
+		s += 1 + 4 + z.Contracts[za0017].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0018 := range z.Keys {
+		s += 1 + 4 + z.Keys[za0018].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0019 := range z.Latest {
+		s += z.Latest[za0019].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ActivityRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Hosts"
+	o = append(o, 0x81, 0xa5, 0x48, 0x6f, 0x73, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hosts)))
+	for za0001 := range z.Hosts {
+		// map header, size 2
+		// string "Group"
+		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint16(o, uint16(z.Hosts[za0001].Group))
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Hosts[za0001].Position))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ActivityRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Hosts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hosts")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Hosts) >= int(zb0002) {
+				z.Hosts = (z.Hosts)[:zb0002]
+			} else {
+				z.Hosts = make([]HostProgress, zb0002)
+			}
+			for za0001 := range z.Hosts {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hosts", za0001)
+					return
+				}
+				if zb0003 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Hosts", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						{
+							var zb0004 uint16
+							zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Hosts", za0001, "Group")
+								return
+							}
+							z.Hosts[za0001].Group = entry.Group(zb0004)
+						}
+					case "Position":
+						{
+							var zb0005 uint64
+							zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Hosts", za0001, "Position")
+								return
+							}
+							z.Hosts[za0001].Position = entry.Position(zb0005)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Hosts", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ActivityRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize + (len(z.Hosts) * (16 + msgp.Uint16Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -27,15 +487,15 @@ func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
-	for za0014 := range z.Missing {
-		o = msgp.AppendBytes(o, (z.Missing[za0014])[:])
+	for za0001 := range z.Missing {
+		o = msgp.AppendBytes(o, (z.Missing[za0001])[:])
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0016 := range z.Keys {
-		o, err = z.Keys[za0016].MarshalMsg(o)
+	for za0003 := range z.Keys {
+		o, err = z.Keys[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0016)
+			err = msgp.WrapError(err, "Keys", za0003)
 			return
 		}
 	}
@@ -88,10 +548,10 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Missing = make([]common.Hash, zb0003)
 	}
-	for za0014 := range z.Missing {
-		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0014])[:])
+	for za0001 := range z.Missing {
+		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0001])[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0014)
+			err = msgp.WrapError(err, "Missing", za0001)
 			return
 		}
 	}
@@ -115,10 +575,10 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Keys = make([]entry.Key, zb0004)
 	}
-	for za0016 := range z.Keys {
-		bts, err = z.Keys[za0016].UnmarshalMsg(bts)
+	for za0003 := range z.Keys {
+		bts, err = z.Keys[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0016)
+			err = msgp.WrapError(err, "Keys", za0003)
 			return
 		}
 	}
@@ -129,8 +589,8 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Admission) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Holder) + msgp.ArrayHeaderSize
-	for za0016 := range z.Keys {
-		s += z.Keys[za0016].Msgsize()
+	for za0003 := range z.Keys {
+		s += z.Keys[za0003].Msgsize()
 	}
 	return
 }
@@ -416,6 +876,71 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockRequest) Msgsize() (s int) {
 	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + msgp.Uint64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 4 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Bucket) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "UpToMs"
+	o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
+	o = msgp.AppendFloat64(o, z.UpToMs)
+	// string "Count"
+	o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "UpToMs":
+			z.UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpToMs")
+				return
+			}
+		case "Count":
+			z.Count, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Bucket) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Float64Size + 6 + msgp.Uint64Size
 	return
 }
 
@@ -1520,6 +2045,75 @@ func (z *FollowRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z GroupCount) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	// string "Count"
+	o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = entry.Group(zb0002)
+			}
+		case "Count":
+			z.Count, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GroupCount) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HandOverReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1690,6 +2284,424 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Head) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 10
+	// string "NotReady"
+	o = append(o, 0x8a, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = msgp.AppendString(o, z.NotReady)
+	// string "Progress"
+	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendFloat64(o, z.Progress)
+	// string "UptimeMs"
+	o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.UptimeMs)
+	// string "MemoryBytes"
+	o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.MemoryBytes)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Block"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	// string "Leads"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x64, 0x73)
+	o = msgp.AppendBool(o, z.Leads)
+	// string "Waits"
+	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
+	for za0001 := range z.Waits {
+		// map header, size 2
+		// string "UpToMs"
+		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
+		o = msgp.AppendFloat64(o, z.Waits[za0001].UpToMs)
+		// string "Count"
+		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.Waits[za0001].Count)
+	}
+	// string "InFlight"
+	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
+	o = msgp.AppendInt(o, z.InFlight)
+	// string "Waiting"
+	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
+	for za0002 := range z.Waiting {
+		// map header, size 2
+		// string "Group"
+		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint16(o, uint16(z.Waiting[za0002].Group))
+		// string "Count"
+		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.Waiting[za0002].Count)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "NotReady":
+			z.NotReady, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NotReady")
+				return
+			}
+		case "Progress":
+			z.Progress, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress")
+				return
+			}
+		case "UptimeMs":
+			z.UptimeMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UptimeMs")
+				return
+			}
+		case "MemoryBytes":
+			z.MemoryBytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MemoryBytes")
+				return
+			}
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		case "Leads":
+			z.Leads, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leads")
+				return
+			}
+		case "Waits":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waits")
+				return
+			}
+			if zb0003 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Waits) >= int(zb0003) {
+				z.Waits = (z.Waits)[:zb0003]
+			} else {
+				z.Waits = make([]Bucket, zb0003)
+			}
+			for za0001 := range z.Waits {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waits", za0001)
+					return
+				}
+				if zb0004 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Waits", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "UpToMs":
+						z.Waits[za0001].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waits", za0001, "UpToMs")
+							return
+						}
+					case "Count":
+						z.Waits[za0001].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waits", za0001, "Count")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waits", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "InFlight":
+			z.InFlight, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InFlight")
+				return
+			}
+		case "Waiting":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waiting")
+				return
+			}
+			if zb0005 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Waiting) >= int(zb0005) {
+				z.Waiting = (z.Waiting)[:zb0005]
+			} else {
+				z.Waiting = make([]GroupCount, zb0005)
+			}
+			for za0002 := range z.Waiting {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waiting", za0002)
+					return
+				}
+				if zb0006 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Waiting", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						{
+							var zb0007 uint16
+							zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Waiting", za0002, "Group")
+								return
+							}
+							z.Waiting[za0002].Group = entry.Group(zb0007)
+						}
+					case "Count":
+						z.Waiting[za0002].Count, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waiting", za0002, "Count")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waiting", za0002)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HealthReply) Msgsize() (s int) {
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Heat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Key"
+	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	// string "Group"
+	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendFloat64(o, z.Rate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Heat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = z.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Group":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = entry.Group(zb0002)
+			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Heat) Msgsize() (s int) {
+	s = 1 + 4 + z.Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z HostProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HostProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = entry.Group(zb0002)
+			}
+		case "Position":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HostProgress) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 9 + msgp.Uint64Size
 	return
 }
 
@@ -4346,6 +5358,108 @@ func (z *SenderRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Position"
+	o = append(o, 0x83, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Hash"
+	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "Groups"
+	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0002 := range z.Groups {
+		o = msgp.AppendUint16(o, uint16(z.Groups[za0002]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		case "Hash":
+			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "Groups":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0003 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0003) {
+				z.Groups = (z.Groups)[:zb0003]
+			} else {
+				z.Groups = make([]entry.Group, zb0003)
+			}
+			for za0002 := range z.Groups {
+				{
+					var zb0004 uint16
+					zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Groups", za0002)
+						return
+					}
+					z.Groups[za0002] = entry.Group(zb0004)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sighting) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -4618,6 +5732,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Name"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Micros"
+	o = append(o, 0xa6, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.Micros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Micros":
+			z.Micros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Micros")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Step) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Int64Size
 	return
 }
 
@@ -5361,6 +6540,124 @@ func (z *TailRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TailRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TimelineReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Steps"
+	o = append(o, 0x81, 0xa5, 0x53, 0x74, 0x65, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Steps)))
+	for za0001 := range z.Steps {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Steps[za0001].Name)
+		// string "Micros"
+		o = append(o, 0xa6, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+		o = msgp.AppendInt64(o, z.Steps[za0001].Micros)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TimelineReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Steps":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Steps")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Steps) >= int(zb0002) {
+				z.Steps = (z.Steps)[:zb0002]
+			} else {
+				z.Steps = make([]Step, zb0002)
+			}
+			for za0001 := range z.Steps {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Steps", za0001)
+					return
+				}
+				if zb0003 > za60609bdlimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Steps", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Steps[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Steps", za0001, "Name")
+							return
+						}
+					case "Micros":
+						z.Steps[za0001].Micros, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Steps", za0001, "Micros")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Steps", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TimelineReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Steps {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Steps[za0001].Name) + 7 + msgp.Int64Size
+	}
 	return
 }
 

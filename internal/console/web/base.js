@@ -1,0 +1,55 @@
+'use strict';
+// What every view needs: elements, words and the gateway.
+
+const $ = id => document.getElementById(id);
+
+// el makes an element. Text never passes through HTML, for much of it comes from strangers' contracts.
+function el(selector, attributes = {}, ...children) {
+  const [tag, ...classes] = selector.split('.');
+  const svg = ['svg', 'polyline', 'polygon'].includes(tag);
+  const element = svg ? document.createElementNS('http://www.w3.org/2000/svg', tag) : document.createElement(tag);
+  if (classes.length) element.setAttribute('class', classes.join(' '));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat(2).filter(child => child || child === 0));
+  return element;
+}
+
+// fill replaces an element's content, but not from under a press of the mouse, which would lose the click.
+function fill(id, ...children) {
+  if (!$(id).matches(':active')) $(id).replaceChildren(...children.flat().filter(Boolean));
+}
+
+const number = n => Math.round(n).toLocaleString('en-US');
+const millis = ms => ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms < 1 ? 2 : ms < 100 ? 1 : 0)} ms`;
+const short = hex => hex.length > 14 ? `${hex.slice(0, 8)}…${hex.slice(-4)}` : hex;
+
+// Steps of the golden angle keep neighbouring numbers far apart in hue.
+const hue = n => `--hue: hsl(${(168 + n * 137.508) % 360} 72% 68%)`;
+
+const dim = text => el('span.dim', {}, text);
+const note = text => el('p.dim', {}, text);
+const pill = (state, text = state, title = '') => el(`span.pill.${state}`, {title}, text);
+const groupTag = (g, text = `group ${g}`) => el('a.tag', {href: `#group/${g}`, style: hue(g)}, text);
+const link = (kind, value, text = short(value)) => el('a.mono', {href: `#${kind}/${value}`, title: value}, text);
+const bar = (part, state = 'ok') => el(`span.bar.${state}`, {style: `--part: ${part}`});
+const row = (...children) => el('div.row', {}, ...children);
+
+function groupTags(groups, most = 6) {
+  return [groups.slice(0, most).map(g => groupTag(g, String(g))), groups.length > most && dim(`+${groups.length - most}`)].flat();
+}
+
+// The page's own query may hold an API key, so every request carries it.
+async function request(path, options) {
+  const response = await fetch(path + location.search, {signal: AbortSignal.timeout(8000), ...options});
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+async function rpc(method, ...params) {
+  const body = JSON.stringify({jsonrpc: '2.0', id: 1, method, params});
+  const {result, error} = await request('./', {method: 'POST', headers: {'Content-Type': 'application/json'}, body});
+  if (error) throw new Error(error.message);
+  return result;
+}
+
+const explain = error => error.name === 'TimeoutError' ? 'No answer yet: a group that this needs may be down.' : error.message;
