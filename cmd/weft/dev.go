@@ -2,17 +2,19 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/demo"
 	"weft.dev/weft/internal/devnet"
+	"weft.dev/weft/internal/placement"
 )
 
 const defaultDevDir = ".weft"
@@ -30,9 +32,13 @@ func devCommand() *cobra.Command {
 	shapeFlags(cmd, &config.Shape)
 	flags.IntVar(&config.Port, "port", 8545, "the first gateway's port, for HTTP and WebSocket; the others follow (0: any)")
 	retentionFlag(cmd, &config.Retention)
+	withDemo := flags.Bool("demo", false, "open a small exchange and trade on it; a new network gets 12 groups")
 	cmd.AddCommand(controlCommands(&config.Dir)...)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *withDemo && !flags.Changed("groups") {
+			config.Shape.Groups = demo.Groups
+		}
 		if err := config.Shape.Validate(); err != nil {
 			return err
 		}
@@ -51,7 +57,7 @@ func devCommand() *cobra.Command {
 				config.Retention = 0
 			}
 		}
-		return runDev(cmd.Context(), config)
+		return runDev(cmd.Context(), config, *withDemo)
 	}
 	return cmd
 }
@@ -69,30 +75,47 @@ func retentionFlag(cmd *cobra.Command, retention *time.Duration) {
 	cmd.Flags().DurationVar(retention, "retention", cluster.DefaultRetentionSeconds*time.Second, "how long the log, receipts and old state are kept at least")
 }
 
-func runDev(ctx context.Context, config devnet.Config) error {
+func runDev(ctx context.Context, config devnet.Config, withDemo bool) error {
 	n, err := devnet.Launch(config)
 	if err != nil {
 		return err
 	}
 	defer n.Stop()
 	fmt.Printf("Starting %v in %s\n", n.File.Shape(), config.Dir)
-	if err := awaitReady(ctx, n.Control); err != nil && !errors.Is(err, context.Canceled) {
-		return err
-	} else if err == nil {
-		welcome(n, config.Dir)
+	err = awaitReady(ctx, n.Control)
+	var exchange *demo.Exchange
+	if err == nil && withDemo {
+		exchange, err = demo.Open(ctx, n.URLs()[0])
+	}
+	if ctx.Err() == nil {
+		if err != nil {
+			return err
+		}
+		welcome(n, config.Dir, exchange)
+		if withDemo {
+			exchange.Trade(ctx, demo.Rate)
+		}
 	}
 	<-ctx.Done()
 	fmt.Println("\nStopping. The same command resumes this network.")
 	return nil
 }
 
-func welcome(n *devnet.Network, dir string) {
+func welcome(n *devnet.Network, dir string, exchange *demo.Exchange) {
 	url := n.URLs()[0]
 	fmt.Printf("\nFunded accounts (%d ETH each; everybody knows these keys)\n", cluster.DevEther)
 	for _, key := range cluster.DevKeys() {
 		fmt.Printf("  %s  0x%x\n", crypto.PubkeyToAddress(key.PublicKey), crypto.FromECDSA(key))
 	}
 	fmt.Printf("  Mnemonic: %s\n\n", cluster.DevMnemonic)
+	if exchange != nil {
+		fmt.Printf("The exchange (%d transactions a second; every account holds every token)\n", demo.Rate)
+		names := []string{"Router", "Pool", "Token A", "Token B"}
+		for i, address := range []common.Address{exchange.Router, exchange.Pools[0], exchange.Tokens[0], exchange.Tokens[1]} {
+			fmt.Printf("  %-8s %s  group %d\n", names[i], address, placement.ByHash(address, n.File.Groups))
+		}
+		fmt.Println()
+	}
 	fmt.Printf("JSON-RPC  %s  (WebSocket on the same port)\n", strings.Join(n.URLs(), " "))
 	fmt.Printf("Chain ID  %d\nConsole   %s\nLogs      %s/logs\n\n", n.File.ChainID, url, dir)
 

@@ -9,12 +9,16 @@ import (
 	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/deploy"
+	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/relay"
+	"weft.dev/weft/internal/sequencer"
 )
 
 var roles = map[cluster.Role]node.Role{
-	cluster.Relay: relay.Run,
+	cluster.Sequencer: sequencer.Run,
+	cluster.Relay:     relay.Run,
+	cluster.Host:      host.Run,
 }
 
 func runCommand() *cobra.Command {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,11 @@ import (
 )
 
 const (
+	// Groups is enough that most of the traffic avoids any one of them.
+	Groups = 12
+	// Rate is a load that any laptop bears, in transactions a second.
+	Rate = 200
+
 	tokenCount = 12
 	swapShare  = 0.3
 	// patience is how long a trader waits for a receipt, which bounds the number in flight.
@@ -44,8 +50,12 @@ type trader struct {
 	nonce uint64
 }
 
-// Open deploys whatever an earlier Open has not.
-func Open(ctx context.Context, client *rpc.Client) (*Exchange, error) {
+// Open deploys, through a gateway's URL, whatever an earlier Open has not.
+func Open(ctx context.Context, url string) (*Exchange, error) {
+	client, err := rpc.DialContext(ctx, "ws"+strings.TrimPrefix(url, "http")) // one socket, however many wait
+	if err != nil {
+		return nil, err
+	}
 	x := &Exchange{client: client, token: contracts.Get("Token"), router: contracts.Get("Router")}
 	founder := &trader{key: crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("weft demo")))}
 	address := crypto.PubkeyToAddress(founder.key.PublicKey)
@@ -71,9 +81,10 @@ func Open(ctx context.Context, client *rpc.Client) (*Exchange, error) {
 	return x, nil
 }
 
-// Trade sends about rate transfers and swaps a second, until the context ends.
+// Trade sends about rate transfers and swaps a second, until the context ends, and hangs up.
 // Each trader has one in flight at most, so that none waits behind another's delay.
 func (x *Exchange) Trade(ctx context.Context, rate float64) {
+	defer x.client.Close()
 	idle := make(chan *trader, 256)
 	var trading sync.WaitGroup
 	defer trading.Wait()

@@ -87,7 +87,9 @@ func (m *recent) lastSecond() (batches []*entry.Batch, blocks uint64) {
 		return nil, 0
 	}
 	blocks = min(blocksPerSecond, m.head.Block-list[0].Block-1)
-	start := func(block uint64) int { return sort.Search(len(list), func(i int) bool { return list[i].Block >= block }) }
+	start := func(block uint64) int {
+		return sort.Search(len(list), func(i int) bool { return list[i].Block >= block })
+	}
 	return slices.Clone(list[start(m.head.Block-blocks):start(m.head.Block)]), blocks
 }
 

@@ -33,6 +33,7 @@ func (r *Relay) serve() {
 	protocol.Code.Handle(s, r.code())
 	protocol.Restarts.Handle(s, func(context.Context, *protocol.None) (*protocol.RestartsReply, error) {
 		return &protocol.RestartsReply{Restarts: r.recent.restarts()}, nil
+	})
 	protocol.Activity.Handle(s, r.activity)
 	r.env.OnHealth(func(health *protocol.HealthReply) {
 		head := r.recent.end()

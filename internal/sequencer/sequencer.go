@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,6 +25,7 @@ import (
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/consensus"
 	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/raftlog"
 	"weft.dev/weft/internal/relay"
 )
@@ -44,6 +46,7 @@ type sequencer struct {
 	inbox   inbox
 	events  chan func() // run by the loop
 	writes  chan []*consensus.Write
+	leads   atomic.Bool // for the operator
 
 	// The rest belongs to the loop.
 	raft      *consensus.Node
@@ -83,6 +86,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.applier = newApplier(s, embedded, c)
 	s.serveClients()
 	s.servePeers()
+	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, embedded.Wait} {
 		workers.Go(work)
 	}
@@ -159,6 +163,7 @@ func (s *sequencer) followStatus() {
 // report tells the operator how the node is doing.
 func (s *sequencer) report() {
 	s.metrics.term.Set(float64(s.status.Term))
+	s.leads.Store(s.lead != nil)
 	switch {
 	case len(s.status.Unheard) > 0:
 		var names []string

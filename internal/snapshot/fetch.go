@@ -63,7 +63,13 @@ type sourceError struct{ error }
 // exist. It needs only env's FS. progress, if any, is called often, by one
 // goroutine at a time. Whatever the error, calling again goes on where it stopped.
 func Fetch(ctx context.Context, env *node.Env, sources []*network.Member, dir string, progress func(Progress)) error {
-	r := &receiver{fs: env.FS, dir: dir + partSuffix, report: progress}
+	defer env.SetProgress(0)
+	r := &receiver{fs: env.FS, dir: dir + partSuffix, report: func(p Progress) {
+		env.SetProgress(float64(p.Done) / float64(max(p.Total, 1)))
+		if progress != nil {
+			progress(p)
+		}
+	}}
 	unfinished := r.loadPlan()
 	var refusals []string
 	attempt := func(source *network.Member, resumed *plan) (final bool, err error) {
@@ -223,7 +229,5 @@ func (r *receiver) advance(bytes int) {
 	p.Done += int64(bytes)
 	r.moved += int64(bytes)
 	p.Left = time.Duration(float64(time.Since(r.began)) * float64(p.Total-p.Done) / float64(r.moved))
-	if r.report != nil {
-		r.report(*p)
-	}
+	r.report(*p)
 }
