@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/deploy"
+	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/relay"
@@ -16,6 +17,7 @@ import (
 )
 
 var roles = map[cluster.Role]node.Role{
+	cluster.Gateway:   gateway.Run,
 	cluster.Sequencer: sequencer.Run,
 	cluster.Relay:     relay.Run,
 	cluster.Host:      host.Run,

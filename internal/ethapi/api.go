@@ -1,0 +1,98 @@
+// Package ethapi gives the network Ethereum's JSON-RPC methods, and a few of its own.
+//
+// It only translates: package chain reads the log, dryrun the state, and submit
+// sends. docs/differences.md lists what a client can tell apart from Ethereum.
+package ethapi
+
+import (
+	"context"
+	"runtime"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/chain"
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/dryrun"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/jsonrpc"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/submit"
+)
+
+// A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
+type Pipeline interface {
+	Send(context.Context, *evm.Tx) (submit.Result, error)
+	Pending(common.Hash) *evm.Tx
+}
+
+// A backend is what the namespaces share. Their exported methods are the API.
+type backend struct {
+	chainID  uint64
+	limits   cluster.Limits
+	network  *network.Network
+	chain    *chain.Chain
+	runner   *dryrun.Runner
+	pipeline Pipeline
+	filters  *filters
+}
+
+type (
+	eth   struct{ *backend }
+	debug struct{ *backend }
+	weft  struct{ *backend }
+	net   struct{ *backend }
+	web3  struct{}
+)
+
+// New returns the methods, for a jsonrpc.Server.
+func New(file *cluster.File, n *network.Network, runner *dryrun.Runner, pipeline Pipeline) (jsonrpc.API, error) {
+	limits := file.Limits.WithDefaults()
+	b := &backend{
+		chainID:  file.ChainID,
+		limits:   limits,
+		network:  n,
+		chain:    chain.New(n),
+		runner:   runner,
+		pipeline: pipeline,
+		filters:  newFilters(limits.Subscriptions),
+	}
+	reads := rpc.NewServer()
+	for name, methods := range map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}} {
+		if err := reads.RegisterName(name, methods); err != nil {
+			return jsonrpc.API{}, err
+		}
+	}
+	return jsonrpc.API{
+		Reads:     reads,
+		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
+		Subscribe: b.subscribe,
+	}, nil
+}
+
+func (e eth) ChainId() hexutil.Uint64 { return hexutil.Uint64(e.chainID) }
+
+// Accounts is empty: a gateway holds no keys.
+func (eth) Accounts() []common.Address { return []common.Address{} }
+
+// Syncing is false: a gateway has nothing to catch up on.
+func (eth) Syncing() bool { return false }
+
+func (eth) Coinbase() common.Address { return common.Address{} }
+
+func (n net) Version() string { return strconv.FormatUint(n.chainID, 10) }
+
+func (net) Listening() bool { return true }
+
+func (n net) PeerCount() hexutil.Uint {
+	return hexutil.Uint(len(n.network.Others(n.network.Members())))
+}
+
+func (web3) ClientVersion() string {
+	return "Weft/" + runtime.GOOS + "-" + runtime.GOARCH + "/" + runtime.Version()
+}
+
+func (web3) Sha3(data hexutil.Bytes) common.Hash { return crypto.Keccak256Hash(data) }

@@ -1,0 +1,44 @@
+// Package gateway is the role that clients talk to. It holds nothing that
+// matters: any gateway can finish what another began.
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"weft.dev/weft/internal/dryrun"
+	"weft.dev/weft/internal/ethapi"
+	"weft.dev/weft/internal/jsonrpc"
+	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/submit"
+)
+
+// Run serves clients until the context ends.
+func Run(ctx context.Context, env *node.Env) error {
+	listener, err := node.Listen(env.Self.RPC)
+	if err != nil {
+		return fmt.Errorf("listening for clients: %w", err)
+	}
+	defer listener.Close()
+	runner := dryrun.New(env.Network, env.Cluster.ChainID)
+	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner))
+	if err != nil {
+		return err
+	}
+	api.Pages = nil
+	go readyOnceLed(ctx, env)
+	return jsonrpc.NewServer(api, env.Cluster.Limits, env.Log, env.Metrics).Serve(ctx, listener)
+}
+
+// readyOnceLed waits for the sequencers, without which a gateway can answer next to nothing.
+func readyOnceLed(ctx context.Context, env *node.Env) {
+	env.SetNotReady("waiting for a leading sequencer")
+	for ctx.Err() == nil {
+		if _, err := env.Network.Latest(ctx); err == nil {
+			env.SetReady()
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
