@@ -2,14 +2,11 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"strings"
 	"time"
 
@@ -18,6 +15,7 @@ import (
 
 	"weft.dev/weft/internal/bench"
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/devnet"
 	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/verify"
 	"weft.dev/weft/internal/workload"
@@ -61,7 +59,7 @@ func benchCommand() *cobra.Command {
 	f.BoolVar(&b.asJSON, "json", false, "print the report as JSON, and the rest to standard error")
 
 	f.StringVar(&b.Split, "split", "", "split the waits by touching a group: cold, busiest, token, fee, pool or a number; or pool-only, the contract")
-	f.StringVar(&b.event, "event", "", "pause, kill or wipe the split's group, or --target, on the dev network in --dir")
+	f.StringVar(&b.event, "event", "", "pause, kill, wipe or slow the split's group, or --target, on the dev network in --dir")
 	f.StringVar(&b.target, "target", "", "what --event hits instead: host (one of the split's group), leader, all, or a node's name")
 	f.StringVar(&b.faultCommand, "fault-cmd", "", "a shell command to run as the event; $WEFT_GROUP is the split's group")
 	f.StringVar(&b.healCommand, "heal-cmd", "", "a shell command that ends the event")
@@ -149,9 +147,11 @@ func (b *benchFlags) complete() error {
 	if len(b.RPC) == 0 {
 		b.RPC = []string{"http://127.0.0.1:8545"}
 	}
-	b.Event.Begin, b.Event.End = shellStep(b.faultCommand), shellStep(b.healCommand)
+	if b.faultCommand != "" {
+		b.Event.Fault = bench.ShellFault(b.faultCommand, b.healCommand)
+	}
 	if b.event != "" {
-		return b.devEvent()
+		return b.devFault()
 	}
 	return nil
 }
@@ -175,19 +175,16 @@ func (b *benchFlags) completeFrom(file *cluster.File) error {
 	return nil
 }
 
-func shellStep(command string) func(context.Context, int) error {
-	if command == "" {
-		return nil
+func (b *benchFlags) devFault() error {
+	if b.dir == "" {
+		return errors.New("--event needs the dev network's --dir; elsewhere use --fault-cmd and --heal-cmd")
 	}
-	return func(ctx context.Context, group int) error {
-		shell := exec.CommandContext(ctx, "sh", "-c", command)
-		shell.Env = append(os.Environ(), fmt.Sprint("WEFT_GROUP=", group))
-		shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
-		if err := shell.Run(); err != nil {
-			return fmt.Errorf("%s: %w", command, err)
-		}
-		return nil
+	if b.Split == "" && (b.target == "" || b.target == bench.OneHost) {
+		return errors.New("say which group --event hits with --split, or which nodes with --target")
 	}
+	dev, err := devnet.Attach(b.dir)
+	if err == nil {
+		b.Event.Fault, err = bench.DevFault(dev.Control, b.event, b.target)
+	}
+	return err
 }
-
-func (b *benchFlags) devEvent() error { return errors.New("--event needs the dev network") }

@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/devnet"
+	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/verify"
 )
 
@@ -28,7 +27,7 @@ func (n *checkedNetwork) addFlags(cmd *cobra.Command) {
 // path returns the cluster file's path, or nothing if no network was named.
 func (n *checkedNetwork) path() string {
 	if n.dir != "" {
-		return filepath.Join(n.dir, cluster.FileName)
+		return devnet.ClusterFile(n.dir)
 	}
 	return n.clusterFile
 }
@@ -38,11 +37,10 @@ func (n *checkedNetwork) audit(ctx context.Context) (*verify.Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := certs.Load(certs.Beside(n.path()), certs.Operator, cluster.Operator)
+	net, err := node.Dial(n.path())
 	if err != nil {
 		return nil, err
 	}
-	net := network.New(file, certs.Operator, config)
 	defer net.Close()
 	return verify.Network(ctx, file, net)
 }

@@ -46,13 +46,6 @@ type Config struct {
 	Progress io.Writer
 }
 
-// Event is something that happens to the network during the load. If it comes from outside, Begin and End are nil.
-type Event struct {
-	At, For time.Duration
-	// Begin and End are given the group of the split. End is called even if the run is interrupted.
-	Begin, End func(ctx context.Context, group int) error
-}
-
 // Defaults returns a short and light run.
 func Defaults() Config {
 	return Config{
@@ -151,7 +144,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if b.CheckLive {
 		tasks.Go(r.follow)
 	}
-	if b.Event.Begin != nil {
+	if b.Event.Fault != nil {
 		tasks.Go(func() error { return b.stage(taskCtx, c.start, by) })
 	}
 	tasks.Go(func() error { return b.showProgress(c) })
@@ -195,27 +188,6 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 	c.awaitFewer(1, b.Patience)
 	readers.Wait()
 	return lag.summary()
-}
-
-// stage makes the event happen, and undoes it.
-func (b *bench) stage(ctx context.Context, start time.Time, by *split) error {
-	group := -1
-	if by != nil {
-		group = by.group
-	}
-	if !pipe.Sleep(ctx, time.Until(start.Add(b.Event.At))) {
-		return nil
-	}
-	b.sayf("the event begins")
-	err := b.Event.Begin(ctx, group)
-	if err == nil {
-		pipe.Sleep(ctx, time.Until(start.Add(b.Event.At+b.Event.For)))
-	}
-	if b.Event.End != nil {
-		b.sayf("the event ends")
-		err = errors.Join(err, b.Event.End(context.WithoutCancel(ctx), group))
-	}
-	return err
 }
 
 func (b *bench) showProgress(c *courier) error {

@@ -106,7 +106,7 @@ func (o *Oracle) Apply(msg core.Message, block Block) (Receipt, error) {
 	if err := cmp.Or(err, o.db.Error()); err != nil {
 		return Receipt{}, err
 	}
-	return NewReceipt(!result.Failed(), result.UsedGas, created, o.db.GetLogs(o.db.tx, 0, common.Hash{}, 0)), nil
+	return NewReceipt(!result.Failed(), result.UsedGas, created, o.Logs()), nil
 }
 
 // bounce handles a transaction whose sender lacks its value: it uses its nonce and the least gas possible.
@@ -135,6 +135,12 @@ func (o *Oracle) Call(msg core.Message, block Block) ([]byte, error) {
 	}
 	return result.ReturnData, result.Err
 }
+
+// Logs returns the events of the last Apply.
+func (o *Oracle) Logs() []*types.Log { return o.db.GetLogs(o.db.tx, 0, common.Hash{}, 0) }
+
+// StateDB returns the state so far, for reading until the next Apply.
+func (o *Oracle) StateDB() *state.StateDB { return o.db.StateDB }
 
 // Touched returns the accounts that the last Apply or Call called, created, looked at, or moved value
 // between, perhaps more than once each. Being the sender does not count. The next call reuses the slice.

@@ -100,7 +100,7 @@ func (s *Stream) hotPool() call {
 func (s *Stream) steady() call {
 	switch x := s.rand.Float64(); {
 	case x < 0.25:
-		return s.swap(s.user(), s.either(s.plan.Pools[1+s.pool()]), smallTrade)
+		return s.swap(s.user(), s.either(s.plan.Pools[1+s.pool()]), smallTrade, s.rand.IntN(3))
 	case x < 0.32:
 		return s.ring()
 	case x < 0.34 && !s.plan.NoValue:
@@ -112,7 +112,15 @@ func (s *Stream) steady() call {
 	}
 }
 
-func (s *Stream) hotSwap(from int) call { return s.swap(from, s.either(s.plan.Pools[0]), smallTrade) }
+// hotSwap spans the pool, its tokens and their fee contract. One in ten has a referrer too, which ties the
+// pool's chain of swaps to every other group sooner or later.
+func (s *Stream) hotSwap(from int) call {
+	referrers := 0
+	if s.chance(0.1) {
+		referrers = 1
+	}
+	return s.swap(from, s.either(s.plan.Pools[0]), smallTrade, referrers)
+}
 
 // either returns a path through pool in one direction or the other.
 func (s *Stream) either(pool Pool) []int {
@@ -120,9 +128,9 @@ func (s *Stream) either(pool Pool) []int {
 	return []int{pool.Tokens[i], pool.Tokens[1-i]}
 }
 
-// swap trades along a path of tokens, with up to two referrers. Uniswap's router knows no referrers,
+// swap trades along a path of tokens. Uniswap's router knows no referrers,
 // so a swap that has some reaches the same pairs through the project's router, as through an aggregator.
-func (s *Stream) swap(from int, path []int, most int64) call {
+func (s *Stream) swap(from int, path []int, most int64, referrers int) call {
 	p := s.plan
 	var tokens, pools []common.Address
 	for i, t := range path {
@@ -130,12 +138,12 @@ func (s *Stream) swap(from int, path []int, most int64) call {
 			pools = append(pools, p.Pools[p.poolOf[[2]int{path[i-1], t}]].Address)
 		}
 	}
-	amount, minOut, referrers := s.tokens(most), s.unlessDoomed(one, tooMuch), s.apps(s.rand.IntN(3))
-	if p.uniswap != nil && len(referrers) == 0 {
+	amount, minOut := s.tokens(most), s.unlessDoomed(one, tooMuch)
+	if p.uniswap != nil && referrers == 0 {
 		data := p.uniswap.router.Call("swapExactTokensForTokens", amount, minOut, tokens, s.address(from), never)
 		return call{from: from, to: p.uniswap.routerAddress, data: data}
 	}
-	return call{from: from, to: p.router, data: router.Call("swap", pools, tokens, amount, minOut, referrers)}
+	return call{from: from, to: p.router, data: router.Call("swap", pools, tokens, amount, minOut, s.apps(referrers))}
 }
 
 // poke calls the hot pool itself.
@@ -221,14 +229,14 @@ func (s *Stream) dispatch() call {
 
 // route swaps through one to three of the six pools between the busy tokens.
 func (s *Stream) route() call {
-	return s.swap(s.user(), s.rand.Perm(busyTokens)[:2+s.rand.IntN(3)], smallTrade)
+	return s.swap(s.user(), s.rand.Perm(busyTokens)[:2+s.rand.IntN(3)], smallTrade, 0)
 }
 
 // arbitrage has traders push a triangle of pools out of line, and bots race to profit from it.
 func (s *Stream) arbitrage() call {
 	p := s.plan
 	if s.chance(0.7) {
-		return s.swap(s.user(), s.rand.Perm(3)[:2], largeTrade)
+		return s.swap(s.user(), s.rand.Perm(3)[:2], largeTrade, 0)
 	}
 	var pools, tokens [3]common.Address
 	first := s.rand.IntN(3)

@@ -1,0 +1,186 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+)
+
+func run(t *testing.T, config Config) *Report {
+	t.Helper()
+	report, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func wantClean(t *testing.T, r *Report, failed int) {
+	t.Helper()
+	if c := r.Checked; r.Mismatches.Count > 0 || r.Waits.Failed != failed || c.Receipts != r.Waits.Count || c.Receipts < 100 || c.Values != c.OfValues || c.Digests != 12 {
+		t.Errorf("%s; %+v; %v", r.Summary(), c, r.Mismatches.First)
+	}
+}
+
+func TestAnHonestNodePasses(t *testing.T) {
+	for name, change := range map[string]func(*Config){
+		"check afterwards": func(*Config) {},
+		"check live":       func(c *Config) { c.CheckLive = true },
+		"closed loop":      func(c *Config) { c.Window = 8 },
+		"one sender":       func(c *Config) { c.Load.Workload = "one-sender" },
+		"reads":            func(c *Config) { c.Load.Workload, c.Calls = "mint", 100 }, // the fake's past is its present
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := new(fake).start(t, true)
+			change(&config)
+			wantClean(t, run(t, config), 0)
+		})
+	}
+	t.Run("over HTTP, twice with one seed", func(t *testing.T) {
+		t.Parallel()
+		config := new(fake).start(t, false)
+		wantClean(t, run(t, config), 0)
+		wantClean(t, run(t, config), 0)
+	})
+}
+
+func TestOnePlantedWrongValueIsFound(t *testing.T) {
+	// Each lie reports whether it found something to change, and is told only once.
+	receipt := func(lie func(*fakeReceipt) bool) *fake {
+		told := false
+		return &fake{onReceipt: func(r *fakeReceipt) { told = told || len(r.Logs) > 1 && lie(r) }}
+	}
+	value := func(of string) *fake {
+		told := false
+		return &fake{onValue: func(method string, value []byte) {
+			if !told && method == of && len(value) > 0 {
+				value[len(value)-1], told = value[len(value)-1]^1, true
+			}
+		}}
+	}
+	for name, test := range map[string]struct {
+		node *fake
+		want string
+	}{
+		"status":    {receipt(func(r *fakeReceipt) bool { r.Status = 0; return true }), "the receipt says"},
+		"gas":       {receipt(func(r *fakeReceipt) bool { r.GasUsed++; return true }), "the receipt says"},
+		"log data":  {receipt(func(r *fakeReceipt) bool { r.Logs[1].Data[31]++; return true }), "the receipt says"},
+		"log topic": {receipt(func(r *fakeReceipt) bool { r.Logs[0].Topics[1][31]++; return true }), "the receipt says"},
+		"log order": {receipt(func(r *fakeReceipt) bool { r.Logs[0], r.Logs[1] = r.Logs[1], r.Logs[0]; return true }), "the receipt says"},
+		"address":   {receipt(func(r *fakeReceipt) bool { r.ContractAddress = &common.Address{1}; return true }), "the receipt says"},
+		"position":  {receipt(func(r *fakeReceipt) bool { r.Position -= 2; return true }), "position"},
+		"storage":   {value("storage"), "eth_getStorageAt"},
+		"code":      {value("code"), "eth_getCode"},
+		"balance":   {value("balance"), "eth_getBalance"},
+		"nonce":     {value("nonce"), "eth_getTransactionCount"},
+		"digest":    {value("digest"), "digest"},
+		"call":      {value("call"), "eth_call"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := test.node.start(t, true)
+			if name == "call" {
+				config.Load.Workload, config.Calls = "mint", 100
+			}
+			found := run(t, config).Mismatches
+			spreads := name == "position" || name == "digest"
+			if found.Count == 0 || found.Count > 1 && !spreads || !strings.Contains(found.First[0], test.want) {
+				t.Errorf("found %d mismatches: %q", found.Count, found.First)
+			}
+		})
+	}
+}
+
+func TestBrokenConnectionsLoseNothing(t *testing.T) {
+	t.Parallel()
+	node := new(fake)
+	node.onReceipt = func(r *fakeReceipt) { // the transaction has run, and its answer is lost
+		if r.Position%200 == 0 {
+			for _, conn := range node.conns {
+				conn.Close()
+			}
+		}
+	}
+	report := run(t, node.start(t, true))
+	wantClean(t, report, 0)
+	if report.Resends == 0 {
+		t.Error("nothing had to be sent again")
+	}
+}
+
+func TestARefusalIsInfinitelySlowAndStrandsNobody(t *testing.T) {
+	t.Parallel()
+	refused := false
+	node := &fake{beforeSend: func(*core.Message) error {
+		if !refused {
+			refused = true
+			return refusal(5)
+		}
+		return nil
+	}}
+	report := run(t, node.start(t, true))
+	wantClean(t, report, 1)
+	if !math.IsInf(float64(report.Waits.Max), 1) {
+		t.Errorf("the longest wait is %v", report.Waits.Max)
+	}
+}
+
+func TestTheSplitFindsWhatAFaultDelays(t *testing.T) {
+	t.Parallel()
+	node, down := new(fake), -1
+	node.beforeSend = func(msg *core.Message) error {
+		if node.GroupOf(*msg.To) == down {
+			return refusal(5)
+		}
+		return nil
+	}
+	config := node.start(t, true)
+	config.Load.Senders, config.Load.Duration, config.Split = 10_000, time.Second, "pool"
+	config.Event = Event{For: time.Second, Fault: func(_ context.Context, group int, over <-chan struct{}) error {
+		set := func(group int) {
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			down = group
+		}
+		set(group)
+		<-over
+		set(-1)
+		return nil
+	}}
+	s := run(t, config).Split
+	if s.Touching.Failed == 0 || s.Others.Failed > 0 || s.Others.Count == 0 || s.Touching.Count < 2*(s.Touching.Count+s.Others.Count)/5 {
+		t.Errorf("touching %+v, others %+v", s.Touching, s.Others)
+	}
+}
+
+func TestOnlyANonceBehindADelayedOneInheritsTouching(t *testing.T) {
+	records := []record{
+		{previous: -1, touching: true, confirmed: true, at: 0, waitMicros: 100},
+		{previous: 0, confirmed: true, at: 50 * time.Microsecond, waitMicros: 60},
+		{previous: 1, confirmed: true, at: 105 * time.Microsecond, waitMicros: 10},
+		{previous: 2, confirmed: true, at: 200 * time.Microsecond},
+	}
+	spreadTouching(records)
+	for i, want := range []bool{true, true, true, false} {
+		if records[i].touching != want {
+			t.Errorf("transaction %d: touching is %v", i, !want)
+		}
+	}
+}
+
+func TestPercentilesCountFailures(t *testing.T) {
+	var s sample
+	for i := range 1000 {
+		s.add(uint32(1000-i)*1000, i < 10)
+	}
+	inf := Millis(math.Inf(1))
+	if got, want := s.summary(), (Waits{1000, 10, 500, 990, inf, inf}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}

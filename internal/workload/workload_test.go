@@ -1,0 +1,182 @@
+package workload
+
+import (
+	"math/big"
+	"os"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/verify"
+)
+
+// uniswapDir is where npm installed Uniswap, for the tests and benchmarks that use it.
+var uniswapDir = os.Getenv("WEFT_UNISWAP")
+
+// setUp returns a plan and an oracle on which its setup has run.
+func setUp(t testing.TB, config Config) (*Plan, *verify.Oracle) {
+	plan, err := NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	oracle := verify.New(1)
+	oracle.Load(types.GenesisAlloc{plan.Treasury.Address: {Balance: plan.Funding}})
+	for _, stage := range plan.Setup {
+		for _, tx := range stage {
+			if receipt, err := oracle.Apply(tx.Message(), verify.Block{}); err != nil || !receipt.OK {
+				t.Fatalf("setup: %v, %v", receipt, err)
+			}
+		}
+	}
+	return plan, oracle
+}
+
+func small(name string) Config {
+	return Config{Workload: name, Rate: 2000, Duration: time.Second, Senders: 1000, Contracts: minContracts}
+}
+
+// forEachPool runs a test on the lean pool and, if it is installed, on Uniswap's.
+func forEachPool[T interface {
+	testing.TB
+	Run(string, func(T)) bool
+}](t T, name string, test func(T, Config)) {
+	t.Run(name, func(t T) { test(t, small(name)) })
+	t.Run(name+" on Uniswap", func(t T) {
+		config := small(name)
+		if config.Uniswap = uniswapDir; uniswapDir == "" {
+			t.Skip("WEFT_UNISWAP is not set")
+		}
+		test(t, config)
+	})
+}
+
+func TestEveryWorkloadRunsAndAboutATenthReverts(t *testing.T) {
+	for _, name := range Names() {
+		if name == "fill" {
+			continue
+		}
+		forEachPool(t, name, func(t *testing.T, config Config) {
+			t.Parallel()
+			plan, oracle := setUp(t, config)
+			var ran, reverted float64
+			stream := plan.Stream()
+			for d := stream.Next(); d != nil; d = stream.Next() {
+				receipt, err := oracle.Apply(d.Message(), verify.Block{Number: 1, Time: 1})
+				if err != nil || uint64(receipt.GasUsed) > d.Gas*9/10 {
+					t.Fatalf("transaction %d: %v, %v", d.Index, receipt, err)
+				}
+				if ran++; !receipt.OK {
+					reverted++
+				}
+			}
+			most := 0.16
+			if name == "arbitrage" {
+				most = 0.3 // nearly a third are bots, and they often come too late
+			}
+			if share := reverted / ran; ran < 1800 || share < 0.07 || share > most {
+				t.Errorf("%v of %v reverted", reverted, ran)
+			}
+		})
+	}
+}
+
+func TestAttacksSucceedInTheirWindow(t *testing.T) {
+	for _, kind := range AttackKinds() {
+		config := small("steady")
+		config.Attack = Attack{Kind: kind, Rate: 50, At: 200 * time.Millisecond, For: 100 * time.Millisecond}
+		plan, oracle := setUp(t, config)
+		committed, stream := 0, plan.Stream()
+		for d := stream.Next(); d != nil; d = stream.Next() {
+			if !d.Attack {
+				continue
+			}
+			receipt, err := oracle.Apply(d.Message(), verify.Block{})
+			if err != nil || d.At < 200*time.Millisecond || d.At >= 300*time.Millisecond {
+				t.Fatalf("%s at %v: %v", kind, d.At, err)
+			}
+			if receipt.OK {
+				committed++
+			}
+		}
+		if committed == 0 {
+			t.Errorf("no transaction of %s committed", kind)
+		}
+	}
+}
+
+func TestFillPutsCodeOnlyWhereItMay(t *testing.T) {
+	config := small("fill")
+	config.Fill = func(address common.Address) bool { return address[0]%16 == 3 }
+	plan, oracle := setUp(t, config)
+	if receipt, err := oracle.Apply(plan.Stream().Next().Message(), verify.Block{}); err != nil || !receipt.OK {
+		t.Fatal(receipt, err)
+	}
+	sizes := map[common.Address]int{}
+	for _, address := range oracle.Touched() {
+		if !config.Fill(address) {
+			t.Errorf("it touched %v", address)
+		}
+		sizes[address] = oracle.StateDB().GetCodeSize(address)
+	}
+	total := -sizes[plan.filler]
+	for _, size := range sizes {
+		total += size
+	}
+	if total != FillBytesPerTx {
+		t.Errorf("it added %d bytes", total)
+	}
+}
+
+func TestStreamsRepeatAndKeysSignForTheirAddresses(t *testing.T) {
+	first, _ := setUp(t, small("hot-pool"))
+	second, _ := setUp(t, small("hot-pool"))
+	signer := types.NewEIP155Signer(big.NewInt(1))
+	a, b := first.Stream(), second.Stream()
+	for d := a.Next(); d != nil; d = a.Next() {
+		if again := b.Next(); !reflect.DeepEqual(d, again) {
+			t.Fatalf("%+v, and then %+v", d, again)
+		}
+		tx := new(types.Transaction)
+		if err := tx.UnmarshalBinary(d.Sign(signer, nil)); err != nil {
+			t.Fatal(err)
+		}
+		if from, err := types.Sender(signer, tx); from != d.From.Address {
+			t.Fatalf("%v signed for %v: %v", from, d.From.Address, err)
+		}
+	}
+}
+
+// BenchmarkBareEVM runs transactions on plain go-ethereum, on one core, with their state in memory and
+// no signatures to check. For swaps, which all go through the hot pool, that is the yardstick for a host.
+func BenchmarkBareEVM(b *testing.B) {
+	for _, name := range []string{"swaps", "hot-pool"} {
+		forEachPool(b, name, func(b *testing.B, config Config) {
+			config.Senders, config.Contracts, config.Duration = 100_000, 1000, time.Hour
+			plan, oracle := setUp(b, config)
+			stream, load := plan.Stream(), make([]*Drawn, b.N)
+			for i := range load {
+				load[i] = stream.Next()
+			}
+			b.ResetTimer()
+			for i, d := range load {
+				if _, err := oracle.Apply(d.Message(), verify.Block{Number: 1, Time: uint64(1 + i/10_000)}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
+		})
+	}
+}
+
+func BenchmarkDrawAndSign(b *testing.B) {
+	config := small("hot-pool")
+	config.Duration = time.Hour
+	plan, _ := setUp(b, config)
+	stream, signer := plan.Stream(), types.NewEIP155Signer(big.NewInt(1))
+	for b.Loop() {
+		stream.Next().Sign(signer, nil)
+	}
+}
