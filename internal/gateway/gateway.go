@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"weft.dev/weft/internal/console"
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/ethapi"
 	"weft.dev/weft/internal/jsonrpc"
@@ -26,7 +27,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	if err != nil {
 		return err
 	}
-	api.Pages = nil
+	api.Pages = console.New(env.Network)
 	go readyOnceLed(ctx, env)
 	return jsonrpc.NewServer(api, env.Cluster.Limits, env.Log, env.Metrics).Serve(ctx, listener)
 }

@@ -15,7 +15,9 @@ const blockMs = 100
 func (s *survey) report() *Report {
 	r := &Report{Rate: max(0, s.activity.Rate-s.activity.VoidRate), VoidRate: s.activity.VoidRate}
 	for name, reply := range s.replies {
-		r.Position, r.Block, r.InFlight = max(r.Position, reply.Position), max(r.Block, reply.Block), r.InFlight+reply.InFlight
+		r.Position, r.Block = max(r.Position, reply.Position), max(r.Block, reply.Block)
+		r.InFlight += reply.InFlight
+		r.AtGate += reply.AtGate
 		if reply.Leads {
 			r.Leader = name
 		}

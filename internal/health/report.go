@@ -35,6 +35,7 @@ type Report struct {
 	VoidRate float64  `json:"voidRate"`
 	Latency  *Latency `json:"latency"` // nil if no receipt has left since the last look
 	InFlight int      `json:"inFlight"`
+	AtGate   int      `json:"atGate"` // senders that wait outside the log for a congested key
 
 	Problems  []Problem  `json:"problems"` // the worst first
 	Nodes     []Node     `json:"nodes"`    // all but the hosts

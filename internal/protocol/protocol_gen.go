@@ -2290,9 +2290,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "NotReady"
-	o = append(o, 0x8a, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0x8b, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Progress"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
@@ -2327,6 +2327,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "InFlight"
 	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
 	o = msgp.AppendInt(o, z.InFlight)
+	// string "AtGate"
+	o = append(o, 0xa6, 0x41, 0x74, 0x47, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt(o, z.AtGate)
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
@@ -2472,6 +2475,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InFlight")
 				return
 			}
+		case "AtGate":
+			z.AtGate, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AtGate")
+				return
+			}
 		case "Waiting":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2546,7 +2555,7 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
 	return
 }
 

@@ -31,6 +31,7 @@ type HealthReply struct {
 	// Gateways only.
 	Waits    []Bucket // of all its receipts so far, shortest first
 	InFlight int
+	AtGate   int          // senders that wait for a congested key
 	Waiting  []GroupCount // transactions that a group holds up
 }
 

@@ -65,7 +65,6 @@ func (s *sender) await(j *job, place entry.Place, claims entry.Claims, t *ticket
 	}
 	s.settle(s.address, j.tx.Nonce, outcome)
 	if outcome.Verdict != entry.Void {
-		s.stats.claimed(claims)
 		s.finish(j, Result{place, outcome, true}, nil)
 		return
 	}

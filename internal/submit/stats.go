@@ -1,11 +1,7 @@
 package submit
 
 import (
-	"cmp"
 	"errors"
-	"maps"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,13 +12,7 @@ import (
 	"weft.dev/weft/internal/entry"
 )
 
-const (
-	keptTimelines = 1 << 16
-	// One transaction in heatSample is counted towards the hottest keys.
-	heatSample = 16
-	heatWindow = 2 * time.Second
-	hotKeys    = 64
-)
+const keptTimelines = 1 << 16
 
 // A Timeline says where a transaction's time went at its sender's home gateway.
 // The steps are counted from its arrival, and are those of its last attempt.
@@ -36,26 +26,11 @@ type Timeline struct {
 	Leased    bool
 }
 
-// Stats is a gateway's state for an operator.
-type Stats struct {
-	InProgress int
-	AtGate     int
-	Waiting    map[entry.Group]int // senders whose next transaction needs a group that is down
-	Hot        []HotKey            // the most written lately, estimated from a sample
-}
-
-// A HotKey is a key with its writes a second through this gateway.
-type HotKey struct {
-	Key  entry.Key
-	Rate float64
-}
-
 type stats struct {
 	mu         sync.Mutex
 	waiting    map[entry.Group]int
 	troubledAt time.Time
-	heat, cold map[entry.Key]int // this window's writes, and the last one's
-	heatSince  time.Time
+	waits      [waitBuckets]uint64
 	timelines  []keptTimeline // a ring
 	finishes   int
 }
@@ -104,45 +79,9 @@ func (s *stats) finished(j *job) {
 		s.timelines[s.finishes%keptTimelines] = kept
 	}
 	s.finishes++
-}
-
-func (s *stats) claimed(claims entry.Claims) {
-	if rand.N(heatSample) != 0 {
-		return
+	if j.err == nil {
+		s.waits[waitBucket(j.timeline.Finished)]++
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.turnHeat()
-	for i := range claims {
-		if claims[i].Write {
-			s.heat[claims[i].Key]++
-		}
-	}
-}
-
-func (s *stats) turnHeat() {
-	if age := time.Since(s.heatSince); age >= heatWindow {
-		if s.cold, s.heat, s.heatSince = s.heat, map[entry.Key]int{}, time.Now(); age >= 2*heatWindow {
-			s.cold = nil
-		}
-	}
-}
-
-// Stats returns what the gateway is doing.
-func (p *Pipeline) Stats() Stats {
-	s := &p.stats
-	stats := Stats{InProgress: int(p.jobs.Load()), AtGate: p.gate.backlog()}
-	s.mu.Lock()
-	s.turnHeat()
-	stats.Waiting = maps.Clone(s.waiting)
-	cold := s.cold
-	s.mu.Unlock()
-	for k, writes := range cold {
-		stats.Hot = append(stats.Hot, HotKey{k, float64(writes*heatSample) / heatWindow.Seconds()})
-	}
-	slices.SortFunc(stats.Hot, func(a, b HotKey) int { return cmp.Compare(b.Rate, a.Rate) })
-	stats.Hot = stats.Hot[:min(len(stats.Hot), hotKeys)]
-	return stats
 }
 
 // Timeline returns that of a transaction which ended here lately. Only its sender's home has it.

@@ -82,6 +82,8 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p.homes, p.lane = newHomes(p), newLane(p)
 	protocol.HandOver.Handle(env.Server, p.homes.takeOver)
 	protocol.Place.HandleInline(env.Server, p.lane.enqueue)
+	protocol.Timeline.Handle(env.Server, p.steps)
+	env.OnHealth(p.describe)
 	go p.homes.watch()
 	go p.lane.run()
 	go p.adoptOrphans()

@@ -70,7 +70,7 @@ async function callTree(hash) {
 
 async function timelines(hash) {
   const found = await request(`console/timeline/${hash}`);
-  if (found.length === 0) return note('No gateway remembers: each keeps only its latest and its slowest transactions.');
+  if (found.length === 0) return note('No gateway remembers: each keeps only its latest transactions.');
   return found.map(({gateway, steps}) => {
     const names = [...new Set(steps.map(step => step.name))];
     const took = some => millis(some.reduce((sum, step) => sum + step.micros, 0) / 1000);

@@ -14,7 +14,7 @@ function showReport(report) {
   $('head').textContent = `position ${number(report.position)} · block ${number(report.block)}`;
   showFigures(report);
   showMap(report.groups);
-  showWaiting(report.groups);
+  showWaiting(report);
   showRebuilds([...report.nodes, ...report.groups.flatMap(g => g.hosts)]);
   fill('nodes', report.nodes.map(n => pill(n.state, n.name + (n.name === report.leader ? ' · leads' : ''), n.why ?? n.state)));
   showHeats('contracts', report.contracts ?? []);
@@ -73,10 +73,12 @@ function showMap(groups) {
   ])));
 }
 
-function showWaiting(groups) {
+function showWaiting({groups, atGate}) {
   const holding = groups.filter(g => g.waiting > 0).sort((a, b) => b.waiting - a.waiting).slice(0, 6);
-  fill('waiting', holding.length === 0 ? note('No transaction is held up.') : holding.map(g =>
-    row(groupTag(g.number), bar(g.waiting / holding[0].waiting, g.state), el('span.count', {}, number(g.waiting)))));
+  fill('waiting',
+    holding.map(g => row(groupTag(g.number), bar(g.waiting / holding[0].waiting, g.state), el('span.count', {}, number(g.waiting)))),
+    atGate > 0 && row('Their turn at a hot key', el('span.count.end', {}, number(atGate))),
+    holding.length + atGate === 0 && note('No transaction is held up.'));
 }
 
 function showRebuilds(nodes) {
