@@ -148,35 +148,3 @@ func TestStreamsRepeatAndKeysSignForTheirAddresses(t *testing.T) {
 		}
 	}
 }
-
-// BenchmarkBareEVM runs transactions on plain go-ethereum, on one core, with their state in memory and
-// no signatures to check. For swaps, which all go through the hot pool, that is the yardstick for a host.
-func BenchmarkBareEVM(b *testing.B) {
-	for _, name := range []string{"swaps", "hot-pool"} {
-		forEachPool(b, name, func(b *testing.B, config Config) {
-			config.Senders, config.Contracts, config.Duration = 100_000, 1000, time.Hour
-			plan, oracle := setUp(b, config)
-			stream, load := plan.Stream(), make([]*Drawn, b.N)
-			for i := range load {
-				load[i] = stream.Next()
-			}
-			b.ResetTimer()
-			for i, d := range load {
-				if _, err := oracle.Apply(d.Message(), verify.Block{Number: 1, Time: uint64(1 + i/10_000)}); err != nil {
-					b.Fatal(err)
-				}
-			}
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
-		})
-	}
-}
-
-func BenchmarkDrawAndSign(b *testing.B) {
-	config := small("hot-pool")
-	config.Duration = time.Hour
-	plan, _ := setUp(b, config)
-	stream, signer := plan.Stream(), types.NewEIP155Signer(big.NewInt(1))
-	for b.Loop() {
-		stream.Next().Sign(signer, nil)
-	}
-}
