@@ -140,17 +140,19 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 		}
 	}
 	for i, log := range r.Logs {
-		if (i == 0 || log.Address != r.Logs[i-1].Address) && !s.hostedByParticipant(log.Address) {
+		if (i == 0 || log.Address != r.Logs[i-1].Address) && !s.mayLog(log.Address) {
 			return nil, false
 		}
 	}
 	return after, true
 }
 
-func (s *state) hostedByParticipant(address common.Address) bool {
+// mayLog reports whether a claim makes the address's group a participant. That the
+// group happens to be one is not enough: placement must decide no verdict.
+func (s *state) mayLog(address common.Address) bool {
 	for i := range s.entry.Claims {
-		if c := &s.entry.Claims[i]; c.Address == address {
-			return s.entry.Involves(c.Group)
+		if c := &s.entry.Claims[i]; c.Address == address && (c.Write || c.Kind == entry.Logs) {
+			return true
 		}
 	}
 	return false

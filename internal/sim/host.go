@@ -1,0 +1,282 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/execute"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/schedule"
+	"weft.dev/weft/internal/store"
+)
+
+const (
+	followEvery = 10 * ms
+	storeEvery  = 50 * ms
+	syncEvery   = 2 * time.Second
+	forgetEvery = 200 * ms
+	// currentFor is how long after it last saw the log's end a host is of use to others.
+	currentFor = time.Second
+)
+
+// A host drives a schedule.Graph, executors and a store.
+type host struct {
+	*node
+	group entry.Group
+	disk  disk
+
+	store        *store.Store
+	graph        *schedule.Graph // nil until the host follows the log
+	code         map[common.Hash][]byte
+	currentUntil time.Duration
+}
+
+func newHost(w *world, g entry.Group, replica int) *host {
+	h := &host{group: g, disk: newDisk()}
+	h.node = w.newNode(fmt.Sprintf("host-%d-%d", g, replica), h)
+	return h
+}
+
+func (h *host) boot() {
+	var err error
+	h.store, err = store.Open(h.disk.fs, "state", store.Options{CacheBytes: 8 << 20})
+	must(err)
+	if _, started := h.store.Position(); !started {
+		must(h.store.Apply([]protocol.Result{{Outcome: h.w.file.GenesisOutcome(h.group)}}, 0))
+	}
+	h.graph, h.code, h.currentUntil = nil, map[common.Hash][]byte{}, 0
+	h.spawn(func() {
+		if h.w.chance(0.5) {
+			h.copyResults()
+		}
+		h.graph = schedule.New(h.group, h.stored())
+		h.every(storeEvery, h.storeResults)
+		h.every(syncEvery, func() { must(h.store.Sync()) })
+		h.every(forgetEvery, h.graph.Forget)
+		h.follow()
+	})
+}
+
+func (h *host) halt() {
+	h.disk.losePower()
+	h.store.Condemn(fmt.Errorf("%v has crashed", h)) // so that closing does not sync
+	_ = h.store.Close()                              // its files are no longer the disk's
+}
+
+func (h *host) stored() entry.Position {
+	p, _ := h.store.Position()
+	return p
+}
+
+// copyResults catches up from a replica's store, without running anything.
+func (h *host) copyResults() {
+	after := h.stored()
+	reply, s := ask(h.node, h.w.groups[h.group], func(peer *host) (*protocol.OutcomesReply, status) {
+		if peer.stored() <= after {
+			return nil, silent
+		}
+		results, through, err := peer.store.Results(after, 0, 1<<20)
+		must(err)
+		return &protocol.OutcomesReply{Results: results, Through: through}, answered
+	})
+	if s == answered {
+		must(h.store.Apply(reply.Results, reply.Through))
+		h.w.mark("host catches up by results", h, "through", reply.Through)
+	}
+}
+
+func (h *host) follow() {
+	for ; ; h.sleep(followEvery) {
+		after := h.graph.Mark()
+		head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
+		if s != answered {
+			continue
+		}
+		for _, e := range h.w.log.entries[after:head.Position] {
+			if e.Involves(h.group) {
+				h.graph.Add(e, nil)
+			}
+		}
+		h.graph.Advance(head.Position)
+		h.currentUntil = h.w.now + currentFor
+		h.work()
+	}
+}
+
+// work starts whatever a change to the graph has uncovered.
+func (h *host) work() {
+	for _, need := range h.graph.Needs() {
+		h.spawn(func() { h.meet(need) })
+	}
+	for _, t := range h.graph.Ready(nil) {
+		h.spawn(func() { h.execute(t) })
+	}
+}
+
+func (h *host) execute(t *schedule.Task) {
+	w := h.w
+	h.sleep(w.between(0, ms)) // so that entries finish out of order
+	o := w.execute(t, h.library)
+	for _, code := range o.Code {
+		h.code[crypto.Keccak256Hash(code)] = code
+	}
+	if t.Depth > 0 {
+		w.mark("host recomputes an entry", h, o.Position, "depth", t.Depth)
+		w.report.Depth = max(w.report.Depth, t.Depth)
+	}
+	if t.Doomed {
+		w.mark("host voids an entry because of the sender's previous", h, o.Position)
+	}
+	w.history.ran(h, o)
+	h.graph.Finish(t, o)
+	h.work()
+}
+
+// execute borrows an executor, because the library may suspend it.
+func (w *world) execute(t *schedule.Task, library execute.Library) *entry.Outcome {
+	if len(w.executors) == 0 {
+		w.executors = append(w.executors, execute.New(chainID))
+	}
+	x := w.executors[len(w.executors)-1]
+	w.executors = w.executors[:len(w.executors)-1]
+	tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender)
+	must(err)
+	o := x.Run(t, &tx.Message, library)
+	w.executors = append(w.executors, x)
+	return o
+}
+
+func (h *host) library(hash common.Hash) ([]byte, bool) {
+	code, s := h.ownCode(hash)
+	if s != answered {
+		if code = insist(h.node, h.w.sequencers, relay(0, func(protocol.Head) []byte { return h.w.log.code[hash] })); code == nil {
+			failf("%v needs code %v, which is not in the log", h, hash)
+		}
+		h.code[hash] = code
+	}
+	return code, true
+}
+
+// meet gets an input from its group, or else another participant, or else the log.
+func (h *host) meet(need schedule.Need) {
+	learn := func(g entry.Group) (met bool) {
+		o, ok := askWhileBusy(h.node, h.w.groups[g], func(peer *host) (*entry.Outcome, status) { return peer.outcome(need.Position) })
+		if ok {
+			h.graph.Learn(o)
+			h.work()
+		}
+		return !h.graph.Lacks(need)
+	}
+	if learn(need.Group) {
+		return
+	}
+	e := h.fetchEntry(need.Position)
+	others := slices.DeleteFunc(slices.Clone(e.Groups), func(g entry.Group) bool { return g == need.Group || g == h.group })
+	if len(others) > 0 && learn(pick(h.w, others)) {
+		h.w.mark("host has an input from another participant", h, need.Position)
+		return
+	}
+	h.graph.Recompute(e, nil)
+	h.work()
+}
+
+func (h *host) storeResults() {
+	tasks, through := h.graph.Prefix()
+	results := make([]protocol.Result, len(tasks))
+	for i, t := range tasks {
+		results[i] = protocol.Result{Record: protocol.Record{Position: t.Entry.Position}, Outcome: t.Outcome.Keep(h.group)}
+	}
+	must(h.store.Apply(results, through))
+	h.graph.Stored(len(tasks))
+}
+
+// The rest answers other nodes.
+
+func (h *host) current() bool { return h.w.now < h.currentUntil }
+
+// outcome is whole while it is in memory, and then only the group's part.
+func (h *host) outcome(p entry.Position) (*entry.Outcome, status) {
+	if !h.current() {
+		return nil, silent
+	}
+	t := h.graph.Task(p)
+	if t != nil && t.Outcome != nil {
+		return t.Outcome, answered
+	}
+	if t != nil || p > h.graph.Mark() {
+		return nil, busy
+	}
+	result, err := h.store.Result(p)
+	must(err)
+	if result == nil {
+		return nil, silent // it was a bystander, and has forgotten
+	}
+	h.w.mark("host tells an outcome from its disk", h, p)
+	return result.Outcome, answered
+}
+
+// recompute is outcome for a host that is no participant.
+func (h *host) recompute(p entry.Position) (*entry.Outcome, status) {
+	if !h.current() {
+		return nil, silent
+	}
+	if h.graph.Task(p) != nil {
+		return h.outcome(p)
+	}
+	h.spawn(func() {
+		h.graph.Recompute(h.fetchEntry(p), nil)
+		h.work()
+	})
+	return nil, busy
+}
+
+func (h *host) witness(wants []protocol.Want) ([]entry.Witness, status) {
+	return h.versions(wants, func(want protocol.Want) schedule.Version { return h.graph.Newest(want.Key) })
+}
+
+// read takes each After as the exact position.
+func (h *host) read(wants []protocol.Want) ([]entry.Witness, status) {
+	return h.versions(wants, func(want protocol.Want) schedule.Version {
+		v, _ := h.graph.At(want.Key, want.After)
+		return v
+	})
+}
+
+func (h *host) versions(wants []protocol.Want, version func(protocol.Want) schedule.Version) (witnesses []entry.Witness, _ status) {
+	if !h.current() {
+		return nil, silent
+	}
+	for _, want := range wants {
+		if want.After > h.graph.Mark() {
+			return nil, busy
+		}
+		if _, unfinished := h.graph.At(want.Key, want.After); unfinished != 0 {
+			return nil, busy
+		}
+		v := version(want)
+		if v.Stored {
+			var err error
+			v.Value, err = h.store.Get(want.Key, v.AsOf)
+			must(err)
+		}
+		witnesses = append(witnesses, entry.Witness{Value: v.Value, AsOf: v.AsOf})
+		h.w.history.told = append(h.w.history.told, fact{h.node, want.Key, v.AsOf, v.Value})
+	}
+	return witnesses, answered
+}
+
+func (h *host) ownCode(hash common.Hash) ([]byte, status) {
+	if code, ok := h.code[hash]; ok {
+		return code, answered
+	}
+	if code, err := h.store.Code(hash); err == nil {
+		return code, answered
+	}
+	return nil, silent
+}
