@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -45,7 +44,8 @@ func initCommand() *cobra.Command {
 	flags.IntVar(&ports.RPC, "port", 8545, "each machine's first port for clients")
 	flags.Uint64Var(&file.ChainID, "chain-id", cluster.DevChainID, "the chain ID; give a real network one of its own")
 	flags.StringToInt64Var(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
-	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows")
+	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and limit no rate unless told to")
+	flags.Float64Var(&file.Limits.CallsPerSecond, "rate-limit", 1000, "calls a second from each client address (0: no limit)")
 
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		machines, err := readMachines(args[0])
@@ -57,7 +57,10 @@ func initCommand() *cobra.Command {
 		}
 		file.Groups, file.RetentionSeconds, file.Genesis = shape.Groups, int(retention.Seconds()), cluster.StandardGenesis()
 		if devAccounts {
-			maps.Copy(file.Genesis, cluster.DevGenesis())
+			file.Genesis = cluster.DevGenesis()
+			if !flags.Changed("rate-limit") {
+				file.Limits.CallsPerSecond = 0
+			}
 		}
 		for address, ether := range funds {
 			if !common.IsHexAddress(address) || ether < 0 {
@@ -98,6 +101,9 @@ func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\n", m.Address, m.Zone, count[cluster.Sequencer], count[cluster.Relay], count[cluster.Gateway], count[cluster.Host])
 	}
 	table.Flush()
+	if rate := file.Limits.CallsPerSecond; rate > 0 {
+		fmt.Printf("\nEach client may make %.0f calls a second (--rate-limit).", rate)
+	}
 	fmt.Printf(`
 JSON-RPC: %s
 

@@ -40,7 +40,7 @@ func TestOpsPort(t *testing.T) {
 	expectPage(t, env.Self.Ops, "/readyz", 503, "copying a snapshot")
 	env.SetReady()
 	expectPage(t, env.Self.Ops, "/readyz", 200, "ok")
-	expectPage(t, env.Self.Ops, "/metrics", 200, `weft_node_ready{group="0",node="host-0-0",role="host",zone=""} 1`)
+	expectPage(t, env.Self.Ops, "/metrics", 200, "weft_node_ready 1")
 	expectPage(t, env.Self.Ops, "/debug/pprof/goroutine?debug=1", 200, "goroutine profile")
 }
 

@@ -6,25 +6,19 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/wire"
 )
 
 // registerMetrics adds what every node reports, whatever its role.
 func registerMetrics(env *Env, registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	labels := prometheus.Labels{"node": env.Self.Name, "role": string(env.Self.Role), "zone": env.Self.Zone}
-	if env.Self.Role == cluster.Host {
-		labels["group"] = strconv.Itoa(int(env.Self.Group))
-	}
-	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job.", ConstLabels: labels},
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job."},
 		func() float64 {
 			if env.NotReady() != "" {
 				return 0

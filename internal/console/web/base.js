@@ -24,12 +24,19 @@ const millis = ms => ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(
 const short = hex => hex.length > 14 ? `${hex.slice(0, 8)}…${hex.slice(-4)}` : hex;
 
 // Steps of the golden angle keep neighbouring numbers far apart in hue.
-const hue = n => `--hue: hsl(${(168 + n * 137.508) % 360} 72% 68%)`;
+const hue = n => `--hue: oklch(.79 .14 ${(178 + n * 137.508) % 360})`;
+
+// Groups get their colours as they first appear in a view, so that those of one transaction differ.
+const shades = new Map();
+function groupHue(g) {
+  if (!shades.has(g)) shades.set(g, shades.size);
+  return hue(shades.get(g));
+}
 
 const dim = text => el('span.dim', {}, text);
 const note = text => el('p.dim', {}, text);
 const pill = (state, text = state, title = '') => el(`span.pill.${state}`, {title}, text);
-const groupTag = (g, text = `group ${g}`) => el('a.tag', {href: `#group/${g}`, style: hue(g)}, text);
+const groupTag = (g, text = `group ${g}`) => el('a.tag', {href: `#group/${g}`, style: groupHue(g)}, text);
 const link = (kind, value, text = short(value)) => el('a.mono', {href: `#${kind}/${value}`, title: value}, text);
 const bar = (part, state = 'ok') => el(`span.bar.${state}`, {style: `--part: ${part}`});
 const row = (...children) => el('div.row', {}, ...children);

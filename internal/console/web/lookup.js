@@ -51,7 +51,7 @@ async function callTree(hash) {
     if (!groups.has(home)) groups.set(home, rpc('weft_groupOf', home));
     const group = await groups.get(home);
     const selector = call.type.startsWith('CREATE') || call.input.length < 10 ? '' : call.input.slice(0, 10);
-    const element = el('div.call', {style: hue(group)}, row(
+    const element = el('div.call', {style: groupHue(group)}, row(
       groupTag(group),
       call.to && link('address', call.to),
       el('span.name', {title: methods[selector] ?? ''}, methods[selector]?.split('(')[0] ?? selector),

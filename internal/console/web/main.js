@@ -50,6 +50,9 @@ async function poll() {
 }
 
 $('search').addEventListener('submit', search);
-addEventListener('hashchange', () => route());
+addEventListener('hashchange', () => {
+  shades.clear();
+  route();
+});
 route();
 poll();

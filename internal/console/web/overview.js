@@ -12,6 +12,7 @@ function showReport(report) {
   samples = samples.filter(sample => sample.at >= report.unixMs - chartMs);
   showProblems(report.problems ?? []);
   $('head').textContent = `position ${number(report.position)} · block ${number(report.block)}`;
+  if ($('overview').hidden) return;
   showFigures(report);
   showMap(report.groups);
   showWaiting(report);
@@ -60,7 +61,7 @@ function showMap(groups) {
   const dense = groups.length > mostLargeCells;
   const busiest = Math.max(1, ...groups.map(g => g.rate));
   $('map').className = dense ? 'dense' : '';
-  $('map').style = `--cell: ${groups.length > 120 ? 30 : dense ? 56 : groups.length > 8 ? 130 : 180}px`;
+  $('map').style = `--cell: ${groups.length > 120 ? 30 : dense ? 56 : groups.length > 12 ? 130 : 180}px`;
   fill('map', groups.map(g => el(`a.cell.${g.state}`, {
     href: `#group/${g.number}`,
     title: `Group ${g.number} is ${g.state}: ${number(g.rate)} entries/s, ${g.lagMs} ms behind, ${number(g.waiting)} waiting`,

@@ -1,0 +1,96 @@
+# "page" means that transactions are held up now; "ticket", that one more failure could hold them up.
+groups:
+  - name: weft
+    rules:
+      # 1 for a node that does its job; 0 for one that does not, or that does not answer.
+      - record: weft:ready
+        expr: weft_node_ready or up{job="weft"} * 0
+
+      - alert: WeftNoLeader
+        expr: absent(weft_sequencer_leader == 1)
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: No sequencer leads, so nothing can be saved. "weft status" says what each one waits for.
+
+      - alert: WeftGroupDown
+        expr: sum by (group) (weft:ready{role="host"}) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: Group {{ $labels.group }} has no ready host. Transactions that touch it wait.
+
+      - alert: WeftNoGateway
+        expr: sum(weft:ready{role="gateway"}) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: No gateway is ready.
+
+      - alert: WeftSlowReceipts
+        expr: histogram_quantile(0.99, sum by (le) (rate(weft_gateway_step_seconds_bucket{step="total"}[2m]))) > 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The p99 from send to receipt is {{ $value | humanizeDuration }}.
+
+      - alert: WeftGroupBehind
+        expr: min by (group) (weft_host_backlog) > 5000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Every host of group {{ $labels.group }} has at least {{ $value }} entries to run.
+
+      - alert: WeftNodeNotReady
+        expr: weft:ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is down or not ready. Its /readyz says why."
+
+      - alert: WeftLastHost
+        expr: sum by (group) (weft:ready{role="host"}) == 1 and count by (group) (weft:ready{role="host"}) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Group {{ $labels.group }} has only one ready host.
+
+      - alert: WeftRestarting
+        expr: changes(process_start_time_seconds{job="weft"}[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps restarting."
+
+      - alert: WeftLeaderFlapping
+        expr: max(increase(weft_sequencer_leader_changes_total[15m])) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: The leader keeps changing. Look at the sequencers' disks and links.
+
+      - alert: WeftSlowDisk
+        expr: histogram_quantile(0.99, sum by (le, node) (rate(weft_sequencer_sync_seconds_bucket[5m]))) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} takes {{ $value | humanizeDuration }} to sync its log."
+
+      - alert: WeftRecomputing
+        expr: sum(rate(weft_host_recomputed_total[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Hosts keep running other groups' entries, so some group is slow or hard to reach.
+
+      - alert: WeftManyVoids
+        expr: sum(rate(weft_gateway_voids_total[5m])) > 0.1 * sum(rate(weft_gateway_transactions_total[5m])) + 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over a tenth of the transactions are mispredicted and tried again.
+
+      - alert: WeftGatewayFull
+        expr: sum by (node, limit) (rate(weft_rpc_limited_total{limit!~"rate|key|request size"}[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} turns calls away at its limit on {{ $labels.limit }}."

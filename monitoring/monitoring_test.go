@@ -1,0 +1,56 @@
+// Package monitoring holds alerts for Prometheus and a dashboard for Grafana.
+package monitoring
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/devnet/devtest"
+)
+
+func TestEveryMetricExists(t *testing.T) {
+	c := devtest.Start(t, cluster.Shape{Gateways: 1})
+	// One limit has to be met for its counter to appear.
+	if response, err := http.Post(c.File.URLs()[0], "application/json", strings.NewReader(strings.Repeat(" ", 6<<20))); err == nil {
+		response.Body.Close()
+	}
+	if response, err := http.Post(c.File.URLs()[0], "application/json", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`)); err == nil {
+		response.Body.Close()
+	}
+	var served strings.Builder
+	for _, n := range c.File.Nodes {
+		response, err := http.Get("http://" + n.Ops + "/metrics")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.Copy(&served, response.Body) // what is lost will be missed below
+		response.Body.Close()
+	}
+	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operators.md"} {
+		text, err := os.ReadFile(file)
+		if err != nil || file == "dashboard.json" && !json.Valid(text) {
+			t.Fatalf("%s is unreadable: %v", file, err)
+		}
+		for _, name := range regexp.MustCompile(`\b(weft|process|go)_[a-z]+_[a-z_]+\b`).FindAllString(string(text), -1) {
+			if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(served.String()) {
+				t.Errorf("%s uses %s, which no node serves", file, name)
+			}
+		}
+	}
+}
+
+func TestAlertsFire(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	if output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}

@@ -1,0 +1,10 @@
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: weft
+    file_sd_configs:
+      - files: [prometheus.json] # from weft init; it labels each node with its name, role, zone and group
