@@ -125,6 +125,8 @@ func (g *gateway) place(j *job) *entry.Place {
 			}
 			g.w.mark("submission is refused", g)
 			return nil
+		case protocol.NonceGap:
+			wait = time.Duration(j.tx.Nonce-a.Next) * pollEvery / 2
 		case protocol.UnknownCode:
 			g.w.mark("submission needs its code", g)
 		case protocol.Leased:

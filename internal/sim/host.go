@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	followEvery = 10 * ms
 	storeEvery  = 50 * ms
 	syncEvery   = 2 * time.Second
 	forgetEvery = 200 * ms
@@ -92,7 +91,7 @@ func (h *host) copyResults() {
 }
 
 func (h *host) follow() {
-	for ; ; h.sleep(followEvery) {
+	for ; ; h.sleep(h.w.followEvery) {
 		after := h.graph.Mark()
 		head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
 		if s != answered {
@@ -206,6 +205,9 @@ func (h *host) outcome(p entry.Position) (*entry.Outcome, status) {
 		return nil, silent
 	}
 	t := h.graph.Task(p)
+	if t != nil && t.Depth == 0 && p <= h.stored() && h.w.chance(h.w.amnesia) {
+		t = nil
+	}
 	if t != nil && t.Outcome != nil {
 		return t.Outcome, answered
 	}

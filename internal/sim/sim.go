@@ -71,14 +71,16 @@ type world struct {
 	report      Report
 	fingerprint *xxhash.Digest
 
-	file       *cluster.File
-	weather    weather
-	nodes      []*node // all that can fail
-	sequencers []*sequencer
-	groups     [][]*host
-	gateways   []*gateway
-	clients    clients
-	executors  []*execute.Executor // idle ones
+	file        *cluster.File
+	weather     weather
+	followEvery time.Duration // how far hosts lag, and so how much is in flight
+	amnesia     float64       // how often a host answers from its disk what it still has in memory
+	nodes       []*node       // all that can fail
+	sequencers  []*sequencer
+	groups      [][]*host
+	gateways    []*gateway
+	clients     clients
+	executors   []*execute.Executor // idle ones
 
 	log     ledger
 	history history
@@ -90,6 +92,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		report: Report{Seed: seed, Marks: map[string]int{}},
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
+	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 10 * ms, 50 * ms}), pick(w, []float64{0, 1})
 	for i := range pick(w, []int{3, 3, 5}) {
 		w.sequencers = append(w.sequencers, newSequencer(w, uint64(i+1)))
 	}
