@@ -348,8 +348,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -362,6 +362,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Previous))
 	o = msgp.AppendUint16(o, uint16(z.PreviousGroup))
+	o = msgp.AppendUint64(o, uint64(z.Anchor))
 	return
 }
 
@@ -373,8 +374,8 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -405,13 +406,22 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.PreviousGroup = Group(zb0003)
 	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Anchor")
+			return
+		}
+		z.Anchor = Position(zb0004)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size
+	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
 	return
 }
 

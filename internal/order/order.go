@@ -140,6 +140,7 @@ func (m *Machine) admit(s *protocol.Submission, batch *entry.Batch) protocol.Adm
 	}}
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Position, previous.Groups[0]
+		e.Anchor = m.senders.pending[a.Sender][0].Entry.Position
 	}
 	m.stamp(e)
 	m.senders.add(e, m.clockMs)

@@ -151,7 +151,7 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			}
 		}
 		if e.Previous != 0 {
-			p.say("  void if %d is", e.Previous)
+			p.say("  void if %d is; anchored at %d", e.Previous, e.Anchor)
 		}
 	}
 	for _, a := range reply.Admissions {

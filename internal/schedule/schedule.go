@@ -70,6 +70,7 @@ type Graph struct {
 	executed   int                   // how many of them, from the first, are known to be finished
 	versions   map[entry.Key][]*Task // those of them that claim to write each of the group's keys
 	published  map[entry.Key][]entry.Witness
+	anchored   map[entry.Position]bool // entries whose previous attempt is known not to be void
 	generation int
 	recomputed int // the last generation in which anything was
 
@@ -84,6 +85,7 @@ func New(group entry.Group, stored entry.Position) *Graph {
 		slots:     map[entry.Position]*slot{},
 		versions:  map[entry.Key][]*Task{},
 		published: map[entry.Key][]entry.Witness{},
+		anchored:  map[entry.Position]bool{},
 	}
 }
 
@@ -127,9 +129,13 @@ func (g *Graph) Recompute(e *entry.Entry, data any) {
 	g.start(t)
 }
 
-// publish remembers an entry's witnesses. They are where recomputation stops:
-// without them it would follow a busy key's writers back for ever.
+// publish remembers an entry's witnesses and its anchor. They are where recomputation stops:
+// without them it would follow a busy key's writers, or a busy sender's attempts, back for ever.
 func (g *Graph) publish(e *entry.Entry) {
+	g.anchored[e.Anchor] = true
+	if g.anchored[e.Position] {
+		g.anchored[e.Previous] = true // that one is not void, so neither is its own previous
+	}
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		known := g.published[c.Key]
@@ -166,7 +172,7 @@ func (g *Graph) start(t *Task) {
 			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.AsOf})
 		}
 	}
-	if e.Previous != 0 {
+	if e.Previous != 0 && !g.anchored[e.Position] {
 		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.Previous - 1})
 	}
 	if t.missing == 0 {

@@ -15,7 +15,7 @@ import (
 
 // TestTranscripts plays testdata on a host of group a; -rewrite regenerates the answers. The commands:
 //
-//	add|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4]
+//	add|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [anchor=P]
 //	finish at=P [void]     adds 1 to each key written, unless void
 //	learn at=P values=(CLAIM,…) [void]
 //	newest key=K
@@ -70,9 +70,10 @@ func describe(t *Task) string {
 }
 
 func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) {
-	var at uint64
+	var at, anchor uint64
+	d.MaybeScanArgs(t, "anchor", &anchor)
 	d.MaybeScanArgs(t, "at", &at)
-	e := &entry.Entry{Place: entry.Place{Position: entry.Position(at)}}
+	e := &entry.Entry{Place: entry.Place{Position: entry.Position(at)}, Anchor: entry.Position(anchor)}
 	e.Claims = append(claims(d, "write"), claims(d, "read")...)
 	for _, c := range claims(d, "previous") {
 		e.Previous, e.PreviousGroup = entry.Position(c.Address[1]), c.Group
