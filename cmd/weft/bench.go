@@ -110,6 +110,9 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 			printAudit(text, audit)
 			report.Mismatches.Count += audit.Mismatches.Count
 			failure = audit.Err()
+		} else if errors.Is(failure, verify.ErrPruned) {
+			fmt.Fprintln(text, "not verified from genesis:", failure)
+			failure = nil
 		}
 		err = errors.Join(err, failure)
 	}

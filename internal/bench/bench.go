@@ -205,9 +205,17 @@ func (b *bench) showProgress(c *courier) error {
 func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error) {
 	c, checked := r.courier, &report.Checked
 	b.sayf("checking %d transactions", len(c.records))
-	err = c.settle(ctx)
+	c.mu.Lock()
 	report.Resends, report.Errors = c.resends, c.reasons
-	if err != nil {
+	c.mu.Unlock()
+	// Digests come first: a host gives one only when it has run everything up to the position,
+	// so afterwards a transaction without a receipt is known to have no place before it.
+	if b.node.weft {
+		if checked.Digests, checked.NoDigest, err = verify.CheckDigests(ctx, b.node, c.position, &b.found); err != nil {
+			return err
+		}
+	}
+	if err := c.settle(ctx); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -223,14 +231,12 @@ func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error
 			report.Errors["eth_call: "+failure.Error()] = waits.Failed
 		}
 	}
-	// Other nodes are at their quickest when they keep no past state.
-	state := verify.StateCheck{At: "latest", Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
-	if b.node.weft {
-		state.At = verify.AtPosition(r.last)
+	// Nobody else uses this load's accounts, so the latest state will do where the last position may be
+	// gone: after a long replay, or on a node that keeps no past.
+	state := verify.StateCheck{At: b.node.stateAt(r.last), Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
+	if !b.node.weft || time.Since(began) > time.Minute && len(c.flying) == 0 {
+		state.At = "latest"
 	}
-	if checked.Values, checked.OfValues, err = b.oracle.CheckState(ctx, b.node, state, &b.found); err != nil || !b.node.weft {
-		return err
-	}
-	checked.Digests, checked.NoDigest, err = verify.CheckDigests(ctx, b.node, r.last, &b.found)
+	checked.Values, checked.OfValues, err = b.oracle.CheckState(ctx, b.node, state, &b.found)
 	return err
 }

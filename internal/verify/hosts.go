@@ -104,14 +104,16 @@ func (a *auditor) outcomesOf(e *entry.Entry) (outcomes []hostOutcome) {
 	return outcomes
 }
 
-// silent says why the groups' hosts have no outcome to give.
-func (a *auditor) silent(groups []entry.Group) (why []string) {
+// silence says why the groups' hosts have no outcome to give.
+func (a *auditor) silence(groups []entry.Group) error {
 	for _, g := range groups {
 		for _, c := range a.cursors[g] {
-			why = append(why, fmt.Sprintf("%s: %v", c.host.Name, cmp.Or(c.page.err, errors.New("pruned or missing"))))
+			if !c.page.pruned {
+				return fmt.Errorf("%s: %w", c.host.Name, cmp.Or(c.page.err, errors.New("it skipped the position")))
+			}
 		}
 	}
-	return why
+	return ErrPruned
 }
 
 // fact is a key that is not zero.

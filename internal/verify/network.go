@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"runtime"
@@ -22,6 +23,9 @@ import (
 
 // patience is how long a node may give no useful answer before it counts as down.
 const patience = 30 * time.Second
+
+// ErrPruned means that a network has run for longer than its retention, and cannot be replayed from genesis.
+var ErrPruned = errors.New("the network no longer has its whole past; give it a longer retention")
 
 // Audit is what Network compared and found.
 type Audit struct {
@@ -117,7 +121,7 @@ func readLog(ctx context.Context, net *network.Network, last uint64, signer type
 	for seq := uint64(0); seq < last; {
 		reply, err := ask(ctx, net.Relays(), protocol.Tail, &protocol.TailRequest{After: seq})
 		if wire.CodeOf(err) == wire.Pruned {
-			return fmt.Errorf("the log no longer reaches back to genesis; start the network with a longer retention: %w", err)
+			return fmt.Errorf("reading the log: %w", ErrPruned)
 		} else if err != nil {
 			return fmt.Errorf("reading the log: %w", err)
 		}
@@ -168,7 +172,7 @@ func (a *auditor) replay(b batch) error {
 	for i, e := range b.Entries {
 		outcomes := a.outcomesOf(e)
 		if len(outcomes) == 0 {
-			return fmt.Errorf("no host of groups %v has the outcome of position %d; %v", e.Groups, e.Position, a.silent(e.Groups))
+			return fmt.Errorf("no host of groups %v has the outcome of position %d: %w", e.Groups, e.Position, a.silence(e.Groups))
 		}
 		a.replayEntry(e, b.messages[i], outcomes)
 	}
@@ -181,8 +185,8 @@ func (a *auditor) replay(b batch) error {
 	return nil
 }
 
-// replayEntry takes the hosts' word for it that an entry is void, as long as they all say so. It could
-// hardly be otherwise unnoticed: a void entry that had an effect leaves a host's state wrong.
+// replayEntry takes the hosts' word for it that an entry is void, as long as they all say so.
+// If it had an effect all the same, their state will differ.
 func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []hostOutcome) {
 	first := outcomes[0]
 	for _, other := range outcomes[1:] {
