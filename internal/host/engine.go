@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -41,6 +42,7 @@ type engine struct {
 	follower  follower
 	rescuer   rescuer
 	unstored  signal
+	shared    atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
 	mu       sync.Mutex
 	graph    *schedule.Graph
@@ -201,6 +203,7 @@ func (e *engine) storeResults() error {
 		if err := e.store.Apply(results, through); err != nil {
 			return err
 		}
+		e.sample(tasks)
 		// In small steps, because the lock is on the hot chain's way.
 		for left := len(tasks); left > 0; left -= 64 {
 			e.mu.Lock()

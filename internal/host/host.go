@@ -7,41 +7,50 @@ package host
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/store"
 )
 
-// A host outlives its engines: each runs on one store, from where that ends.
+// A host outlives its replicas, one for each store that it opens. A replica
+// outlives its engines: each runs from where the store ends.
 type host struct {
 	env     *node.Env
 	metrics *metrics
-	engine  atomic.Pointer[engine] // nil while there is nothing to answer from
+	life    *lifeMetrics
+	replica atomic.Pointer[replica] // nil while no store is open
+	engine  atomic.Pointer[engine]  // nil while there is nothing to answer from
 }
 
 // Run is the host's role.
 func Run(ctx context.Context, env *node.Env) error {
 	h := &host{env: env, metrics: newMetrics(env.Metrics)}
+	h.life = newLifeMetrics(h)
 	h.serve()
 	env.OnHealth(h.describe)
-	s, err := store.Open(env.FS, env.FS.PathJoin(env.Dir, "state"), store.Options{
-		Log:  env.Log,
-		Owns: func(a common.Address) bool { return env.Network.Placement().GroupOf(a) == env.Self.Group },
-	})
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	if _, started := s.Position(); !started {
-		if err := s.Apply([]protocol.Result{{Outcome: env.Cluster.GenesisOutcome(env.Self.Group)}}, 0); err != nil {
+	h.servePeers()
+	ctx, cancel := context.WithCancel(ctx)
+	var snapshots sync.WaitGroup
+	defer snapshots.Wait()
+	defer cancel()
+	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
+
+	for {
+		switch err := h.useStore(ctx); {
+		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged):
+			if err := h.setAside(err); err != nil {
+				return err
+			}
+		case ctx.Err() != nil:
+			return nil
+		case !errors.Is(err, errCopied):
 			return err
 		}
 	}
-	return h.follow(ctx, s)
 }
 
 // follow executes the log on top of the store until the context ends or it cannot

@@ -11,14 +11,11 @@ import (
 	"weft.dev/weft/internal/wire"
 )
 
-const maxResultsBytes = 4 << 20
-
 func (h *host) serve() {
 	handle(h, protocol.Witness, (*engine).witness)
 	handle(h, protocol.Read, (*engine).read)
 	handle(h, protocol.Code, (*engine).ownCode)
 	handle(h, protocol.Logs, (*engine).logs)
-	handle(h, protocol.Outcomes, (*engine).outcomes)
 	handle(h, protocol.Scan, (*engine).scan)
 	handle(h, protocol.Digest, (*engine).digest)
 	protocol.Await.HandleInline(h.env.Server, func(_ context.Context, request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
@@ -204,15 +201,6 @@ func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*prot
 	}
 	events, err := e.store.Logs(request)
 	return &protocol.LogsReply{Events: events}, err
-}
-
-func (e *engine) outcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
-	if err := e.stored(ctx, request.Last); err != nil {
-		return nil, err
-	}
-	results, through, err := e.store.Results(request.After, request.Last, maxResultsBytes)
-	stored, _ := e.store.Position()
-	return &protocol.OutcomesReply{Results: results, Through: through, Stored: stored}, err
 }
 
 func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*protocol.ScanReply, error) {

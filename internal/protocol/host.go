@@ -26,6 +26,8 @@ var (
 	Scan = wire.Define[ScanRequest, ScanReply](65, "Scan", host, operator)
 	// Digest sums up the group's state as of a position.
 	Digest = wire.Define[DigestRequest, DigestReply](66, "Digest", host, gateway, operator)
+	// Stock describes a host's store at once, also while the host is not ready.
+	Stock = wire.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
 
 // A Want asks for a version of a key that is no older than After.
@@ -139,4 +141,27 @@ type DigestRequest struct {
 // A DigestReply is equal on hosts whose states are.
 type DigestReply struct {
 	Digest uint64
+}
+
+// A StockRequest asks for the tally at a position, or at the store's end if that is earlier.
+type StockRequest struct {
+	At entry.Position
+}
+
+// A StockReply says what a replica could give to another.
+type StockReply struct {
+	Oldest, Stored entry.Position
+	Results        uint64 // up to Stored
+	DiskBytes      uint64
+	Disputed       bool // its replicas disagree, and none has a majority
+
+	At    entry.Position // as asked, but within Oldest and Stored
+	Tally Tally
+}
+
+// A Tally sums up a group's history to a position. Replicas that ever differed have different tallies.
+type Tally struct {
+	Results  uint64 // how many
+	State    uint64 // the state's digest
+	Outcomes uint64 // the sum of their digests
 }

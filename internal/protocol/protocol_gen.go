@@ -5810,6 +5810,236 @@ func (z Step) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Oldest"
+	o = append(o, 0x87, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Oldest))
+	// string "Stored"
+	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Stored))
+	// string "Results"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = msgp.AppendUint64(o, z.Results)
+	// string "DiskBytes"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.DiskBytes)
+	// string "Disputed"
+	o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Disputed)
+	// string "At"
+	o = append(o, 0xa2, 0x41, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.At))
+	// string "Tally"
+	o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
+	// map header, size 3
+	// string "Results"
+	o = append(o, 0x83, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = msgp.AppendUint64(o, z.Tally.Results)
+	// string "State"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+	o = msgp.AppendUint64(o, z.Tally.State)
+	// string "Outcomes"
+	o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Tally.Outcomes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Oldest":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Oldest")
+					return
+				}
+				z.Oldest = entry.Position(zb0002)
+			}
+		case "Stored":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stored")
+					return
+				}
+				z.Stored = entry.Position(zb0003)
+			}
+		case "Results":
+			z.Results, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results")
+				return
+			}
+		case "DiskBytes":
+			z.DiskBytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskBytes")
+				return
+			}
+		case "Disputed":
+			z.Disputed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputed")
+				return
+			}
+		case "At":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "At")
+					return
+				}
+				z.At = entry.Position(zb0004)
+			}
+		case "Tally":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tally")
+				return
+			}
+			if zb0005 > za60609bdlimitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			for zb0005 > 0 {
+				zb0005--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tally")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Results":
+					z.Tally.Results, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tally", "Results")
+						return
+					}
+				case "State":
+					z.Tally.State, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tally", "State")
+						return
+					}
+				case "Outcomes":
+					z.Tally.Outcomes, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tally", "Outcomes")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tally")
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StockReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z StockRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "At"
+	o = append(o, 0x81, 0xa2, 0x41, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.At))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "At":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "At")
+					return
+				}
+				z.At = entry.Position(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StockRequest) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -6549,6 +6779,80 @@ func (z *TailRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TailRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Tally) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Results"
+	o = append(o, 0x83, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = msgp.AppendUint64(o, z.Results)
+	// string "State"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+	o = msgp.AppendUint64(o, z.State)
+	// string "Outcomes"
+	o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Outcomes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Results":
+			z.Results, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results")
+				return
+			}
+		case "State":
+			z.State, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+		case "Outcomes":
+			z.Outcomes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcomes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Tally) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -26,11 +25,19 @@ const (
 	keptWrites = 1 << 13
 )
 
+// A Contradiction is a result that found another value in a key than the store
+// had. It is applied all the same: the fault may lie with a witness in the log,
+// which every replica must follow. Apply looks only where that is cheap.
+type Contradiction struct {
+	Key           entry.Key
+	Found, Stored common.Hash
+}
+
 // A write is what one Apply does to one key.
 type write struct {
 	key      entry.Key
 	before   common.Hash
-	newest   version // of position 0 if only the genesis has changed the key
+	newest   version
 	changed  bool
 	versions []byte
 }
@@ -118,19 +125,18 @@ func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
 		return err
 	}
 	if p > 0 {
-		if err := s.addToPack(batch, h.digest, protocol.Result{Record: r.Record, Outcome: stored}); err != nil {
+		if err := s.addToPack(batch, h.tally, protocol.Result{Record: r.Record, Outcome: stored}); err != nil {
 			return err
 		}
 	}
-	if r.Outcome.Verdict == entry.Void {
+	if count(&h.tally, r); r.Outcome.Verdict == entry.Void {
 		return nil
 	}
-	h.digest += digestChange(r.Outcome)
 	for i := range r.Outcome.Changes {
 		c := &r.Outcome.Changes[i]
 		k := w.writeOf(c)
 		if k.newest.value != c.Before {
-			return s.diverged(&c.Key, c.Before, k.newest.value)
+			s.contradicted(Contradiction{c.Key, c.Before, k.newest.value})
 		}
 		if c.Before != c.After {
 			k.newest, k.changed = version{p, c.After}, true
@@ -161,10 +167,10 @@ func (s *Store) extractCode(batch *pebble.Batch, o *entry.Outcome) (*entry.Outco
 	return &stored, nil
 }
 
-func (s *Store) addToPack(batch *pebble.Batch, digest uint64, r protocol.Result) (err error) {
+func (s *Store) addToPack(batch *pebble.Batch, before protocol.Tally, r protocol.Result) (err error) {
 	w := &s.scratch
 	if len(w.pack) == 0 {
-		w.pack = binary.BigEndian.AppendUint64(w.pack, digest)
+		w.pack = appendTally(w.pack, before)
 	}
 	if w.value, err = r.MarshalMsg(w.value[:0]); err != nil {
 		return err
@@ -250,13 +256,8 @@ func (s *Store) verify(writes []write) error {
 			return err
 		}
 		if stored.value != k.before {
-			return s.diverged(&k.key, k.before, stored.value)
+			s.contradicted(Contradiction{k.key, k.before, stored.value})
 		}
 	}
 	return nil
-}
-
-func (s *Store) diverged(k *entry.Key, assumed, stored common.Hash) error {
-	s.Condemn(fmt.Errorf("a result found %x in key %x, but the store has %x", assumed, appendKey(nil, k), stored))
-	return s.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
 )
 
 // The records. An epoch is a stretch of positions, named by the one before it;
@@ -18,7 +19,7 @@ import (
 //	h epoch v key last        the key's changes in one Apply: position and value before
 //	h epoch z key             the key became zero
 //	n key                     the newest version: position and value
-//	r last                    a pack: the state's digest, then a few results
+//	r last                    a pack: the tally so far, then a few results
 //	s                         the head
 //
 // So the present costs one point lookup, a hot key two records for each Apply,
@@ -84,7 +85,7 @@ type head struct {
 	position   entry.Position
 	oldest     entry.Position
 	lastResult entry.Position
-	digest     uint64
+	tally      protocol.Tally
 	epochs     []entry.Position // ascending, never empty
 }
 
@@ -100,20 +101,33 @@ func (h *head) epochsFrom(p entry.Position) []entry.Position {
 }
 
 func (h *head) encode() []byte {
-	var b []byte
-	for _, p := range append([]entry.Position{h.position, h.oldest, h.lastResult, entry.Position(h.digest)}, h.epochs...) {
+	b := appendTally(nil, h.tally)
+	for _, p := range append([]entry.Position{h.position, h.oldest, h.lastResult}, h.epochs...) {
 		b = appendPosition(b, p)
 	}
 	return b
 }
 
 func (h *head) decode(b []byte) error {
-	words, err := parsePositions(nil, b)
-	if err != nil || len(words) < 5 {
+	ps, err := parsePositions(nil, b[min(len(b), tallyBytes):])
+	if err != nil || len(ps) < 4 {
 		return errMalformed
 	}
-	*h = head{true, words[0], words[1], words[2], uint64(words[3]), words[4:]}
+	*h = head{true, ps[0], ps[1], ps[2], parseTally(b), ps[3:]}
 	return nil
+}
+
+const tallyBytes = 24
+
+func appendTally(b []byte, t protocol.Tally) []byte {
+	for _, n := range [...]uint64{t.Results, t.State, t.Outcomes} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
+}
+
+func parseTally(b []byte) protocol.Tally {
+	return protocol.Tally{Results: binary.BigEndian.Uint64(b), State: binary.BigEndian.Uint64(b[8:]), Outcomes: binary.BigEndian.Uint64(b[16:])}
 }
 
 func parsePositions(positions []entry.Position, b []byte) ([]entry.Position, error) {
@@ -166,15 +180,18 @@ func Weight(k *entry.Key, value *common.Hash) uint64 {
 	return xxhash.Sum64(append(appendKey(b[:0], k), value[:]...))
 }
 
-// digestChange is what an outcome adds to the state's digest.
-func digestChange(o *entry.Outcome) (sum uint64) {
-	if o.Verdict == entry.Void {
-		return 0
+// count adds a result to a tally. The genesis counts only for its state.
+func count(t *protocol.Tally, r *protocol.Result) {
+	if r.Record.Position > 0 {
+		t.Results++
+		t.Outcomes += r.Outcome.Digest
 	}
-	for i := range o.Changes {
-		if c := &o.Changes[i]; c.Before != c.After {
-			sum += Weight(&c.Key, &c.After) - Weight(&c.Key, &c.Before)
+	if r.Outcome.Verdict == entry.Void {
+		return
+	}
+	for i := range r.Outcome.Changes {
+		if c := &r.Outcome.Changes[i]; c.Before != c.After {
+			t.State += Weight(&c.Key, &c.After) - Weight(&c.Key, &c.Before)
 		}
 	}
-	return sum
 }

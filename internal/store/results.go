@@ -14,8 +14,6 @@ import (
 	"weft.dev/weft/internal/wire"
 )
 
-const packHeaderBytes = 8
-
 // Result returns the result at a stored position, or nil if the group has no entry there.
 func (s *Store) Result(p entry.Position) (*protocol.Result, error) {
 	if err := s.head.Load().holds(p); err != nil || p == 0 {
@@ -185,7 +183,7 @@ func visitPack(it *pebble.Iterator, visit packVisitor) (more bool, err error) {
 		return false, err
 	}
 	pack, err := s2.Decode(nil, compressed)
-	if err != nil || len(pack) < packHeaderBytes {
+	if err != nil || len(pack) < tallyBytes {
 		return false, errMalformed
 	}
 	return visit(pack)
@@ -193,7 +191,7 @@ func visitPack(it *pebble.Iterator, visit packVisitor) (more bool, err error) {
 
 // unpack decodes a pack's results from first to last. Their Code holds hashes.
 func unpack(pack []byte, first, last entry.Position, visit func(r protocol.Result, bytes int) error) error {
-	for items := pack[packHeaderBytes:]; len(items) > 0; {
+	for items := pack[tallyBytes:]; len(items) > 0; {
 		position, body, rest, err := cutItem(items)
 		if err != nil || position > last {
 			return err
@@ -214,7 +212,7 @@ func unpack(pack []byte, first, last entry.Position, visit func(r protocol.Resul
 
 // reaches reports whether a pack has a result at p or later.
 func reaches(pack []byte, p entry.Position) bool {
-	for items := pack[packHeaderBytes:]; len(items) > 0; {
+	for items := pack[tallyBytes:]; len(items) > 0; {
 		position, _, rest, err := cutItem(items)
 		if err != nil || position >= p {
 			return true

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -123,24 +122,48 @@ func (s *Store) Scan(request *protocol.ScanRequest) (*protocol.ScanReply, error)
 
 // Digest returns the sum of every key's Weight as of a stored position.
 func (s *Store) Digest(at entry.Position) (uint64, error) {
+	tally, err := s.Tally(at)
+	return tally.State, err
+}
+
+// Tally sums up the results to a stored position.
+func (s *Store) Tally(at entry.Position) (protocol.Tally, error) {
 	if err := s.enter(); err != nil {
-		return 0, err
+		return protocol.Tally{}, err
 	}
 	defer s.leave()
 	h := s.head.Load()
 	if err := h.holds(at); err != nil {
-		return 0, err
+		return protocol.Tally{}, err
 	}
-	digest := h.digest
+	tally := h.tally
 	if at >= h.lastResult {
-		return digest, s.retained(at)
+		return tally, s.retained(at)
 	}
 	err := s.packs(at+1, func(pack []byte) (bool, error) {
-		digest = binary.BigEndian.Uint64(pack)
+		tally = parseTally(pack)
 		return false, unpack(pack, 0, at, func(r protocol.Result, _ int) error {
-			digest += digestChange(r.Outcome)
+			count(&tally, &r)
 			return nil
 		})
 	})
-	return digest, cmp.Or(s.retained(at), err)
+	return tally, cmp.Or(s.retained(at), err)
+}
+
+// Scrub reads about a megabyte from a place on, so that damage is found before
+// it is needed or copied. It returns the next place. The first and the last are nil.
+func (s *Store) Scrub(place []byte) (next []byte, err error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	err = s.iterate(place, nil, func(it *pebble.Iterator) error {
+		for size, ok := 0, it.First(); ok && next == nil; ok = it.Next() {
+			if size += len(it.Key()) + len(it.Value()); size > 1<<20 {
+				next = append(slices.Clone(it.Key()), 0)
+			}
+		}
+		return nil
+	})
+	return next, err
 }

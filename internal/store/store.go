@@ -26,7 +26,7 @@ import (
 var (
 	// ErrCorrupt means that the disk returned something that was not written.
 	ErrCorrupt = errors.New("the store is corrupt")
-	// ErrDiverged means that a result does not follow from the stored state.
+	// ErrDiverged means that the store's owner has condemned it.
 	ErrDiverged = errors.New("the state has diverged")
 
 	errClosed = wire.Errorf(wire.NotReady, "the store is closed")
@@ -37,7 +37,9 @@ type Options struct {
 	// Owns says whose events Logs returns: an outcome also has those of other
 	// groups' contracts. Without it, all are the group's own.
 	Owns func(common.Address) bool
-	Log  *slog.Logger
+	// Contradicted is called by Apply.
+	Contradicted func(Contradiction)
+	Log          *slog.Logger
 	// CacheBytes bounds the memory for cached blocks and unflushed writes.
 	// It is taken only as it is used.
 	CacheBytes int64
@@ -45,12 +47,13 @@ type Options struct {
 
 // A Store is an open folder.
 type Store struct {
-	db      *pebble.DB
-	owns    func(common.Address) bool
-	head    atomic.Pointer[head]
-	durable atomic.Uint64
-	broken  context.Context
-	fail    context.CancelCauseFunc
+	db           *pebble.DB
+	contradicted func(Contradiction)
+	owns         func(common.Address) bool
+	head         atomic.Pointer[head]
+	durable      atomic.Uint64
+	broken       context.Context
+	fail         context.CancelCauseFunc
 
 	open   sync.RWMutex // read-held by every use of db
 	closed bool
@@ -63,7 +66,10 @@ type Store struct {
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
-	s := &Store{owns: options.Owns}
+	s := &Store{owns: options.Owns, contradicted: options.Contradicted}
+	if s.contradicted == nil {
+		s.contradicted = func(Contradiction) {}
+	}
 	if s.owns == nil {
 		s.owns = func(common.Address) bool { return true }
 	}
@@ -102,6 +108,9 @@ func (s *Store) Position() (p entry.Position, started bool) {
 	h := s.head.Load()
 	return h.position, h.started
 }
+
+// Count returns how many results were ever applied.
+func (s *Store) Count() uint64 { return s.head.Load().tally.Results }
 
 // Oldest returns the first position that has not been pruned.
 func (s *Store) Oldest() entry.Position { return s.head.Load().oldest }

@@ -134,7 +134,14 @@ func (m *model) checkState(t *testing.T, s *store.Store, at entry.Position) {
 		}
 		return
 	}
-	must(t, errors.Join(getErr, digestErr, scanErr))
+	tally, err := s.Tally(at)
+	must(t, errors.Join(getErr, digestErr, scanErr, err))
+	for _, r := range m.between(1, at) {
+		tally.Results, tally.Outcomes = tally.Results-1, tally.Outcomes-r.Outcome.Digest
+	}
+	if tally != (protocol.Tally{State: digest}) {
+		t.Fatalf("at %d the tally is off by %v", at, tally)
+	}
 	got := map[entry.Key]common.Hash{}
 	for i, k := range page.Keys {
 		got[k] = page.Values[i]
@@ -267,14 +274,16 @@ func TestPruningFreesTheDisk(t *testing.T) {
 	}
 }
 
-func TestAResultThatDoesNotFollowBreaksTheStore(t *testing.T) {
-	s, k := open(t, vfs.NewMem()), entry.Key{Kind: entry.Balance}
+func TestContradictionsAreReported(t *testing.T) {
+	var got []store.Contradiction
+	s, err := store.Open(vfs.NewMem(), "state", store.Options{Contradicted: func(c store.Contradiction) { got = append(got, c) }})
+	must(t, err)
+	defer s.Close()
+	k := entry.Key{Kind: entry.Balance}
 	must(t, s.Apply(count(k, 1), 1))
-	if err := s.Apply(count(k, 3), 3); !errors.Is(err, store.ErrDiverged) {
-		t.Fatal(err)
-	}
-	if _, err := s.Get(k, 1); !errors.Is(err, store.ErrDiverged) {
-		t.Fatalf("still answers: %v", err)
+	must(t, s.Apply(slices.Concat(count(k, 3), count(k, 4), count(k, 6)), 6))
+	if want := []store.Contradiction{{Key: k, Found: word(5), Stored: word(4)}, {Key: k, Found: word(2), Stored: word(1)}}; !slices.Equal(got, want) {
+		t.Fatalf("got %v", got)
 	}
 }
 

@@ -1,0 +1,147 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/schedule"
+	"weft.dev/weft/internal/store"
+)
+
+const (
+	auditEvery = 2 * time.Second
+	// Other groups are asked in fewer rounds, because that may take a new connection.
+	roundsPerSample = 5
+)
+
+// audit compares everything with the other replicas, and a sample with other
+// groups. Once all replicas have confirmed the last result, it sends nothing.
+func (r *replica) audit(ctx context.Context) error {
+	var confirmed uint64
+	for round := 0; ; round++ {
+		// By the time that it is asked about, the others have this position too.
+		count, at := r.store.Count(), r.position()
+		if !pause(ctx, auditEvery) {
+			return ctx.Err()
+		}
+		if count != confirmed {
+			peers := r.compare(ctx, at)
+			if len(peers) == len(r.others()) && !slices.ContainsFunc(peers, func(p peer) bool { return p.At != at || p.differs }) {
+				confirmed = count
+			}
+		}
+		if e := r.engine.Load(); e != nil && round%roundsPerSample == 0 {
+			if shared := e.shared.Swap(nil); shared != nil {
+				r.compareOutcome(ctx, shared)
+			}
+		}
+	}
+}
+
+// compare surveys the peers and, if one differs, holds a vote. Outvoted, the
+// replica condemns its store. With no majority, it is disputed until there is one.
+func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
+	r.voting.Lock()
+	defer r.voting.Unlock()
+	if r.disputed.Load() {
+		at = r.position()
+	}
+	peers := r.survey(ctx, at)
+	r.life.compared.Add(float64(len(peers)))
+	voters := peers
+	if i := slices.IndexFunc(peers, func(p peer) bool { return p.differs }); i >= 0 && peers[i].At != at {
+		at = peers[i].At
+		voters = r.survey(ctx, at)
+	}
+	own, err := r.store.Tally(at)
+	if err != nil {
+		return peers
+	}
+	var votes []protocol.Tally
+	for _, p := range voters {
+		if p.At == at {
+			votes = append(votes, p.Tally)
+		}
+	}
+	switch with, against := countVotes(own, votes); {
+	case against > with:
+		r.store.Condemn(fmt.Errorf("%d replicas agree on another history up to position %d", against, at))
+	case against == with:
+		if !r.disputed.Swap(true) {
+			r.env.Log.Error("the host stops answering", "why", errDisputed, "position", at)
+		}
+	case with > 1:
+		r.disputed.Store(false)
+	}
+	return peers
+}
+
+// countVotes returns how many share the own opinion, oneself included, and how many share the commonest other.
+func countVotes[T comparable](own T, others []T) (with, against int) {
+	counts := map[T]int{own: 1}
+	for _, vote := range others {
+		if counts[vote]++; vote != own {
+			against = max(against, counts[vote])
+		}
+	}
+	return counts[own], against
+}
+
+// A sharedOutcome is one that other groups have worked out too.
+type sharedOutcome struct {
+	position entry.Position
+	groups   []entry.Group
+	digest   uint64
+}
+
+// sample notes one of the finished tasks for the audit, unless one is waiting.
+func (e *engine) sample(tasks []*schedule.Task) {
+	if e.shared.Load() != nil {
+		return
+	}
+	if i := slices.IndexFunc(tasks, func(t *schedule.Task) bool { return len(t.Entry.Groups) > 1 }); i >= 0 {
+		e.shared.Store(&sharedOutcome{tasks[i].Entry.Position, tasks[i].Entry.Groups, tasks[i].Outcome.Digest})
+	}
+}
+
+// compareOutcome asks one host of another participant and, if it differs, all participants.
+func (r *replica) compareOutcome(ctx context.Context, shared *sharedOutcome) {
+	poll := func(hosts ...*network.Member) (with, against int) {
+		var votes []uint64
+		for _, outcome := range askAll(ctx, hosts, func(ctx context.Context, m *network.Member) (*entry.Outcome, error) {
+			return protocol.Await.Call(ctx, m.Peer, &protocol.AwaitRequest{Position: shared.position})
+		}) {
+			votes = append(votes, outcome.Digest)
+		}
+		r.life.compared.Add(float64(len(votes)))
+		return countVotes(shared.digest, votes)
+	}
+	all := r.env.Network.Others(r.env.Network.Participants(shared.groups))
+	foreign := slices.DeleteFunc(slices.Clone(all), func(m *network.Member) bool { return m.Group == r.env.Self.Group })
+	if len(foreign) == 0 {
+		return
+	}
+	if _, against := poll(foreign[rand.IntN(len(foreign))]); against == 0 {
+		return
+	}
+	with, against := poll(all...)
+	r.life.disagreements.Inc()
+	r.env.Log.Error("participants disagree on an outcome", "position", shared.position, "with", with, "against", against)
+	// Counting only those who answer would let a silent third group turn a tie into a verdict.
+	if 2*against > len(all)+1 {
+		r.store.Condemn(fmt.Errorf("%d hosts agree on another outcome at position %d", against, shared.position))
+	}
+}
+
+// contradicted raises the alarm. If the fault is this host's, the next audit says so.
+func (h *host) contradicted(c store.Contradiction) {
+	h.life.contradictions.Inc()
+	h.env.Log.Error("an entry ran on another value than the store has",
+		"address", c.Key.Address, "kind", c.Key.Kind, "slot", c.Key.Slot, "found", c.Found, "stored", c.Stored)
+}

@@ -1,0 +1,140 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/snapshot"
+)
+
+const (
+	// Applying a result takes about as long as copying this much of a snapshot.
+	resultCostBytes = 4 << 10
+	// So few results take a moment, whatever the snapshot's size.
+	fewResults  = 50_000
+	pageTimeout = 5 * time.Second
+)
+
+// catchUp brings the store close to the furthest peer's, or returns errCopied.
+// If no peer is of use it does nothing, which leaves the log.
+func (r *replica) catchUp(ctx context.Context, peers []peer) error {
+	peers = slices.DeleteFunc(peers, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
+	// Peers that follow the log are equally good, and stay in their random order.
+	slices.SortStableFunc(peers, func(a, b peer) int { return int(b.Results/fewResults) - int(a.Results/fewResults) })
+	if len(peers) == 0 {
+		return nil
+	}
+	// A quiet group's hosts may have pruned a stretch in which nothing happened.
+	if own, err := r.store.Tally(r.position()); err == nil && peers[0].At > r.position() && peers[0].Tally == own {
+		if err := r.store.Apply(nil, peers[0].At); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(peers, r.worthApplying) {
+		if err := r.copyFrom(ctx, peers); err != nil {
+			return err
+		}
+	}
+	for _, p := range peers {
+		err := r.applyFrom(ctx, p)
+		if err == nil || r.store.Err() != nil || ctx.Err() != nil {
+			return err
+		}
+		r.env.Log.Warn("can't catch up with a replica's results", "replica", p.Name, "error", err)
+	}
+	return nil
+}
+
+// worthApplying reports whether a peer's results are a quicker way than its snapshot.
+func (r *replica) worthApplying(p peer) bool {
+	missing := p.Results - min(p.Results, r.store.Count())
+	if r.store.Count() == 0 && missing > 0 {
+		return false
+	}
+	return p.Oldest <= r.position()+1 && (missing < fewResults || missing*resultCostBytes < p.DiskBytes)
+}
+
+// copyFrom returns errCopied, or nil if no peer gives a snapshot. The old store
+// stays until the new one is whole.
+func (r *replica) copyFrom(ctx context.Context, peers []peer) error {
+	var sources []*network.Member
+	for _, p := range peers {
+		sources = append(sources, p.Member)
+	}
+	r.env.SetNotReady("asking a replica for a snapshot")
+	r.env.Log.Info("copying a replica's snapshot", "position", r.position())
+	defer r.life.showProgress(0, 0, 0)
+	began, size := time.Now(), int64(0)
+	err := snapshot.Fetch(ctx, r.env, sources, r.path(CopyFolder), func(p snapshot.Progress) {
+		size = p.Total
+		r.env.SetNotReady(p.String())
+		r.life.showProgress(p.Total-p.Done, 0, p.Left)
+	})
+	if errors.Is(err, snapshot.ErrNoSource) {
+		r.env.Log.Warn("can't copy a snapshot", "error", err)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	r.life.copied.Inc()
+	r.env.Log.Info("copied a replica's snapshot", "bytes", size, "took", time.Since(began))
+	return errCopied
+}
+
+// applyFrom applies a peer's results, fetching one page while it stores the one
+// before, until a page has reached the peer's end.
+func (r *replica) applyFrom(ctx context.Context, p peer) error {
+	link := p.Peer.Apart()
+	defer link.Close()
+	pages := make(chan *protocol.OutcomesReply)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer close(pages)
+		for after := r.position(); ; {
+			call, cancel := context.WithTimeout(ctx, pageTimeout)
+			page, err := protocol.Outcomes.Call(call, link, &protocol.OutcomesRequest{After: after})
+			cancel()
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if after = page.Through; after >= page.Stored {
+				return nil
+			}
+		}
+	})
+	tasks.Go(func() error {
+		defer r.life.showProgress(0, 0, 0)
+		began, gapAtFirst := time.Now(), p.Stored-min(p.Stored, r.position())
+		for page := range pages {
+			if err := r.store.Apply(page.Results, page.Through); err != nil {
+				return err
+			}
+			r.life.adopted.Add(float64(len(page.Results)))
+			r.metrics.stored.Set(float64(page.Through))
+			gap := page.Stored - min(page.Stored, page.Through)
+			// The end moves on meanwhile, so what counts is how fast the gap closes.
+			if gap >= gapAtFirst {
+				r.env.SetNotReady(fmt.Sprintf("applying results of %s: %d positions behind, and not gaining", p.Name, gap))
+				continue
+			}
+			left := time.Duration(float64(time.Since(began)) * float64(gap) / float64(gapAtFirst-gap))
+			r.env.SetNotReady(fmt.Sprintf("applying results of %s: %d positions behind, about %v left", p.Name, gap, left.Round(time.Second)))
+			r.life.showProgress(0, gap, left)
+		}
+		return nil
+	})
+	return tasks.Wait()
+}

@@ -1,0 +1,80 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/snapshot"
+	"weft.dev/weft/internal/store"
+)
+
+// The folders in a host's own.
+const (
+	// StateFolder is the store in use.
+	StateFolder = "state"
+	// CopyFolder is a whole store that replaces it at the next start.
+	CopyFolder = "state.copy"
+	// asideFolder is the last store that could not be trusted. Nothing reads it.
+	asideFolder = "state.aside"
+)
+
+func (h *host) path(folder string) string { return h.env.FS.PathJoin(h.env.Dir, folder) }
+
+// useStore opens the store and keeps it up to date for as long as it is of use.
+//
+// An empty disk becomes a store at the genesis, which is merely a very old one:
+// like any other, it answers only for the positions that it has.
+func (h *host) useStore(ctx context.Context) error {
+	if err := h.move(CopyFolder, StateFolder); err != nil {
+		return err
+	}
+	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
+		Log:          h.env.Log,
+		Owns:         func(a common.Address) bool { return h.env.Network.Placement().GroupOf(a) == h.env.Self.Group },
+		Contradicted: h.contradicted,
+	})
+	if err != nil {
+		return err
+	}
+	if _, started := s.Position(); !started {
+		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
+	}
+	if err == nil {
+		err = (&replica{host: h, store: s}).run(ctx)
+	}
+	if unsynced := s.Close(); unsynced != nil && s.Err() == nil {
+		h.env.Log.Warn("the store did not close cleanly", "error", unsynced)
+	}
+	return errors.Join(err, s.Err())
+}
+
+// setAside gives up the closed store, and whatever others might copy of it.
+func (h *host) setAside(why error) error {
+	h.env.SetNotReady("rebuilding, because " + why.Error())
+	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.path(asideFolder))
+	if errors.Is(why, store.ErrDiverged) {
+		h.life.diverged.Inc()
+	} else {
+		h.life.corrupt.Inc()
+	}
+	return errors.Join(snapshot.Withdraw(h.env), h.move(StateFolder, asideFolder))
+}
+
+// move puts one folder, if it exists, in the place of another.
+func (h *host) move(from, to string) error {
+	disk := h.env.FS
+	if _, err := disk.Stat(h.path(from)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := disk.RemoveAll(h.path(to)); err != nil {
+		return err
+	}
+	if err := disk.Rename(h.path(from), h.path(to)); err != nil {
+		return err
+	}
+	return snapshot.SyncFolder(disk, h.env.Dir)
+}

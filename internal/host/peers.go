@@ -1,0 +1,105 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+)
+
+const (
+	maxResultsBytes = 2 << 20
+	surveyTimeout   = 500 * time.Millisecond
+)
+
+// servePeers answers what needs only the store. A host that is catching up does
+// too, so that replicas which restart together reach the furthest of them.
+func (h *host) servePeers() {
+	protocol.Stock.Handle(h.env.Server, h.stock)
+	protocol.Outcomes.Handle(h.env.Server, h.outcomes)
+}
+
+func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *protocol.StockReply, err error) {
+	r := h.replica.Load()
+	if r == nil {
+		return nil, h.notReady()
+	}
+	reply := &protocol.StockReply{
+		Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
+		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(),
+	}
+	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
+	reply.Tally, err = r.store.Tally(reply.At)
+	return reply, err
+}
+
+func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
+	r, e := h.replica.Load(), h.engine.Load()
+	if r == nil || r.disputed.Load() || request.Last != 0 && e == nil {
+		return nil, h.notReady()
+	}
+	if request.Last != 0 {
+		if err := e.stored(ctx, request.Last); err != nil {
+			return nil, err
+		}
+	}
+	results, through, err := r.store.Results(request.After, request.Last, maxResultsBytes)
+	return &protocol.OutcomesReply{Results: results, Through: through, Stored: r.position()}, err
+}
+
+func (h *host) checkpoint(dir string) error {
+	r := h.replica.Load()
+	if r == nil || r.disputed.Load() {
+		return h.notReady()
+	}
+	return r.store.Checkpoint(dir)
+}
+
+// A peer is another replica of the group, as it has just described itself.
+type peer struct {
+	*network.Member
+	*protocol.StockReply
+	differs bool // from this one, at At
+}
+
+func (p peer) usable() bool { return !p.Disputed && !p.differs }
+
+func (r *replica) others() []*network.Member {
+	return r.env.Network.Others(r.env.Network.Hosts(r.env.Self.Group))
+}
+
+// survey returns the peers that answer soon, in random order, so that a bad one is not tried first for ever.
+func (r *replica) survey(ctx context.Context, at entry.Position) (peers []peer) {
+	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *network.Member) (*protocol.StockReply, error) {
+		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
+	}) {
+		own, err := r.store.Tally(stock.At)
+		peers = append(peers, peer{m, stock, err == nil && own != stock.Tally})
+	}
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
+}
+
+// askAll returns the answers of those members that give one soon.
+func askAll[Reply any](ctx context.Context, members []*network.Member, ask func(context.Context, *network.Member) (Reply, error)) map[*network.Member]Reply {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	replies := map[*network.Member]Reply{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, m := range members {
+		calls.Go(func() {
+			if reply, err := ask(ctx, m); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[m] = reply
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}

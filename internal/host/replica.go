@@ -1,0 +1,151 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/snapshot"
+	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/wire"
+)
+
+// watchEvery is how often a host looks at its lag, and so about how much it puts up with.
+const watchEvery = time.Second
+
+var (
+	errCopied   = errors.New("a peer's store has been copied")
+	errBehind   = errors.New("a peer is seconds ahead")
+	errDisputed = errors.New("its state differs from another replica's, and no majority says which is right")
+)
+
+// A replica is a host with one open store. It takes the quickest way to the
+// log's end that is open, and from there follows the log. docs/recovery.md tells the ways.
+type replica struct {
+	*host
+	store    *store.Store
+	disputed atomic.Bool
+	voting   sync.Mutex
+}
+
+// run returns errCopied, the store's failure or the context's.
+func (r *replica) run(ctx context.Context) error {
+	r.replica.Store(r)
+	defer r.replica.Store(nil)
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub} {
+		tasks.Go(func() error { return task(ctx) })
+	}
+	tasks.Go(func() error {
+		select {
+		case <-r.store.Broken():
+		case <-ctx.Done():
+		}
+		return r.store.Err()
+	})
+	return tasks.Wait()
+}
+
+func (r *replica) position() entry.Position {
+	p, _ := r.store.Position()
+	return p
+}
+
+func (r *replica) advance(ctx context.Context) error {
+	for stranded := false; ctx.Err() == nil; {
+		peers := r.compare(ctx, r.position())
+		if r.disputed.Load() {
+			r.env.SetNotReady(errDisputed.Error())
+			pause(ctx, watchEvery/4)
+			continue
+		}
+		if err := errors.Join(r.store.Err(), r.catchUp(ctx, peers)); err != nil {
+			return err
+		}
+		if stranded && r.stranded(ctx) {
+			pause(ctx, watchEvery)
+			continue
+		}
+		err := r.followUntilBehind(ctx)
+		stranded = wire.CodeOf(err) == wire.Pruned
+		if !stranded && !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
+			return err
+		}
+		r.env.SetNotReady("not following the log, because " + err.Error())
+		r.env.Log.Warn("the host stops following the log", "position", r.position(), "why", err)
+	}
+	return ctx.Err()
+}
+
+// stranded reports, and tells the operator, that the log does not reach back to the store.
+func (r *replica) stranded(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
+	defer cancel()
+	p := r.position()
+	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
+	_, err := network.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
+	if wire.CodeOf(err) == wire.Pruned {
+		why := fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
+			"start one that has, or use weft restore", p)
+		if why != r.env.NotReady() {
+			r.env.Log.Error(why)
+		}
+		r.env.SetNotReady(why)
+	}
+	return err != nil
+}
+
+// followUntilBehind runs an engine until it fails or the peers' results are the better way.
+func (r *replica) followUntilBehind(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return r.follow(ctx, r.store) })
+	tasks.Go(func() error { return r.watch(ctx) })
+	return tasks.Wait()
+}
+
+func (r *replica) watch(ctx context.Context) error {
+	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(CopyFolder)) })
+	var due entry.Position // the log's end at the previous look
+	for pause(ctx, watchEvery) {
+		if r.disputed.Load() {
+			return errDisputed
+		}
+		e := r.engine.Load()
+		if e == nil {
+			continue
+		}
+		if e.current() {
+			if err := tidy(); err != nil {
+				return err
+			}
+		}
+		// A peer that is no further is slow for the same reason, and of no help.
+		if p := r.position(); p < due {
+			for _, peer := range r.survey(ctx, p) {
+				if peer.Stored >= due && peer.usable() && r.position() < due {
+					return errBehind
+				}
+			}
+		}
+		due = entry.Position(e.follower.last.Load())
+	}
+	return ctx.Err()
+}
+
+// pause reports whether the time passed before the context ended.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,94 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+)
+
+const (
+	// syncEvery bounds what a whole group must run again after a crash.
+	syncEvery = 5 * time.Second
+	// A store in which only the position has moved is synced in fewer rounds.
+	idleSyncRounds = 12
+
+	prunesPerRetention = 8
+
+	// A scrub reads a megabyte at each step, and then rests.
+	scrubStep = 250 * time.Millisecond
+	scrubRest = 10 * time.Minute
+)
+
+func (r *replica) sync(ctx context.Context) error {
+	every := min(syncEvery, max(r.env.Cluster.Retention()/4, storeEvery))
+	synced := r.store.Count()
+	// Hosts that start together would otherwise all sync together.
+	for round, wait := 0, rand.N(every); pause(ctx, wait); round, wait = round+1, every {
+		if count := r.store.Count(); count != synced || round%idleSyncRounds == 0 {
+			if err := r.store.Sync(); err != nil {
+				return err
+			}
+			synced = count
+		}
+	}
+	return ctx.Err()
+}
+
+// A milestone is a position that the log had reached by some time.
+type milestone struct {
+	position entry.Position
+	at       time.Time
+}
+
+// prune goes by this process's monotonic clock, so that no jump of a wall clock shortens the retention.
+func (r *replica) prune(ctx context.Context) error {
+	retention := r.env.Cluster.Retention()
+	milestones := r.oldMilestones()
+	for pause(ctx, max(retention/prunesPerRetention, storeEvery)) {
+		milestones = append(milestones, milestone{r.position(), time.Now()})
+		var before entry.Position
+		for len(milestones) > 0 && time.Since(milestones[0].at) > retention {
+			before, milestones = milestones[0].position, milestones[1:]
+		}
+		// A host that stands still may be needed as it is: for a vote, or as the last copy.
+		if r.engine.Load() == nil {
+			continue
+		}
+		if err := r.store.Prune(before); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// oldMilestones dates some stored results by the log's time, as if the newest of
+// them were of now. Without them a host that restarts often would never prune.
+func (r *replica) oldMilestones() (milestones []milestone) {
+	first, last := r.store.Oldest(), r.position()
+	for i := range entry.Position(prunesPerRetention) {
+		if results, _, _ := r.store.Results(first+(last-first)*i/prunesPerRetention, 0, 0); len(results) > 0 {
+			record := results[0].Record
+			milestones = append(milestones, milestone{record.Position, time.Unix(int64(record.Time), 0)})
+		}
+	}
+	for i := range milestones {
+		age := milestones[len(milestones)-1].at.Sub(milestones[i].at)
+		milestones[i].at = time.Now().Add(time.Second - age) // the log counts whole seconds
+	}
+	return milestones
+}
+
+// scrub finds damage in what is never read, while other replicas still have it whole.
+func (r *replica) scrub(ctx context.Context) (err error) {
+	var place []byte
+	for wait := rand.N(scrubRest); err == nil && pause(ctx, wait); {
+		if place, err = r.store.Scrub(place); place == nil {
+			wait = scrubRest
+		} else {
+			wait = scrubStep
+		}
+	}
+	return err
+}
