@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/store"
 )
@@ -66,7 +67,7 @@ func (h *host) follow(ctx context.Context, s *store.Store) error {
 }
 
 func (h *host) describe(health *protocol.HealthReply) {
-	if e := h.engine.Load(); e != nil {
-		health.Position, _ = e.store.Position()
+	if r := h.replica.Load(); r != nil {
+		health.Position = r.position()
 	}
 }

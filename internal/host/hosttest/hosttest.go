@@ -1,0 +1,263 @@
+// Package hosttest runs real hosts under a steady load whose right answers are
+// easy to know: each group has one counter, and a transaction adds one to two of them.
+package hosttest
+
+import (
+	"context"
+	"io"
+	"math/big"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/certs"
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/dryrun"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/node/nodetest"
+	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/submit"
+	"weft.dev/weft/internal/wire"
+)
+
+const sendersPerGroup = 2
+
+// counter adds one to slot 0, and then calls the address in its input, if any.
+var counter = common.FromHex("5f546001015f5536600c57005b5f5f5f5f5f5f355af100")
+
+// A Rig is a running network. Its methods belong to the test's goroutine.
+type Rig struct {
+	*nodetest.Cluster
+	Operator *network.Network
+	Counters []entry.Key // by group
+
+	t    *testing.T
+	envs map[string]*node.Env
+	rest func()
+
+	mu      sync.Mutex
+	counted [][]entry.Position // by group: the receipts that its counter counts
+	answers []answer
+}
+
+// An answer is what a host said of its counter.
+type answer struct {
+	host *network.Member
+	entry.Witness
+}
+
+// New starts a network with three hosts in each group, and its load.
+func New(t *testing.T, groups, retentionSeconds int) *Rig {
+	t.Parallel()
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups, Replicas: 3})
+	c.File.RetentionSeconds = retentionSeconds
+	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, counted: make([][]entry.Position, groups)}
+	for n := byte(0); len(r.Counters) < groups; n++ {
+		if address := (common.Address{0xc0, n}); int(placement.ByHash(address, groups)) == len(r.Counters) {
+			r.Counters = append(r.Counters, entry.Key{Address: address})
+			c.File.Genesis[address] = cluster.Account{Code: counter, Nonce: 1}
+		}
+	}
+	c.StartAll(cluster.Sequencer, sequencer.Run)
+	pipelines := make(chan *submit.Pipeline)
+	c.StartAll(cluster.Gateway, func(ctx context.Context, env *node.Env) error {
+		pipelines <- submit.New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID))
+		<-ctx.Done()
+		return nil
+	})
+	for _, n := range c.File.WithRole(cluster.Host) {
+		r.StartHost(n.Name)
+	}
+	r.load(<-pipelines)
+	return r
+}
+
+// load keeps sending transactions, and keeps questioning every host directly.
+func (r *Rig) load(pipeline *submit.Pipeline) {
+	sending, stop := context.WithCancel(context.Background())
+	receiving, giveUp := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	r.rest = func() {
+		stop()
+		defer time.AfterFunc(time.Minute, giveUp).Stop()
+		workers.Wait()
+	}
+	r.t.Cleanup(func() {
+		giveUp()
+		r.rest()
+	})
+	for i := range sendersPerGroup * len(r.Counters) {
+		workers.Go(func() { r.send(sending, receiving, pipeline, i%len(r.Counters)) })
+	}
+	for _, m := range r.Operator.WithRole(cluster.Host) {
+		workers.Go(func() { r.question(sending, m) })
+	}
+}
+
+func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline, g int) {
+	key, _ := crypto.GenerateKey()
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(r.File.ChainID))
+	for nonce := uint64(0); sending.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		callee := rand.IntN(len(r.Counters))
+		data := common.LeftPadBytes(r.Counters[callee].Address[:], 32)
+		raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &r.Counters[g].Address, Gas: 200_000, Data: data}).MarshalBinary()
+		tx, err := evm.Check(raw, r.File.ChainID)
+		var result submit.Result
+		if err == nil {
+			result, err = pipeline.Send(receiving, tx)
+		}
+		if err != nil || result.Outcome.Verdict != entry.Committed {
+			if receiving.Err() == nil {
+				r.t.Errorf("a transaction failed: %v, %+v", err, result.Outcome)
+			}
+			return
+		}
+		nonce++
+		r.mu.Lock()
+		for _, counted := range []int{g, callee} {
+			r.counted[counted] = append(r.counted[counted], result.Place.Position)
+		}
+		r.mu.Unlock()
+	}
+}
+
+func (r *Rig) question(ctx context.Context, m *network.Member) {
+	for k := r.Counters[m.Group]; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		var heard []answer
+		if reply, err := protocol.Witness.Call(ctx, m.Peer, &protocol.WitnessRequest{Wants: []protocol.Want{{Key: k}}}); err == nil {
+			heard = append(heard, answer{m, reply.Witnesses[0]})
+		}
+		at := r.Last()
+		at -= min(at, rand.N[entry.Position](50))
+		if reply, err := protocol.Read.Call(ctx, m.Peer, &protocol.ReadRequest{At: at, Keys: []entry.Key{k}}); err == nil {
+			heard = append(heard, answer{m, entry.Witness{Value: reply.Values[0], AsOf: at}})
+		}
+		r.mu.Lock()
+		r.answers = append(r.answers, heard...)
+		r.mu.Unlock()
+	}
+}
+
+// Last returns the position of a recent receipt.
+func (r *Rig) Last() (p entry.Position) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, positions := range r.counted {
+		if len(positions) > 0 {
+			p = max(p, positions[len(positions)-1])
+		}
+	}
+	return p
+}
+
+// StartHost starts a host on the disk that it has.
+func (r *Rig) StartHost(name string) { r.envs[name] = r.Start(name, host.Run) }
+
+// Env returns the surroundings of a host's latest start.
+func (r *Rig) Env(name string) *node.Env { return r.envs[name] }
+
+// CopyDisk returns what a power loss would leave of a node's disk now.
+func (r *Rig) CopyDisk(name string) *vfs.MemFS {
+	return r.FS(name).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+}
+
+// Until waits for something to be so.
+func (r *Rig) Until(what string, so func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !so(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) || r.t.Failed() {
+			for name, env := range r.envs {
+				r.t.Logf("%s: %q", name, env.NotReady())
+			}
+			r.t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// Run waits until the log has grown by some positions.
+func (r *Rig) Run(positions entry.Position) {
+	r.t.Helper()
+	goal := r.Last() + positions
+	r.Until("the log has grown", func() bool { return r.Last() >= goal })
+}
+
+// Ready waits until a host follows the log.
+func (r *Rig) Ready(name string) {
+	r.t.Helper()
+	r.Until(name+" is ready", func() bool { return r.envs[name].NotReady() == "" })
+}
+
+// Pruned waits until the log no longer reaches back to a position for a group.
+func (r *Rig) Pruned(g entry.Group, p entry.Position) {
+	r.t.Helper()
+	r.Until("the log is pruned", func() bool {
+		_, err := protocol.Follow.Call(r.t.Context(), r.Operator.Relays()[0].Peer, &protocol.FollowRequest{Group: g, After: p})
+		return wire.CodeOf(err) == wire.Pruned
+	})
+}
+
+// Check ends the load. Every host must then count every receipt and have its
+// replicas' digest, and every answer that any host gave must have been right.
+func (r *Rig) Check() {
+	r.t.Helper()
+	r.rest()
+	head, err := r.Operator.Latest(r.t.Context())
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	digests := map[entry.Group]uint64{}
+	for _, m := range r.Operator.WithRole(cluster.Host) {
+		var read *protocol.ReadReply
+		var digest *protocol.DigestReply
+		r.Until(m.Name+" has the whole log", func() bool {
+			read, _ = protocol.Read.Call(r.t.Context(), m.Peer, &protocol.ReadRequest{At: head.Position, Keys: r.Counters[m.Group : m.Group+1]})
+			digest, _ = protocol.Digest.Call(r.t.Context(), m.Peer, &protocol.DigestRequest{At: head.Position})
+			return read != nil && digest != nil
+		})
+		r.answers = append(r.answers, answer{m, entry.Witness{Value: read.Values[0], AsOf: head.Position}})
+		if other, ok := digests[m.Group]; ok && other != digest.Digest {
+			r.t.Errorf("%s has another digest than its replicas", m.Name)
+		}
+		digests[m.Group] = digest.Digest
+	}
+	for _, a := range r.answers {
+		var want int64
+		for _, p := range r.counted[a.host.Group] {
+			if p <= a.AsOf {
+				want++
+			}
+		}
+		if a.Value != common.BigToHash(big.NewInt(want)) {
+			r.t.Fatalf("%s said %v as of %d, want %d", a.host.Name, a.Value.Big(), a.AsOf, want)
+		}
+	}
+}
+
+// Metric returns one of a node's numbers, or 0 if it does not answer.
+func (r *Rig) Metric(name, metric string) float64 {
+	response, err := http.Get("http://" + r.Operator.Member(name).Ops + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	page, _ := io.ReadAll(response.Body)
+	_, line, _ := strings.Cut(string(page), "\n"+metric+" ")
+	line, _, _ = strings.Cut(line, "\n")
+	value, _ := strconv.ParseFloat(line, 64)
+	return value
+}
