@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -49,7 +50,7 @@ func (h *host) useStore(ctx context.Context) error {
 	if unsynced := s.Close(); unsynced != nil && s.Err() == nil {
 		h.env.Log.Warn("the store did not close cleanly", "error", unsynced)
 	}
-	return errors.Join(err, s.Err())
+	return cmp.Or(s.Err(), err)
 }
 
 // setAside gives up the closed store, and whatever others might copy of it.

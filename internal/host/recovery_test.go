@@ -119,7 +119,7 @@ func TestAGroupRestartsLongAfterAPowerLoss(t *testing.T) {
 		r.Stop(name)
 		r.SetFS(name, disk)
 	}
-	r.Pruned(1, r.Last()-1)
+	r.Outlast()
 	for _, name := range replicas {
 		r.StartHost(name)
 	}

@@ -211,6 +211,23 @@ func (r *Rig) Pruned(g entry.Group, p entry.Position) {
 	})
 }
 
+// Outlast waits until the present block has left the log's retention. Then it
+// restarts the sequencer, whose relay would still have a small log in memory.
+func (r *Rig) Outlast() {
+	r.t.Helper()
+	head, err := r.Operator.Latest(r.t.Context())
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	relay := r.Operator.Relays()[0]
+	r.Until("the retention has passed", func() bool {
+		_, err := protocol.Block.Call(r.t.Context(), relay.Peer, &protocol.BlockRequest{Number: head.Block + 1})
+		return wire.CodeOf(err) == wire.Pruned
+	})
+	r.Stop(relay.Name)
+	r.Start(relay.Name, sequencer.Run)
+}
+
 // Check ends the load. Every host must then count every receipt and have its
 // replicas' digest, and every answer that any host gave must have been right.
 func (r *Rig) Check() {
