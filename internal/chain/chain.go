@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"weft.dev/weft/internal/entry"
@@ -31,11 +32,12 @@ type Chain struct {
 	network *network.Network
 	blocks  *lru.Cache[uint64, *Block]
 	loading singleflight.Group
+	large   *semaphore.Weighted // turns at reading many events
 }
 
 // New returns the chain of a network.
 func New(n *network.Network) *Chain {
-	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks)}
+	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), large: semaphore.NewWeighted(largeAtOnce)}
 }
 
 // A Head is the end of the log, as a quorum confirmed it.

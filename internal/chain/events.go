@@ -13,8 +13,14 @@ import (
 	"weft.dev/weft/internal/wire"
 )
 
-// MaxEvents bounds one answer. It is more than one transaction has the gas to emit.
-const MaxEvents = 50_000
+const (
+	// MaxEvents bounds one answer. It is more than one transaction has the gas to emit.
+	MaxEvents = 50_000
+	// Reads of more than fewEvents take turns, which bounds their memory. The others
+	// do not, so that those that wait for a group hold up nobody else.
+	fewEvents   = 1000
+	largeAtOnce = 8
+)
 
 // ErrTooMany means that a range has more than MaxEvents that match.
 var ErrTooMany = errors.New("too many events")
@@ -25,11 +31,22 @@ func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last 
 	if first > last {
 		return nil, nil
 	}
+	events, err := c.events(ctx, &protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: fewEvents})
+	if !errors.Is(err, ErrTooMany) {
+		return events, err
+	}
+	if err := c.large.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.large.Release(1)
+	return c.events(ctx, &protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: MaxEvents})
+}
+
+func (c *Chain) events(ctx context.Context, request *protocol.LogsRequest) ([]protocol.Event, error) {
 	var (
-		groups  = c.groupsOf(filter)
-		request = &protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: MaxEvents}
-		mu      sync.Mutex
-		events  []protocol.Event
+		groups = c.groupsOf(request.Filter)
+		mu     sync.Mutex
+		events []protocol.Event
 	)
 	err := each(ctx, len(groups), func(ctx context.Context, i int) error {
 		reply, err := network.Ask(ctx, c.network.Hosts(groups[i]), protocol.Logs, request, slowPatience)
@@ -40,7 +57,7 @@ func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last 
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if len(events)+len(reply.Events) > MaxEvents {
+		if len(events)+len(reply.Events) > request.Limit {
 			return ErrTooMany
 		}
 		events = append(events, reply.Events...)

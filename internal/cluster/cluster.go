@@ -36,6 +36,8 @@ type Node struct {
 // A File is the cluster file.
 type File struct {
 	ChainID uint64 `json:"chainId"`
+	// Instance tells apart dev networks, which all have one chain ID.
+	Instance string `json:"instance,omitempty"`
 	// Groups is how many groups share addresses by hash. It never changes.
 	Groups int `json:"groups"`
 	// RetentionSeconds is how long the log, receipts and old versions are kept at least.

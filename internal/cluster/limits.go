@@ -10,7 +10,8 @@ type Limits struct {
 	BatchCalls    int `json:"batchCalls,omitempty"`
 	Connections   int `json:"connections,omitempty"`
 	Subscriptions int `json:"subscriptions,omitempty"` // and as many filters
-	// Sends and Reads bound the calls in flight, and HeldBytes their total size.
+	// Sends and Reads bound the calls in flight, and HeldBytes their total
+	// size, and again that of the replies that wait for their clients.
 	Sends     int `json:"sends,omitempty"`
 	Reads     int `json:"reads,omitempty"`
 	HeldBytes int `json:"heldBytes,omitempty"`

@@ -11,6 +11,7 @@ package devnet
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -111,7 +112,7 @@ func prepare(path string, config Config, reserved *ports.Reservation) (*cluster.
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		shape := orElse(config.Shape, DefaultShape)
-		file = &cluster.File{ChainID: cluster.DevChainID, Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
+		file = &cluster.File{ChainID: cluster.DevChainID, Instance: rand.Text(), Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
 		maps.Copy(file.Genesis, config.Genesis)
 	case err != nil:
 		return nil, err

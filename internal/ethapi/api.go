@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/chain"
 	"weft.dev/weft/internal/cluster"
@@ -38,14 +39,28 @@ type backend struct {
 	runner   *dryrun.Runner
 	pipeline Pipeline
 	filters  *filters
+	large    *semaphore.Weighted
+}
+
+// largeAtOnce bounds the replies of many megabytes that are being put together.
+const largeAtOnce = 8
+
+// awaitRoom takes a turn at building a large reply. It lasts until the call's context ends.
+func (b *backend) awaitRoom(ctx context.Context) error {
+	err := b.large.Acquire(ctx, 1)
+	if err == nil {
+		context.AfterFunc(ctx, func() { b.large.Release(1) })
+	}
+	return err
 }
 
 type (
-	eth   struct{ *backend }
-	debug struct{ *backend }
-	weft  struct{ *backend }
-	net   struct{ *backend }
-	web3  struct{}
+	eth     struct{ *backend }
+	debug   struct{ *backend }
+	weft    struct{ *backend }
+	net     struct{ *backend }
+	web3    struct{}
+	hardhat struct{ file *cluster.File }
 )
 
 // New returns the methods, for a jsonrpc.Server.
@@ -59,9 +74,14 @@ func New(file *cluster.File, n *network.Network, runner *dryrun.Runner, pipeline
 		runner:   runner,
 		pipeline: pipeline,
 		filters:  newFilters(limits.Subscriptions),
+		large:    semaphore.NewWeighted(largeAtOnce),
 	}
 	reads := rpc.NewServer()
-	for name, methods := range map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}} {
+	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}
+	if file.ChainID == cluster.DevChainID {
+		namespaces["hardhat"] = hardhat{file}
+	}
+	for name, methods := range namespaces {
 		if err := reads.RegisterName(name, methods); err != nil {
 			return jsonrpc.API{}, err
 		}
@@ -96,3 +116,14 @@ func (web3) ClientVersion() string {
 }
 
 func (web3) Sha3(data hexutil.Bytes) common.Hash { return crypto.Keccak256Hash(data) }
+
+type hardhatMetadata struct {
+	ClientVersion string      `json:"clientVersion"`
+	ChainID       uint64      `json:"chainId"`
+	InstanceID    common.Hash `json:"instanceId"`
+}
+
+// Metadata is how Ignition learns that a dev network is a new one. It refuses to deploy without.
+func (h hardhat) Metadata() hardhatMetadata {
+	return hardhatMetadata{web3{}.ClientVersion(), h.file.ChainID, crypto.Keccak256Hash([]byte(h.file.Instance))}
+}

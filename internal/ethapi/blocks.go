@@ -70,16 +70,25 @@ func newHeader(b *chain.Block) header {
 	return h
 }
 
+// smallBlock is how many transactions a reply may hold without counting as large.
+const smallBlock = 16
+
 // block returns the block that r names, or nil; if full, with the signed bytes.
 func (b *backend) block(ctx context.Context, r blockRef, full bool) (*chain.Block, error) {
 	head, number, err := b.number(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	if full {
-		return b.chain.FullBlock(ctx, head, number)
+	found, err := b.chain.Block(ctx, head, number)
+	if found == nil || !full || len(found.Transactions) == 0 {
+		return found, err
 	}
-	return b.chain.Block(ctx, head, number)
+	if len(found.Transactions) > smallBlock {
+		if err := b.awaitRoom(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return b.chain.FullBlock(ctx, head, number)
 }
 
 func (e eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/jsonrpc"
+	"weft.dev/weft/internal/protocol"
 )
 
 const (
@@ -92,7 +94,7 @@ func (e eth) NewBlockFilter(ctx context.Context) (string, error) { return e.inst
 
 func (e eth) UninstallFilter(id string) bool { return e.filters.remove(id) }
 
-func (e eth) GetFilterLogs(ctx context.Context, id string) ([]event, error) {
+func (e eth) GetFilterLogs(ctx context.Context, id string) (events, error) {
 	f := e.filters.get(id)
 	if f == nil || f.criteria == nil {
 		return nil, errNoFilter
@@ -121,7 +123,7 @@ func (e eth) GetFilterChanges(ctx context.Context, id string) (any, error) {
 }
 
 // nextEvents moves a filter on, unless it fails.
-func (b *backend) nextEvents(ctx context.Context, f *filter) ([]event, error) {
+func (b *backend) nextEvents(ctx context.Context, f *filter) (events, error) {
 	head, err := b.chain.Head(ctx)
 	if err != nil {
 		return nil, err
@@ -134,11 +136,7 @@ func (b *backend) nextEvents(ctx context.Context, f *filter) ([]event, error) {
 		return nil, err
 	}
 	f.position = through
-	events := []event{}
-	for _, e := range found {
-		if f.criteria.from.compare(&e.Record) <= 0 && f.criteria.to.compare(&e.Record) >= 0 {
-			events = append(events, event(e))
-		}
-	}
-	return events, nil
+	return slices.DeleteFunc(found, func(e protocol.Event) bool {
+		return f.criteria.from.compare(&e.Record) > 0 || f.criteria.to.compare(&e.Record) < 0
+	}), nil
 }

@@ -79,7 +79,7 @@ func (c *choices[T]) UnmarshalJSON(data []byte) error {
 }
 
 // GetLogs takes whole blocks only, so that a poller that goes on from the next block misses nothing.
-func (e eth) GetLogs(ctx context.Context, c criteria) ([]event, error) {
+func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	head, err := e.chain.Head(ctx)
 	if err != nil {
 		return nil, err
@@ -92,17 +92,17 @@ func (e eth) GetLogs(ctx context.Context, c criteria) ([]event, error) {
 		return nil, err
 	}
 	if c.to.kind != byNumber && c.from.kind == byNumber && c.from.value > head.Number() {
-		return []event{}, nil // a poller that is up to date
+		return nil, nil // a poller that is up to date
 	}
 	first, _, err := e.bounds(ctx, head, c.from)
 	if err != nil {
 		return nil, err
 	}
-	events, err := e.chain.Events(ctx, c.filter, first, last)
+	found, err := e.chain.Events(ctx, c.filter, first, last)
 	if errors.Is(err, chain.ErrTooMany) {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "query returned more than %d results: ask for a shorter range", chain.MaxEvents)
 	}
-	return newEvents(events), err
+	return found, err
 }
 
 // bounds returns the first and last positions of what r names.
@@ -120,12 +120,4 @@ func (b *backend) bounds(ctx context.Context, head chain.Head, r blockRef) (firs
 		return 0, 0, err
 	}
 	return span.First, span.Last, nil
-}
-
-func newEvents(found []protocol.Event) []event {
-	events := make([]event, len(found))
-	for i, e := range found {
-		events[i] = event(e)
-	}
-	return events
 }

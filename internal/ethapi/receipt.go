@@ -69,12 +69,23 @@ func typeOf(raw []byte) uint64 {
 	return uint64(raw[0])
 }
 
-// An event is a log as clients see it.
-type event protocol.Event
+// events are logs as clients see them.
+type events []protocol.Event
 
 // MarshalJSON implements json.Marshaler.
-func (e event) MarshalJSON() ([]byte, error) {
-	return appendLog(appendOrigin(append(make([]byte, 0, 768), '{'), &e.Record), &e.Log, e.Record.Index, e.Index), nil
+func (es events) MarshalJSON() ([]byte, error) {
+	b := []byte{'['}
+	for i := range es {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendEvent(b, &es[i])
+	}
+	return append(b, ']'), nil
+}
+
+func appendEvent(b []byte, e *protocol.Event) []byte {
+	return appendLog(appendOrigin(append(b, '{'), &e.Record), &e.Log, e.Record.Index, e.Index)
 }
 
 func appendOrigin(b []byte, r *protocol.Record) []byte {

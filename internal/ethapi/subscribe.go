@@ -51,9 +51,9 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc
 }
 
 func (b *backend) emitEvents(ctx context.Context, f *filter, emit func(any) error) error {
-	events, err := b.nextEvents(ctx, f)
-	for i := 0; i < len(events) && err == nil; i++ {
-		err = emit(events[i])
+	found, err := b.nextEvents(ctx, f)
+	for i := 0; i < len(found) && err == nil; i++ {
+		err = emit(json.RawMessage(appendEvent(nil, &found[i])))
 	}
 	return err
 }

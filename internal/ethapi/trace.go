@@ -63,6 +63,9 @@ func (b *backend) trace(ctx context.Context, s *simulation, origin *tracers.Cont
 	if _, err := s.run(ctx); err != nil { // fetches the state, so that the slow run happens once
 		return nil, err
 	}
+	if err := b.awaitRoom(ctx); err != nil {
+		return nil, err
+	}
 	var tracer *tracers.Tracer
 	var invalid error
 	err := s.view.Do(ctx, func(machine *evm.Machine, state evm.State) {

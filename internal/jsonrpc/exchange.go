@@ -23,6 +23,8 @@ const (
 	readsAtOnce = 32
 	// maxDepth bounds the nesting of a request, which validation follows by recursion.
 	maxDepth = 64
+	// smallReplyBytes is what a request may always get back, however full the gateway is.
+	smallReplyBytes = 4 << 10
 	// maxParams is more than any method takes.
 	maxParams = 8
 )
@@ -34,8 +36,9 @@ type exchange struct {
 	socket *socket // nil over HTTP
 
 	turns      *semaphore.Weighted // for a batch's reads
-	replyBytes atomic.Int64
-	answered   chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
+	replyBytes atomic.Int64        // of its reads
+	heldReply  atomic.Int64        // the part of that which counts against HeldBytes
+	answered   chan struct{}       // closed once the reply is on its way; nil unless a feed may wait for that
 }
 
 // A call is one well-formed element of a request.
@@ -58,6 +61,11 @@ func (e *exchange) answer(ctx context.Context, request []byte, deliver func(repl
 		e.answered = make(chan struct{})
 		defer close(e.answered)
 	}
+	defer func() {
+		if held := e.heldReply.Load(); held > 0 {
+			e.heldReplyBytes.Release(held)
+		}
+	}()
 	parsed := gjson.ParseBytes(request)
 	if parsed.IsArray() {
 		deliver(e.batch(ctx, parsed))
@@ -158,6 +166,7 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 
 // read has go-ethereum's server answer a call, as if it were a request of its own.
 func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) {
+	reply := recorder{bytes.NewBuffer(b)}
 	if e.replyBytes.Load() <= int64(e.limits.ReplyBytes) {
 		request := &http.Request{
 			Method:        http.MethodPost,
@@ -166,14 +175,20 @@ func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) 
 			Body:          io.NopCloser(strings.NewReader(c.raw)),
 			ContentLength: int64(len(c.raw)),
 		}
-		reply := recorder{bytes.NewBuffer(b)}
 		e.api.Reads.ServeHTTP(reply, request.WithContext(ctx))
-		if e.replyBytes.Add(int64(reply.Len())) <= int64(e.limits.ReplyBytes) {
-			return bytes.TrimSpace(reply.Bytes()), nil
-		}
 	}
-	e.limited.WithLabelValues("reply size").Inc()
-	return nil, Errorf(LimitExceeded, "response too large: at most %d bytes", e.limits.ReplyBytes)
+	switch size, total := int64(reply.Len()), e.replyBytes.Add(int64(reply.Len())); {
+	case total > int64(e.limits.ReplyBytes):
+		e.limited.WithLabelValues("reply size").Inc()
+		return nil, Errorf(LimitExceeded, "response too large: at most %d bytes", e.limits.ReplyBytes)
+	case total <= smallReplyBytes:
+	case e.heldReplyBytes.TryAcquire(size):
+		e.heldReply.Add(size)
+	default:
+		e.limited.WithLabelValues("memory").Inc()
+		return nil, errNoRoom
+	}
+	return bytes.TrimSpace(reply.Bytes()), nil
 }
 
 // A recorder is an http.ResponseWriter that keeps the body.

@@ -56,7 +56,9 @@ type Server struct {
 	log     *slog.Logger
 	clients *clients
 
-	sends, reads, subscriptions, heldBytes *semaphore.Weighted
+	sends, reads, subscriptions *semaphore.Weighted
+	// Replies have a budget of their own, so that slow readers cannot keep requests out.
+	heldBytes, heldReplyBytes *semaphore.Weighted
 
 	calls   *prometheus.CounterVec
 	limited *prometheus.CounterVec
@@ -70,14 +72,15 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 	}
 	api.Reads.SetHTTPBodyLimit(limits.RequestBytes)
 	return &Server{
-		api:           api,
-		limits:        limits,
-		log:           log,
-		clients:       newClients(limits),
-		sends:         semaphore.NewWeighted(int64(limits.Sends)),
-		reads:         semaphore.NewWeighted(int64(limits.Reads)),
-		subscriptions: semaphore.NewWeighted(int64(limits.Subscriptions)),
-		heldBytes:     semaphore.NewWeighted(int64(limits.HeldBytes)),
+		api:            api,
+		limits:         limits,
+		log:            log,
+		clients:        newClients(limits),
+		sends:          semaphore.NewWeighted(int64(limits.Sends)),
+		reads:          semaphore.NewWeighted(int64(limits.Reads)),
+		subscriptions:  semaphore.NewWeighted(int64(limits.Subscriptions)),
+		heldBytes:      semaphore.NewWeighted(int64(limits.HeldBytes)),
+		heldReplyBytes: semaphore.NewWeighted(int64(limits.HeldBytes)),
 		calls: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "weft_rpc_calls_total", Help: "JSON-RPC calls that ran, by kind: send or read.",
 		}, []string{"kind"}),
@@ -164,7 +167,7 @@ func respond(w http.ResponseWriter, status int, body []byte) {
 
 var (
 	errTooLarge = &Error{Code: LimitExceeded, Message: "the request is larger than this gateway accepts"}
-	errNoRoom   = &Error{Code: LimitExceeded, Message: "this gateway has no room for the request: try again"}
+	errNoRoom   = &Error{Code: LimitExceeded, Message: "this gateway has no room for the request or its reply: try again"}
 )
 
 // hold reads a request, which counts against HeldBytes from its first byte until release.

@@ -185,6 +185,21 @@ func TestWaitingSendsAreBoundedAndLeaveReadsAlone(t *testing.T) {
 	}
 }
 
+func TestRepliesInMemoryAreBounded(t *testing.T) {
+	s, large := newServer(t, cluster.Limits{HeldBytes: 50_000}, nil), request(1, "test_pad", "30000")
+	(&exchange{Server: s}).answer(t.Context(), []byte(large), func([]byte) { // a client that is slow to read
+		if _, reply := post(s, "/", large); !strings.Contains(reply, "no room") {
+			t.Errorf("a second large reply: %.80s", reply)
+		}
+		if _, reply := post(s, "/", request(1, "test_pad", "1")); !strings.Contains(reply, "result") {
+			t.Errorf("a small reply: %s", reply)
+		}
+	})
+	if _, reply := post(s, "/", large); !strings.Contains(reply, "result") {
+		t.Errorf("once the first has left: %s", reply)
+	}
+}
+
 func TestRatesAndKeys(t *testing.T) {
 	const slow = 1e-6 // an allowance of one call
 	keys := map[string]float64{fmt.Sprintf("%x", sha256.Sum256([]byte("secret"))): 0}
