@@ -9,11 +9,13 @@ package dryrun
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
@@ -52,11 +54,14 @@ type Runner struct {
 	machines sync.Pool
 	memory   memory
 	code     *lru.SizeConstrainedCache[common.Hash, []byte]
+	// readCores keeps clients' calls, whose gas is free, to half the cores. The rest predict.
+	readCores *semaphore.Weighted
 }
 
 // On returns a runner that reads from the source.
 func On(source Source, chainID uint64) *Runner {
 	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
+	r.readCores = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	started := time.Now()
 	r.Clock = func() time.Duration { return time.Since(started) }
 	r.machines.New = func() any { return evm.NewMachine(chainID) }

@@ -61,11 +61,24 @@ func (v *View) Do(ctx context.Context, run func(*evm.Machine, evm.State)) error 
 			v.withMachine(func(m *evm.Machine) { run(m, state) })
 			return state.err
 		}
-		v.withMachine(func(m *evm.Machine) { run(m, guessing{v}) })
+		if err := v.runOnGuesses(ctx, run); err != nil {
+			return err
+		}
 		if right, err := v.confirm(ctx); right || err != nil {
 			return err
 		}
 	}
+}
+
+func (v *View) runOnGuesses(ctx context.Context, run func(*evm.Machine, evm.State)) error {
+	if v.exact {
+		if err := v.runner.readCores.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer v.runner.readCores.Release(1)
+	}
+	v.withMachine(func(m *evm.Machine) { run(m, guessing{v}) })
+	return nil
 }
 
 // Get returns a key's value.

@@ -16,7 +16,8 @@ import (
 const (
 	watchEvery = 30 * time.Millisecond
 	// handOverFor bounds one call; the caller asks again if its client still waits.
-	handOverFor = 4 * time.Second
+	// It outlasts the wait for a nonce gap, whose refusal a second call could not give.
+	handOverFor = 6 * time.Second
 )
 
 // homes sends each transaction to one gateway for its sender, so that nonces
