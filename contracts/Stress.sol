@@ -28,7 +28,8 @@ contract Ballast {
             let word := address()
             for { let at := 0 } lt(at, 24576) { at := add(at, 32) } {
                 mstore(at, word)
-                word := keccak256(at, 32)
+                // A hash would take most of the transaction's time. This is as good to a compressor.
+                word := mul(xor(word, shr(128, word)), 0x9e3779b97f4a7c15f39cc0605cedc8341082276bf3a27251f86c6a11d0c18e95)
             }
             return(0, 24576) // starts with the zeros of an address, so with STOP
         }

@@ -70,11 +70,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Load.Check(); err != nil {
 		return nil, err
 	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	node, err := dial(ctx, &config)
 	if err != nil {
 		return nil, err
 	}
-	defer node.Close()
 	if config.CheckLive && !node.weft {
 		return nil, errors.New("only a Weft network's receipts can be checked during the load")
 	}

@@ -110,15 +110,19 @@ func (c *courier) try(f *flight) {
 	if c.ctx.Err() != nil {
 		return
 	}
+	client := c.Client
+	if f.attack {
+		client = c.attacker
+	}
 	if !c.sync {
-		c.Go("eth_sendRawTransaction", f.params, func(_ []byte, err error) {
+		client.Go("eth_sendRawTransaction", f.params, func(_ []byte, err error) {
 			if err != nil && !strings.Contains(err.Error(), "already") {
 				c.retry(f, err)
 			}
 		})
 		return
 	}
-	c.Go("eth_sendRawTransactionSync", f.params, func(result []byte, err error) {
+	client.Go("eth_sendRawTransactionSync", f.params, func(result []byte, err error) {
 		var answer Answer
 		if err == nil {
 			answer, err = ParseReceipt(result, f.hash)

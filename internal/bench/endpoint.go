@@ -20,6 +20,7 @@ import (
 // endpoint is the network under load, as a client sees it.
 type endpoint struct {
 	*pipe.Client
+	attacker *pipe.Client // an attack has its own connections, as it would come from someone else
 	chainID  uint64
 	signer   types.Signer
 	gasPrice *big.Int
@@ -27,6 +28,7 @@ type endpoint struct {
 	sync     bool // wait in eth_sendRawTransactionSync, instead of watching blocks
 }
 
+// dial connects for as long as the context lasts.
 func dial(ctx context.Context, config *Config) (*endpoint, error) {
 	client, err := pipe.Dial(ctx, config.RPC, config.Sockets)
 	if err != nil {
@@ -34,7 +36,6 @@ func dial(ctx context.Context, config *Config) (*endpoint, error) {
 	}
 	var chainID hexutil.Uint64
 	if err := client.CallContext(ctx, &chainID, "eth_chainId"); err != nil {
-		client.Close()
 		return nil, fmt.Errorf("eth_chainId: %w", err)
 	}
 	e := &endpoint{
@@ -44,6 +45,12 @@ func dial(ctx context.Context, config *Config) (*endpoint, error) {
 	_, err = e.groupOf(ctx, common.Address{})
 	e.weft = err == nil
 	e.sync = e.weft || config.Sync
+	if config.Load.Attack.Kind == "" {
+		return e, nil
+	}
+	if e.attacker, err = pipe.Dial(ctx, config.RPC, config.Sockets); err != nil {
+		return nil, err
+	}
 	return e, nil
 }
 

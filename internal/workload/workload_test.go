@@ -1,9 +1,13 @@
 package workload
 
 import (
+	"bytes"
+	"compress/flate"
+	"maps"
 	"math/big"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,26 +111,28 @@ func TestAttacksSucceedInTheirWindow(t *testing.T) {
 	}
 }
 
-func TestFillPutsCodeOnlyWhereItMay(t *testing.T) {
+func TestFillPutsNoiseOnlyWhereItMay(t *testing.T) {
 	config := small("fill")
 	config.Fill = func(address common.Address) bool { return address[0]%16 == 3 }
 	plan, oracle := setUp(t, config)
 	if receipt, err := oracle.Apply(plan.Stream().Next().Message(), verify.Block{}); err != nil || !receipt.OK {
 		t.Fatal(receipt, err)
 	}
-	sizes := map[common.Address]int{}
+	added := map[common.Address][]byte{}
 	for _, address := range oracle.Touched() {
 		if !config.Fill(address) {
 			t.Errorf("it touched %v", address)
 		}
-		sizes[address] = oracle.StateDB().GetCodeSize(address)
+		added[address] = oracle.StateDB().GetCode(address)
 	}
-	total := -sizes[plan.filler]
-	for _, size := range sizes {
-		total += size
-	}
-	if total != FillBytesPerTx {
-		t.Errorf("it added %d bytes", total)
+	delete(added, plan.filler)
+	code := slices.Concat(slices.Collect(maps.Values(added))...)
+	var packed bytes.Buffer
+	packer, _ := flate.NewWriter(&packed, flate.BestCompression)
+	packer.Write(code)
+	packer.Close()
+	if len(code) != FillBytesPerTx || packed.Len() < len(code)*99/100 {
+		t.Errorf("it added %d bytes, which compress to %d", len(code), packed.Len())
 	}
 }
 
