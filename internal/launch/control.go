@@ -88,8 +88,8 @@ func (c *Control) notRunning(cause error) error {
 	return fmt.Errorf("no network is running in %s (%w)", c.dir, cause)
 }
 
-// Do applies an action to a target: a node's name, group:N, role:ROLE, Leader or
-// All. It returns the target's nodes as they are afterwards.
+// Do applies an action to a target: a node's name, group:N, role:ROLE, Leader, All,
+// or several with commas between. It returns the target's nodes as they are afterwards.
 func (c *Control) Do(ctx context.Context, action Action, target string) ([]Process, error) {
 	if target == Leader {
 		var err error

@@ -168,6 +168,9 @@ const All = "all"
 func Group[G ~uint16 | ~int](g G) string { return fmt.Sprint("group:", g) }
 
 func matches(target string, n cluster.Node) bool {
+	if first, rest, several := strings.Cut(target, ","); several {
+		return matches(first, n) || matches(rest, n)
+	}
 	if role, ok := strings.CutPrefix(target, "role:"); ok {
 		return role == string(n.Role)
 	}

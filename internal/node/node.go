@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -31,10 +32,19 @@ type Env struct {
 	Log     *slog.Logger
 	Metrics promauto.Factory // names start with weft_
 
+	clockError func() time.Duration
 	state      atomic.Pointer[string]
 	mu         sync.Mutex
 	progress   float64
 	describers []func(*protocol.HealthReply)
+}
+
+// WallMs returns what the node's wall clock shows at a moment. Durations never depend on it.
+func (e *Env) WallMs(now time.Time) int64 {
+	if e.clockError != nil {
+		now = now.Add(e.clockError())
+	}
+	return now.UnixMilli()
 }
 
 // SetReady says that the node does its job.

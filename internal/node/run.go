@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/fault"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/wire"
 )
@@ -43,7 +45,25 @@ func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
 	slog.SetDefault(log)
 	shareCores(self, file)
 	paceCollector(self.Role)
-	return Serve(ctx, Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}, role)
+	config := Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}
+	if switchboard := os.Getenv(fault.Variable); switchboard != "" {
+		if err := config.submitTo(switchboard); err != nil {
+			return fmt.Errorf("%s: %w", fault.Variable, err)
+		}
+	}
+	return Serve(ctx, config, role)
+}
+
+// submitTo puts the node's links, disk and clock in the hands of a fault test.
+func (c *Config) submitTo(switchboard string) error {
+	if c.Cluster.ChainID != cluster.DevChainID {
+		return errors.New("only a dev network takes faults")
+	}
+	machine, err := fault.Connect(switchboard, c.Self.Name, c.Dir)
+	if err == nil {
+		c.FS, c.ClockError, wire.Dial = machine.FS(), machine.ClockError, machine.Dial
+	}
+	return err
 }
 
 // A Config is what Serve makes an Env from.
@@ -54,6 +74,8 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string
 	Log     *slog.Logger
+	// ClockError, if set, is added to the wall clock.
+	ClockError func() time.Duration
 }
 
 // Serve runs a node without touching anything that belongs to the whole process.
@@ -83,7 +105,7 @@ func Serve(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log, clockError: c.ClockError,
 		Server:  new(wire.Server),
 		Network: network.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry),

@@ -202,7 +202,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 	for more := true; more; {
 		var r *round
 		r, more = s.inbox.takeRound()
-		r.proposal.WallMs, r.started = now.UnixMilli(), now
+		r.proposal.WallMs, r.started = s.env.WallMs(now), now
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
 			s.inbox.fail(r, wire.Errorf(wire.Failed, "encode a proposal: %v", err))

@@ -142,6 +142,23 @@ func (o *Oracle) Logs() []*types.Log { return o.db.GetLogs(o.db.tx, 0, common.Ha
 // StateDB returns the state so far, for reading until the next Apply.
 func (o *Oracle) StateDB() *state.StateDB { return o.db.StateDB }
 
+// An Account is an address's state but for its storage.
+type Account struct {
+	Nonce   uint64
+	Balance *uint256.Int
+	Code    []byte
+}
+
+// Account returns an address's present state.
+func (o *Oracle) Account(address common.Address) Account {
+	return Account{o.db.GetNonce(address), o.db.GetBalance(address), o.db.StateDB.GetCode(address)}
+}
+
+// Slot returns a slot's present value.
+func (o *Oracle) Slot(address common.Address, slot common.Hash) common.Hash {
+	return o.db.GetState(address, slot)
+}
+
 // Touched returns the accounts that the last Apply or Call called, created, looked at, or moved value
 // between, perhaps more than once each. Being the sender does not count. The next call reuses the slice.
 func (o *Oracle) Touched() []common.Address { return o.db.touched }

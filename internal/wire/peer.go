@@ -121,14 +121,33 @@ func (p *Peer) run(ctx context.Context, l *link) {
 	}
 }
 
+// Dial opens the process's connections to other nodes. A fault test replaces it before the first.
+var Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := Dial(ctx, p.addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, p.tls)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
 func (p *Peer) converse(ctx context.Context, l *link) error {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: p.tls}
-	conn, err := dialer.DialContext(ctx, "tcp", p.addr)
+	conn, err := p.connect(ctx)
 	if err != nil {
 		return err
 	}
 	// Closing the TLS layer would first try to write to a peer that may be frozen.
-	context.AfterFunc(ctx, func() { conn.(*tls.Conn).NetConn().Close() })
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	go l.out.drain(conn, ctx.Done())
 	go p.watch(ctx, l)
 	return readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {

@@ -1,0 +1,92 @@
+package chaos
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/cluster"
+)
+
+// Counts show that a run reached the rare paths. They are a little low: a node
+// is asked for its own just before it is ended.
+type Counts struct {
+	Voids, Leases, Adopted, Recomputed, LeaderChanges int
+}
+
+// Add adds another run's.
+func (c *Counts) Add(other Counts) {
+	c.Voids, c.Leases, c.Adopted = c.Voids+other.Voids, c.Leases+other.Leases, c.Adopted+other.Adopted
+	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
+}
+
+func (c Counts) String() string {
+	return fmt.Sprintf("%d voids, %d leases, %d orphans adopted, %d recomputed, %d leader changes", c.Voids, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges)
+}
+
+type counter struct {
+	mu sync.Mutex
+	Counts
+}
+
+var scraper = &http.Client{Timeout: 300 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// scrape returns a node's metrics, or none if it does not answer.
+func scrape(n cluster.Node) map[string]int {
+	response, err := scraper.Get("http://" + n.Ops + "/metrics")
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // what came will do
+	metrics := map[string]int{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if number, err := strconv.ParseFloat(value, 64); err == nil {
+			metrics[name] = int(number)
+		}
+	}
+	return metrics
+}
+
+// collect adds the counts of nodes that are about to end.
+func (c *counter) collect(file *cluster.File, names []string) {
+	var scrapes sync.WaitGroup
+	defer scrapes.Wait()
+	for _, n := range file.Nodes {
+		if !slices.Contains(names, n.Name) || n.Role != cluster.Host && n.Role != cluster.Gateway {
+			continue
+		}
+		scrapes.Go(func() {
+			m := scrape(n)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.Add(Counts{
+				Voids: m["weft_gateway_voids_total"], Leases: m["weft_gateway_leases_total"],
+				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
+			})
+		})
+	}
+}
+
+var newLeader = regexp.MustCompile(`a sequencer leads.* term=(\d+)`)
+
+// leaderChanges goes by the sequencers' logs, which outlast their processes.
+func leaderChanges(dir string, sequencers []string) int {
+	terms := map[string]bool{}
+	for _, name := range sequencers {
+		text, _ := os.ReadFile(filepath.Join(dir, "logs", name+".log")) // no log, no leaders
+		for _, match := range newLeader.FindAllSubmatch(text, -1) {
+			terms[string(match[1])] = true
+		}
+	}
+	return max(len(terms)-1, 0)
+}

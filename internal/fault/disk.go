@@ -1,0 +1,160 @@
+package fault
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// syncTakes stands in for the real sync, which a shadowed disk has no use for.
+const syncTakes = 500 * time.Microsecond
+
+// A disk is the real one with a shadow in memory that gets every change too. The
+// real files outlast a kill; the shadow knows what would outlast a loss of power.
+type disk struct {
+	vfs.FS
+	shadow *vfs.MemFS
+	dir    string
+	full   atomic.Bool
+	power  sync.RWMutex // held for writing once it is off
+}
+
+func newDisk(dir string) (*disk, error) {
+	d := &disk{FS: vfs.Default, shadow: vfs.NewCrashableMem(), dir: dir}
+	if err := errors.Join(os.MkdirAll(dir, 0o755), d.shadow.MkdirAll(dir, 0o755)); err != nil {
+		return nil, err
+	}
+	if _, err := vfs.Clone(d.FS, d.shadow, dir, dir, vfs.CloneSync); err != nil {
+		return nil, err
+	}
+	for parent := dir; ; parent = filepath.Dir(parent) {
+		folder, err := d.shadow.OpenDir(parent)
+		if err == nil {
+			err = errors.Join(folder.Sync(), folder.Close())
+		}
+		if err != nil || parent == filepath.Dir(parent) {
+			return d, err
+		}
+	}
+}
+
+// powerOff stops all changes for good, and puts what survives in the folder's place.
+func (d *disk) powerOff(keepPercent int) error {
+	d.power.Lock()
+	survived := d.shadow.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	if err := os.RemoveAll(d.dir); err != nil {
+		return err
+	}
+	_, err := vfs.Clone(survived, d.FS, d.dir, d.dir)
+	return err
+}
+
+// both makes a change on the real disk and, if that works, on the shadow.
+func (d *disk) both(change func(vfs.FS) error) error {
+	d.power.RLock()
+	defer d.power.RUnlock()
+	if err := change(d.FS); err != nil {
+		return err
+	}
+	return change(d.shadow)
+}
+
+func (d *disk) open(open func(vfs.FS) (vfs.File, error)) (vfs.File, error) {
+	var files []vfs.File
+	err := d.both(func(on vfs.FS) error {
+		f, err := open(on)
+		files = append(files, f)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: files[0], shadow: files[1], disk: d}, nil
+}
+
+var errFull = &fs.PathError{Op: "write", Path: "the disk", Err: syscall.ENOSPC}
+
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.full.Load() {
+		return nil, errFull
+	}
+	return d.open(func(on vfs.FS) (vfs.File, error) { return on.Create(name, category) })
+}
+
+func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	return d.open(func(on vfs.FS) (vfs.File, error) { return on.OpenReadWrite(name, category) })
+}
+
+func (d *disk) OpenDir(name string) (vfs.File, error) {
+	return d.open(func(on vfs.FS) (vfs.File, error) { return on.OpenDir(name) })
+}
+
+func (d *disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(func(on vfs.FS) (vfs.File, error) { return on.ReuseForWrite(from, to, category) })
+}
+
+func (d *disk) Link(from, to string) error {
+	return d.both(func(on vfs.FS) error { return on.Link(from, to) })
+}
+
+func (d *disk) Rename(from, to string) error {
+	return d.both(func(on vfs.FS) error { return on.Rename(from, to) })
+}
+
+func (d *disk) Remove(name string) error {
+	return d.both(func(on vfs.FS) error { return on.Remove(name) })
+}
+
+func (d *disk) RemoveAll(name string) error {
+	return d.both(func(on vfs.FS) error { return on.RemoveAll(name) })
+}
+
+func (d *disk) MkdirAll(name string, perm os.FileMode) error {
+	return d.both(func(on vfs.FS) error { return on.MkdirAll(name, perm) })
+}
+
+type file struct {
+	vfs.File
+	shadow vfs.File
+	disk   *disk
+}
+
+// write stops half-way on a full disk.
+func (f *file) write(b []byte, write func(vfs.File, []byte) (int, error)) (int, error) {
+	f.disk.power.RLock()
+	defer f.disk.power.RUnlock()
+	var full error
+	if f.disk.full.Load() {
+		b, full = b[:len(b)/2], errFull
+	}
+	n, err := write(f.File, b)
+	if err == nil {
+		_, err = write(f.shadow, b)
+	}
+	return n, errors.Join(err, full)
+}
+
+func (f *file) Write(b []byte) (int, error) { return f.write(b, vfs.File.Write) }
+
+func (f *file) WriteAt(b []byte, offset int64) (int, error) {
+	return f.write(b, func(to vfs.File, b []byte) (int, error) { return to.WriteAt(b, offset) })
+}
+
+func (f *file) Sync() error {
+	time.Sleep(syncTakes)
+	f.disk.power.RLock()
+	defer f.disk.power.RUnlock()
+	return f.shadow.Sync()
+}
+
+func (f *file) SyncData() error            { return f.Sync() }
+func (f *file) SyncTo(int64) (bool, error) { return false, nil }
+func (f *file) Close() error               { return errors.Join(f.File.Close(), f.shadow.Close()) }

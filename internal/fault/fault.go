@@ -1,0 +1,102 @@
+// Package fault is a node's side of a fault test: links that can be cut, a disk
+// that can fill or lose power, and a clock that can be wrong.
+//
+// It does nothing unless the environment names a switchboard, which only a dev
+// network's nodes accept. The switchboard is a TCP server. Each connection to it
+// begins with a line, "NODE TARGET". If TARGET is an address, the rest is passed
+// on to there and back. If it is Control, the switchboard sends a Condition in
+// JSON at once, and another whenever that changes.
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// Variable is the environment variable that holds the switchboard's address.
+	Variable = "WEFT_SWITCHBOARD"
+	// Control is the target of the connection on which a node hears its Condition.
+	Control = "control"
+)
+
+// A Condition is what is wrong with a node's machine.
+type Condition struct {
+	ClockError time.Duration
+	DiskFull   bool
+	// PowerOff ends the process, and leaves on the disk what was synced and KeepPercent of the rest.
+	PowerOff    bool
+	KeepPercent int
+}
+
+// A Machine is what a node under test has in place of the real one.
+type Machine struct {
+	switchboard, name string
+	disk              *disk
+	clockError        atomic.Int64
+}
+
+// Connect returns the machine of the node that has this name and folder.
+func Connect(switchboard, name, dir string) (*Machine, error) {
+	d, err := newDisk(dir)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{switchboard: switchboard, name: name, disk: d}
+	conn, err := m.Dial(context.Background(), Control)
+	if err != nil {
+		return nil, err
+	}
+	conditions := json.NewDecoder(conn)
+	if err := m.obey(conditions); err != nil {
+		return nil, err
+	}
+	go func() {
+		for m.obey(conditions) == nil {
+		}
+	}()
+	return m, nil
+}
+
+func (m *Machine) obey(conditions *json.Decoder) error {
+	var c Condition
+	if err := conditions.Decode(&c); err != nil {
+		return err
+	}
+	m.clockError.Store(int64(c.ClockError))
+	m.disk.full.Store(c.DiskFull)
+	if c.PowerOff {
+		if err := m.disk.powerOff(c.KeepPercent); err != nil {
+			panic(err)
+		}
+		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
+	return nil
+}
+
+// Dial connects to another node through the switchboard.
+func (m *Machine) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.switchboard)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := fmt.Fprintln(conn, m.name, addr); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// FS returns the machine's disk.
+func (m *Machine) FS() vfs.FS { return m.disk }
+
+// ClockError is how far the machine's wall clock is ahead.
+func (m *Machine) ClockError() time.Duration { return time.Duration(m.clockError.Load()) }
