@@ -27,6 +27,7 @@ const (
 	// gapWait outlasts a gateway's wait for a missing nonce.
 	gapWait       = 9 * time.Second
 	blocksInRange = 10
+	noStep        = 99
 )
 
 // knot's digest depends on the order of all calls to it, so a read of it shows its position.
@@ -75,7 +76,7 @@ func (l *load) startProbes() {
 		case 0:
 			tx = l.hop(r.IntN(6), a, b, a, c, a)
 		case 1:
-			tx = l.hop(-1, a, b)
+			tx = l.hop(noStep, a, b)
 		case 2:
 			tx = l.callKnot(a, pick(r, []string{"copy", "herald"}), b)
 		}

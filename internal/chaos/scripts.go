@@ -102,7 +102,7 @@ func (s *stage) loneEntry(r *rand.Rand) {
 	defer s.board.cut(slices.Concat(s.role(cluster.Sequencer), s.role(cluster.Relay)), s.group(g))()
 	later(s.stir(lone))
 	s.sleep(30 * time.Millisecond)
-	later(s.hop(-1, other, lone))
+	later(s.hop(noStep, other, lone))
 	s.sleep(30 * time.Millisecond)
 	s.takeDown(r, g, func() { later(s.stir(other)) })
 }
