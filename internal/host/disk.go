@@ -17,10 +17,10 @@ import (
 const (
 	// StateFolder is the store in use.
 	StateFolder = "state"
-	// CopyFolder is a whole store that replaces it at the next start.
-	CopyFolder = "state.copy"
-	// asideFolder is the last store that could not be trusted. Nothing reads it.
-	asideFolder = "state.aside"
+	// copyFolder is a whole store that replaces it at the next start.
+	copyFolder = "state.copy"
+	// AsideFolder is the last store that could not be trusted. Nothing reads it.
+	AsideFolder = "state.aside"
 )
 
 func (h *host) path(folder string) string { return h.env.FS.PathJoin(h.env.Dir, folder) }
@@ -30,7 +30,7 @@ func (h *host) path(folder string) string { return h.env.FS.PathJoin(h.env.Dir, 
 // An empty disk becomes a store at the genesis, which is merely a very old one:
 // like any other, it answers only for the positions that it has.
 func (h *host) useStore(ctx context.Context) error {
-	if err := h.move(CopyFolder, StateFolder); err != nil {
+	if err := h.move(copyFolder, StateFolder); err != nil {
 		return err
 	}
 	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
@@ -56,13 +56,13 @@ func (h *host) useStore(ctx context.Context) error {
 // setAside gives up the closed store, and whatever others might copy of it.
 func (h *host) setAside(why error) error {
 	h.env.SetNotReady("rebuilding, because " + why.Error())
-	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.path(asideFolder))
+	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.path(AsideFolder))
 	if errors.Is(why, store.ErrDiverged) {
 		h.life.diverged.Inc()
 	} else {
 		h.life.corrupt.Inc()
 	}
-	return errors.Join(snapshot.Withdraw(h.env), h.move(StateFolder, asideFolder))
+	return errors.Join(snapshot.Withdraw(h.env), h.move(StateFolder, AsideFolder))
 }
 
 // move puts one folder, if it exists, in the place of another.

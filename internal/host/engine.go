@@ -196,9 +196,7 @@ func (e *engine) storeResults() error {
 
 		results := make([]protocol.Result, len(tasks))
 		for i, t := range tasks {
-			en := t.Entry
-			results[i].Record = protocol.Record{Position: en.Position, Block: en.Block, Time: en.Time, Index: en.Index, Hash: en.Hash}
-			results[i].Outcome = t.Outcome.Keep(e.env.Self.Group)
+			results[i] = protocol.ResultOf(t.Entry, t.Outcome.Keep(e.env.Self.Group))
 		}
 		if err := e.store.Apply(results, through); err != nil {
 			return err

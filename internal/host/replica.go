@@ -112,7 +112,7 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 }
 
 func (r *replica) watch(ctx context.Context) error {
-	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(CopyFolder)) })
+	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
 	var due entry.Position // the log's end at the previous look
 	for pause(ctx, watchEvery) {
 		if r.disputed.Load() {

@@ -107,6 +107,11 @@ type Result struct {
 	Outcome *entry.Outcome
 }
 
+// ResultOf pairs an entry with its outcome.
+func ResultOf(e *entry.Entry, o *entry.Outcome) Result {
+	return Result{Record{Position: e.Position, Block: e.Block, Time: e.Time, Index: e.Index, Hash: e.Hash}, o}
+}
+
 // An OutcomesRequest asks for what follows After. If Last is not 0, the host
 // first waits until it has run everything up to there, and stops there.
 type OutcomesRequest struct {

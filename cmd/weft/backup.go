@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/backup"
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/node"
+)
+
+func openBackup(clusterFile, dir string) (*backup.Backup, error) {
+	file, err := cluster.Load(clusterFile)
+	return &backup.Backup{FS: vfs.Default, Dir: dir, Cluster: file, Log: slog.Default()}, err
+}
+
+func backupCommand() *cobra.Command {
+	var clusterFile, dir string
+	var groups []uint
+	var schedule backup.Schedule
+	cmd := &cobra.Command{
+		Use:   "backup --cluster FILE --to FOLDER [--every DURATION]",
+		Short: "Archive the log and take snapshots of the groups",
+		Long: "Archive the log and take snapshots of the groups.\n\n" +
+			"A group can be restored only if the archive reaches to within the network's retention of its loss.\n" +
+			"So leave this running with --every, or run it again more often than the retention.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			b, err := openBackup(clusterFile, dir)
+			if err != nil {
+				return err
+			}
+			net, err := node.Dial(clusterFile)
+			if err != nil {
+				return err
+			}
+			defer net.Close()
+			for _, g := range groups {
+				if g >= uint(net.Groups()) {
+					return fmt.Errorf("there is no group %d", g)
+				}
+				schedule.Groups = append(schedule.Groups, entry.Group(g))
+			}
+			for g := 0; len(groups) == 0 && g < net.Groups(); g++ {
+				schedule.Groups = append(schedule.Groups, entry.Group(g))
+			}
+			if err = b.Keep(cmd.Context(), net, schedule); schedule.Every > 0 && errors.Is(err, context.Canceled) {
+				return nil
+			}
+			return err
+		},
+	}
+	clusterFlag(cmd, &clusterFile)
+	requiredFlag(cmd, &dir, "to", "the backup's folder")
+	cmd.Flags().UintSliceVar(&groups, "group", nil, "the groups to take snapshots of (default all)")
+	cmd.Flags().DurationVar(&schedule.Every, "every", 0, "keep archiving the log, and take snapshots this often")
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	var clusterFile, from, name, dir string
+	cmd := &cobra.Command{
+		Use:   "restore --cluster FILE --from FOLDER --name HOST --dir FOLDER",
+		Short: "Give a stopped host its group's state from a backup",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			b, err := openBackup(clusterFile, from)
+			if err != nil {
+				return err
+			}
+			self, err := b.Cluster.Node(name)
+			if err != nil {
+				return err
+			}
+			if self.Role != cluster.Host {
+				return fmt.Errorf("%s is a %s, and only hosts are restored", name, self.Role)
+			}
+			position, err := b.Restore(cmd.Context(), self.Group, vfs.Default, dir)
+			if err == nil {
+				fmt.Printf("%s has group %d up to position %d. Start it: the other replicas will copy it.\n", name, self.Group, position)
+			}
+			return err
+		},
+	}
+	clusterFlag(cmd, &clusterFile)
+	requiredFlag(cmd, &from, "from", "the backup's folder")
+	requiredFlag(cmd, &name, "name", "the host's name in the cluster file")
+	requiredFlag(cmd, &dir, "dir", "the host's own folder")
+	return cmd
+}

@@ -1,0 +1,132 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/backup"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/node/nodetest"
+)
+
+const retentionSeconds = 2
+
+var (
+	replicas = []string{"host-0-0", "host-0-1", "host-0-2"}
+	once     = backup.Schedule{Groups: []entry.Group{0, 1}}
+)
+
+func newBackup(t *testing.T, r *hosttest.Rig) *backup.Backup {
+	return &backup.Backup{FS: vfs.NewCrashableMem(), Dir: "/backup", Cluster: r.File, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+}
+
+// keep runs a backup until the test ends, and waits for its first snapshots.
+func keep(t *testing.T, r *hosttest.Rig, b *backup.Backup, series string, every time.Duration) {
+	ctx, stop := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- b.Keep(ctx, r.Operator, backup.Schedule{Groups: once.Groups, Every: every}) }()
+	t.Cleanup(func() {
+		stop()
+		if err := <-done; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	r.Until("there are snapshots", func() bool {
+		names, _ := b.FS.List(b.Dir + "/" + series)
+		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-1-") })
+	})
+}
+
+// loseGroup takes all of group 0's disks, lets the retention pass, and starts its hosts again.
+func loseGroup(r *hosttest.Rig) {
+	for _, name := range replicas {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewCrashableMem())
+	}
+	r.Outlast()
+	for _, name := range replicas {
+		r.StartHost(name)
+	}
+	for _, name := range replicas {
+		r.Until(name+" says that it is down", func() bool { return strings.HasPrefix(r.Env(name).NotReady(), "down") })
+	}
+}
+
+func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
+	t.Helper()
+	r.Stop(replicas[0])
+	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[0]), nodetest.Dir); err != nil {
+		t.Fatal(err)
+	}
+	r.SetFS(replicas[0], r.CopyDisk(replicas[0]))
+	r.StartHost(replicas[0])
+	r.Run(100)
+	r.Check()
+}
+
+func TestAGroupComesBackWithNothingLost(t *testing.T) {
+	for name, every := range map[string]time.Duration{"from an old snapshot": time.Hour, "while snapshots go on": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 2, retentionSeconds)
+			b := newBackup(t, r)
+			r.Run(100)
+			r.Pruned(0, 0)
+			keep(t, r, b, "series-1", every)
+			r.Pruned(0, r.Last()+100) // so only the archive has what followed the first snapshot
+			loseGroup(r)
+			restore(t, r, b)
+		})
+	}
+}
+
+func TestAGapStartsANewSeries(t *testing.T) {
+	r := hosttest.New(t, 2, retentionSeconds)
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
+		t.Fatal(err)
+	}
+	r.Pruned(0, r.Last()+100)
+	r.Outlast()
+	keep(t, r, b, "series-2", time.Second)
+	r.Until("the old series is gone", func() bool {
+		_, err := b.FS.Stat(b.Dir + "/series-1")
+		return err != nil
+	})
+	loseGroup(r)
+	restore(t, r, b)
+}
+
+func TestRestoreRefusesToDoHarm(t *testing.T) {
+	r := hosttest.New(t, 2, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{0}}); err != nil {
+		t.Fatal(err)
+	}
+	r.Run(200)
+	refused := func(b *backup.Backup, g entry.Group, why string) {
+		t.Helper()
+		if _, err := b.Restore(t.Context(), g, r.FS(replicas[0]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("got %v, want %q", err, why)
+		}
+	}
+	refused(b, 0, "stop the host")
+	r.Stop(replicas[0])
+	refused(b, 0, "already has position")
+	refused(b, 1, "no snapshot of group 1")
+	foreign, file := *b, *r.File
+	file.ChainID++
+	foreign.Cluster = &file
+	refused(&foreign, 0, "another network")
+	r.StartHost(replicas[0])
+	r.Check()
+}

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/store"
+)
+
+// snapshot replaces a group's snapshot, but only with one that is newer, whole and joins the archive.
+func (k *keeper) snapshot(ctx context.Context, g entry.Group) error {
+	old, had, err := k.series.newest(groupPrefix(g))
+	if err != nil {
+		return err
+	}
+	sources, idle := k.sources(ctx, g, entry.Position(old))
+	if had && idle {
+		return nil
+	}
+	if len(sources) == 0 {
+		return errors.New("no host has a state that the archived log continues")
+	}
+	fetched := k.work.in(groupPrefix(g) + "new")
+	if err := errors.Join(fetched.remove(), k.fetch(ctx, sources, fetched)); err != nil {
+		return err
+	}
+	position, err := inspect(ctx, fetched)
+	if err != nil {
+		return err
+	}
+	if had && uint64(position) <= old || !k.continues(g, position) {
+		return fmt.Errorf("the snapshot at position %d is too old", position)
+	}
+	if err := fetched.moveTo(k.series.numbered(groupPrefix(g), uint64(position))); err != nil {
+		return err
+	}
+	k.Log.Info("took a snapshot", "group", g, "position", position)
+	return k.series.keepNewest(groupPrefix(g), 1)
+}
+
+// sources returns the hosts worth copying, and whether the group has run nothing since a position.
+func (k *keeper) sources(ctx context.Context, g entry.Group, since entry.Position) (sources []*network.Member, idle bool) {
+	for _, m := range k.net.Hosts(g) {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		stock, err := protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: since})
+		cancel()
+		if err == nil && !stock.Disputed && stock.Stored >= since && k.continues(g, stock.Stored) {
+			sources = append(sources, m)
+		}
+	}
+	_ = k.log.Read(func(v *archive.View) error { // in doubt, it is not idle
+		entries, _, err := v.Follow(g, since)
+		idle = err == nil && len(entries) == 0
+		return nil
+	})
+	return sources, idle
+}
+
+// continues reports whether the archive has all of a group's entries after a position.
+func (k *keeper) continues(g entry.Group, p entry.Position) bool {
+	return k.log.Read(func(v *archive.View) error {
+		_, _, err := v.Follow(g, p)
+		return err
+	}) == nil
+}
+
+// inspect reads a whole store, so that no damage goes unnoticed, and returns its position.
+func inspect(ctx context.Context, f folder) (entry.Position, error) {
+	s, err := store.Open(f.fs, f.path, store.Options{})
+	if err != nil {
+		return 0, err
+	}
+	position, started := s.Position()
+	place, err := s.Scrub(nil)
+	for place != nil && err == nil && ctx.Err() == nil {
+		place, err = s.Scrub(place)
+	}
+	if err == nil && !started {
+		err = fmt.Errorf("%s holds no state", f.path)
+	}
+	return position, errors.Join(err, ctx.Err(), s.Close())
+}
