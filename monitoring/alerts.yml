@@ -1,4 +1,4 @@
-# "page" means that transactions are held up now; "ticket", that one more failure could hold them up.
+# "page" means that transactions are held up or in doubt now; "ticket", that they soon could be.
 groups:
   - name: weft
     rules:
@@ -40,6 +40,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Every host of group {{ $labels.group }} has at least {{ $value }} entries to run.
+
+      - alert: WeftHostsDisagree
+        expr: increase(weft_host_disagreements_total[15m]) + increase(weft_host_contradictions_total[15m]) + increase(weft_host_diverged_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} and another host differ on a result. Keep their logs and disks."
+
+      - alert: WeftDamagedDisk
+        expr: increase(weft_host_corrupt_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} found its store damaged, and rebuilds it."
 
       - alert: WeftNodeNotReady
         expr: weft:ready == 0

@@ -41,12 +41,13 @@ type survey struct {
 // NewMonitor returns a monitor of a gateway's or an operator's network.
 func NewMonitor(n *network.Network) *Monitor { return &Monitor{network: n} }
 
-// Look returns the network's health, in two seconds at most. The report must not
-// be changed. Its latency covers the time since the look before, so the first has none.
+// Look returns the network's health. The report must not be changed.
+// Its latency covers the time since the look before, so the first has none.
 func (m *Monitor) Look() *Report {
+	arrived := time.Now() // before the wait, so that all who queue behind a slow survey share the next
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	age := time.Since(m.askedAt)
+	age := arrived.Sub(m.askedAt)
 	if age < fresh {
 		return m.report
 	}
