@@ -2,8 +2,8 @@
 // answer from: by position, group, block, hash and sender.
 //
 // The log is cut into eras, and every key starts with its era. So new writes
-// never overlap old files, and pruning an era is one range deletion. Code, each
-// sender's nonce and what stopped groups need to restart outlive their era.
+// never overlap old files, and pruning an era is one range deletion. Code, placements,
+// each sender's nonce and what stopped groups need to restart outlive their era.
 //
 // There is no write-ahead log: the log is one already. A crash loses what Flush
 // has not covered, and leaves a whole prefix of the batches.
@@ -14,7 +14,6 @@ package archive
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sort"
 	"sync"
@@ -24,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/database"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
 )
@@ -45,8 +45,9 @@ type Options struct {
 
 // An Archive is a prefix of the log, less what has been pruned.
 type Archive struct {
-	options Options
-	db      *pebble.DB
+	options    Options
+	db         *pebble.DB
+	placements []entry.Placement
 
 	mu     sync.RWMutex // makes these two change together with the database
 	head   protocol.Head
@@ -81,21 +82,8 @@ func (l *layout) eraOf(p entry.Position) int {
 
 // Open opens the archive in a folder, or starts an empty one.
 func Open(options Options) (*Archive, error) {
-	tuning := &pebble.Options{
-		FS:                          options.FS,
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatNewest,
-		CacheSize:                   128 << 20, // memtables count against it
-		MemTableSize:                32 << 20,
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       64,
-		Logger:                      logger{options.Log},
-		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { options.Damaged(info.Details) },
-			BackgroundError: func(err error) { options.Log.Error("the archive's disk failed", "error", err) },
-		},
-	}
+	tuning := database.Options(options.FS, options.Log, options.Damaged)
+	tuning.CacheSize, tuning.MemTableSize = 128<<20, 32<<20 // memtables count against the cache
 	// Entries are written once, to blob files, and compactions move only their keys.
 	tuning.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
@@ -114,6 +102,7 @@ func Open(options Options) (*Archive, error) {
 
 func (a *Archive) load() error {
 	return a.Read(func(v *View) error {
+		a.placements = v.Placements()
 		if b, ok := v.get(headKey); ok {
 			if _, err := a.head.UnmarshalMsg(b); err != nil {
 				return err
@@ -125,6 +114,9 @@ func (a *Archive) load() error {
 		return nil
 	})
 }
+
+// Placements returns those that the archive had when it was opened.
+func (a *Archive) Placements() []entry.Placement { return a.placements }
 
 // Head returns the end of what has been written.
 func (a *Archive) Head() protocol.Head {
@@ -151,10 +143,3 @@ func (a *Archive) DB() *pebble.DB { return a.db }
 
 // Close ends the use of the archive, without flushing it.
 func (a *Archive) Close() error { return a.db.Close() }
-
-// logger passes Pebble's errors on, and drops its chatter.
-type logger struct{ log *slog.Logger }
-
-func (logger) Infof(string, ...any)                {}
-func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
-func (logger) Fatalf(format string, args ...any)   { panic(fmt.Sprintf(format, args...)) }

@@ -26,9 +26,10 @@ const (
 
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.
 const (
-	marks  = 'A' // the head and the layout
-	code   = 'C' // hash → code
-	nonces = 'N' // sender → its count as of the oldest era
+	marks      = 'A' // the head and the layout
+	code       = 'C' // hash → code
+	nonces     = 'N' // sender → its count as of the oldest era
+	placements = 'P' // position → placement
 )
 
 const (

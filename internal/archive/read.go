@@ -231,3 +231,13 @@ func (v *View) Code(hash common.Hash) ([]byte, bool) {
 	value, ok := v.get(lasting.table(code).bytes(hash[:]))
 	return bytes.Clone(value), ok
 }
+
+// Placements returns all of the log's, oldest first.
+func (v *View) Placements() (all []entry.Placement) {
+	for _, value := range v.ascend(lasting.table(placements), prefixBytes) {
+		var p entry.Placement
+		v.decode(value, &p)
+		all = append(all, p)
+	}
+	return all
+}

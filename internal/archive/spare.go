@@ -53,14 +53,18 @@ func (v *View) spare(w *writer, durable []entry.Position) (layout, error) {
 func (v *View) copyClosure(c *closure, heir era) error {
 	w := &writer{batch: v.archive.db.NewBatch(), era: heir}
 	defer w.batch.Close()
+	gone := 0
 	for p := c.next(); p != 0; p = c.next() {
 		e, err := v.Entry(p)
-		if wire.CodeOf(err) == wire.Pruned { // a host went back, or the retention is very short
-			v.archive.options.Log.Warn("an entry that a group needs to restart is gone", "position", p)
+		if wire.CodeOf(err) == wire.Pruned {
+			gone++
 			continue
 		}
 		if err != nil {
 			return err
+		}
+		if e.Previous != 0 && !c.roots[p] && v.ran(e.Previous) {
+			e.Previous = 0
 		}
 		c.visit(e)
 		w.value, _ = e.MarshalMsg(w.value[:0])
@@ -72,14 +76,27 @@ func (v *View) copyClosure(c *closure, heir era) error {
 			w.batch.Reset()
 		}
 	}
+	if gone > 0 { // all relays have forgotten what its hosts said, or the retention is very short
+		v.archive.options.Log.Warn("a group might need entries that were pruned earlier", "entries", gone)
+	}
 	return w.batch.Commit(pebble.NoSync)
+}
+
+// ran reports whether an attempt is known not to be void.
+func (v *View) ran(p entry.Position) bool {
+	i := v.eraOf(p)
+	if i < 0 {
+		return false
+	}
+	verdict, _ := v.verdict(v.Eras[i], p)
+	return verdict == entry.Committed || verdict == entry.Reverted
 }
 
 // A closure walks from some entries back to all that their inputs come from, newest first.
 //
-// Like recomputation, it stops where a witness in the log already tells an input.
-// A host may walk in another order and not meet that witness, so the walk writes
-// it into the claim. The outcome is the same, and no spared entry names a writer
+// Like recomputation, it stops where a witness or a verdict already tells an input.
+// A host may walk in another order and not meet that one, so the walk writes the
+// input into the entry. The outcome is the same, and no spared entry names another
 // that was not spared.
 type closure struct {
 	roots     map[entry.Position]bool

@@ -52,10 +52,15 @@ func restart(t *testing.T, log *logtest.Log, v *archive.View, g entry.Group, dur
 }
 
 func TestAGroupRestartsLongAfterItsErasWerePruned(t *testing.T) {
+	t.Run("many senders", func(t *testing.T) { stopAndRestart(t, 1000, 10) })
+	t.Run("chained attempts", func(t *testing.T) { stopAndRestart(t, 8, 25) }) // many are void, and those chains are kept
+}
+
+func stopAndRestart(t *testing.T, senders, percentKept int) {
 	const dead = entry.Group(1)
 	file := &cluster.File{Groups: groups}
 	log, a := logtest.New(file, 3), open(t, vfs.NewMem(), "a", 16*time.Second)
-	log.Senders, log.Contracts, log.StepMs = 1000, 10, 100 // every key is busy
+	log.Senders, log.Contracts, log.StepMs = senders, 10, 100 // every key is busy
 	var durable entry.Position
 	advance := func(batches int, alive bool) {
 		for i := range batches {
@@ -90,7 +95,7 @@ func TestAGroupRestartsLongAfterItsErasWerePruned(t *testing.T) {
 				t.Fatal("nothing was recomputed")
 			}
 		}
-		if old := countOld(v); old == 0 || old > len(log.Entries)/10 {
+		if old := countOld(v); old == 0 || old > len(log.Entries)*percentKept/100 {
 			t.Fatalf("%d of %d entries outlive the retention", old, len(log.Entries))
 		}
 		_, _, err := v.Follow(dead, durable-1)

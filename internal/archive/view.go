@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
+	"weft.dev/weft/internal/database"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/wire"
 )
@@ -25,7 +26,7 @@ type View struct {
 }
 
 // Read lends a view to the function. If it returns an error, whatever the function found is void.
-func (a *Archive) Read(read func(*View) error) error {
+func (a *Archive) Read(read func(*View) error) (err error) {
 	a.mu.RLock()
 	points, err := a.db.NewIter(nil)
 	v := &View{layout: a.layout, Head: a.head, archive: a, points: points}
@@ -33,15 +34,25 @@ func (a *Archive) Read(read func(*View) error) error {
 	if err != nil {
 		return err
 	}
-	err = read(v)
-	v.fail(points.Close())
-	return cmp.Or(v.failure, err)
+	defer func() {
+		v.fail(points.Close())
+		err = cmp.Or(v.failure, err)
+	}()
+	return read(v)
 }
 
-func (v *View) fail(err error) { v.failure = cmp.Or(v.failure, err) }
+func (v *View) fail(err error) {
+	if err != nil && database.IsCorruption(err) { // Pebble itself reports none in blob files
+		v.archive.options.Damaged(err)
+	}
+	v.failure = cmp.Or(v.failure, err)
+}
 
 // get lends a value until the next get.
 func (v *View) get(k key) ([]byte, bool) {
+	if v.failure != nil { // a damaged block is slow to fail
+		return nil, false
+	}
 	if !v.points.SeekGE(k) || !bytes.Equal(v.points.Key(), k) {
 		v.fail(v.points.Error())
 		return nil, false

@@ -21,6 +21,11 @@ func Advance(head protocol.Head, b *entry.Batch) protocol.Head {
 		head.Sealed = head.Position
 	}
 	head.Seq, head.Position, head.Block, head.Time = b.Seq, b.Last, b.Block, b.Time
+	for _, e := range b.Entries {
+		if _, ok := e.Placement(); ok {
+			head.Placements++
+		}
+	}
 	return head
 }
 
@@ -64,9 +69,13 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	for _, e := range all {
 		w.value, _ = e.MarshalMsg(w.value[:0])
 		w.set(w.table(entries).position(e.Position), w.value)
+		if p, ok := e.Placement(); ok {
+			w.value, _ = p.MarshalMsg(w.value[:0])
+			w.set(lasting.table(placements).position(e.Position), w.value)
+		}
 	}
 	w.indexGroups(all)
-	w.indexAttempts(all)
+	w.indexAttempts(slices.DeleteFunc(all, (*entry.Entry).IsStep))
 	for _, b := range log {
 		w.settle(&layout, b.Settled)
 		for _, c := range b.Code {

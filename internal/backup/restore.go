@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/execute"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/schedule"
 	"weft.dev/weft/internal/store"
@@ -120,8 +119,8 @@ func (b *Backup) replay(ctx context.Context, g entry.Group, state, log folder) (
 	}
 	defer a.Close()
 	s, err := store.Open(state.fs, state.path, store.Options{
-		Log:  b.Log,
-		Owns: func(a common.Address) bool { return placement.ByHash(a, b.Cluster.Groups) == g },
+		Log:   b.Log,
+		Group: g,
 	})
 	if err != nil {
 		return 0, err
@@ -165,7 +164,7 @@ func (r *replayer) step(after entry.Position) (entry.Position, error) {
 	}
 	results := make([]protocol.Result, len(tasks))
 	for i, t := range tasks {
-		results[i] = protocol.ResultOf(t.Entry, t.Outcome.Keep(r.group))
+		results[i] = protocol.ResultOf(t.Entry, t.Outcome, r.group)
 	}
 	return through, r.store.Apply(results, through)
 }

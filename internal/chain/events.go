@@ -26,7 +26,7 @@ const (
 var ErrTooMany = errors.New("too many events")
 
 // Events returns the matching events from first to last, in log order. It asks
-// only the groups that host the filter's addresses, or all if it names none.
+// only the groups that hosted the filter's addresses, or all if it names none.
 func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last entry.Position) ([]protocol.Event, error) {
 	if first > last {
 		return nil, nil
@@ -44,7 +44,7 @@ func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last 
 
 func (c *Chain) events(ctx context.Context, request *protocol.LogsRequest) ([]protocol.Event, error) {
 	var (
-		groups = c.groupsOf(request.Filter)
+		groups = c.groupsOf(request.Filter, request.First, request.Last)
 		mu     sync.Mutex
 		events []protocol.Event
 	)
@@ -87,7 +87,7 @@ func (c *Chain) EventsAfter(ctx context.Context, filter protocol.Filter, after, 
 	}
 }
 
-func (c *Chain) groupsOf(filter protocol.Filter) []entry.Group {
+func (c *Chain) groupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group {
 	var groups []entry.Group
 	if len(filter.Addresses) == 0 {
 		for g := range c.network.Groups() {
@@ -95,7 +95,7 @@ func (c *Chain) groupsOf(filter protocol.Filter) []entry.Group {
 		}
 	}
 	for _, address := range filter.Addresses {
-		groups = append(groups, c.network.Placement().GroupOf(address))
+		groups = append(groups, c.network.Placement().Between(address, first, last)...)
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups)

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/wire"
 )
@@ -85,11 +86,10 @@ type share struct {
 	err     error
 }
 
-func (h *Hosts) split(n int, key func(int) *entry.Key) []*share {
+func split(m *placement.Map, at entry.Position, n int, key func(int) *entry.Key) []*share {
 	var shares []*share
-	placement := h.network.Placement()
 	for i := range n {
-		g := placement.GroupOf(key(i).Address)
+		g, _ := m.At(key(i).Address, at)
 		j := slices.IndexFunc(shares, func(s *share) bool { return s.group == g })
 		if j < 0 {
 			j, shares = len(shares), append(shares, &share{group: g})
@@ -99,9 +99,30 @@ func (h *Hosts) split(n int, key func(int) *entry.Key) []*share {
 	return shares
 }
 
+// placed fetches by the placement, and again by a newer one if a host says that there is one.
+func (h *Hosts) placed(ctx context.Context, fetch func(*placement.Map) ([]Answer, error)) ([]Answer, error) {
+	for {
+		m := h.network.Placement()
+		answers, err := fetch(m)
+		if wire.CodeOf(err) != wire.Moved {
+			return answers, err
+		}
+		if _, err := h.network.Latest(ctx); err != nil {
+			return nil, err
+		}
+		if h.network.Placement() == m {
+			return nil, err
+		}
+	}
+}
+
 // Witness implements Source.
 func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, error) {
-	shares := h.split(len(wants), func(i int) *entry.Key { return &wants[i].Key })
+	return h.placed(ctx, func(m *placement.Map) ([]Answer, error) { return h.witness(ctx, m, wants) })
+}
+
+func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.Want) ([]Answer, error) {
+	shares := split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key })
 	if first := shares[0].group; h.Down(first) != nil {
 		return nil, Blocked{first}
 	}
@@ -110,6 +131,10 @@ func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, e
 		request := &protocol.WitnessRequest{Wants: make([]protocol.Want, len(s.indices))}
 		for j, i := range s.indices {
 			request.Wants[j] = wants[i]
+			if len(m.Placements()) > 0 { // a host that has not yet heard of the move is to wait for it
+				_, since := m.At(wants[i].Key.Address, entry.Forever)
+				request.Wants[j].After = max(wants[i].After, since)
+			}
 		}
 		network.Go(ctx, h.network.Hosts(s.group), protocol.Witness, request, network.Patience, func(reply *protocol.WitnessReply, err error) {
 			if s.err = err; err == nil {
@@ -122,7 +147,11 @@ func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, e
 
 // Read implements Source.
 func (h *Hosts) Read(ctx context.Context, at entry.Position, keys []entry.Key) ([]Answer, error) {
-	shares := h.split(len(keys), func(i int) *entry.Key { return &keys[i] })
+	return h.placed(ctx, func(m *placement.Map) ([]Answer, error) { return h.read(ctx, m, at, keys) })
+}
+
+func (h *Hosts) read(ctx context.Context, m *placement.Map, at entry.Position, keys []entry.Key) ([]Answer, error) {
+	shares := split(m, at, len(keys), func(i int) *entry.Key { return &keys[i] })
 	return h.gather(ctx, len(keys), shares, false, func(ctx context.Context, s *share, done chan<- *share) {
 		request := &protocol.ReadRequest{At: at, Keys: make([]entry.Key, len(s.indices))}
 		for j, i := range s.indices {

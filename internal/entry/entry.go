@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
 //msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
 //msgp:ignore Claim Claims
 //msgp:replace common.Address with:[20]byte
@@ -101,6 +101,8 @@ type Entry struct {
 	// Anchor is set with Previous: the sender's oldest attempt without a verdict in the
 	// log. That one's own Previous is not void, so recomputation need look no further.
 	Anchor Position
+
+	Moves []Move // almost always none
 }
 
 // Involves reports whether g is a participant.
@@ -151,6 +153,7 @@ type Log struct {
 	Address common.Address
 	Topics  []common.Hash
 	Data    []byte
+	Group   Group // the address's host at the time
 }
 
 // An Outcome is the call result of one entry: a pure function of the log.

@@ -348,8 +348,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -363,6 +363,14 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Previous))
 	o = msgp.AppendUint16(o, uint16(z.PreviousGroup))
 	o = msgp.AppendUint64(o, uint64(z.Anchor))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+	for za0001 := range z.Moves {
+		o, err = z.Moves[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -374,8 +382,8 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -415,13 +423,38 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Anchor = Position(zb0004)
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
+		return
+	}
+	if zb0005 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Moves) >= int(zb0005) {
+		z.Moves = (z.Moves)[:zb0005]
+	} else {
+		z.Moves = make([]Move, zb0005)
+	}
+	for za0001 := range z.Moves {
+		bts, err = z.Moves[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
+	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Moves {
+		s += z.Moves[za0001].Msgsize()
+	}
 	return
 }
 
@@ -536,14 +569,15 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Log) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, (z.Address)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Topics)))
 	for za0002 := range z.Topics {
 		o = msgp.AppendBytes(o, (z.Topics[za0002])[:])
 	}
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendUint16(o, uint16(z.Group))
 	return
 }
 
@@ -555,8 +589,8 @@ func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Address)[:])
@@ -607,13 +641,115 @@ func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Data, bts[:zb0003])
 	bts = bts[zb0003:]
+	{
+		var zb0004 uint16
+		zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		z.Group = Group(zb0004)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Log) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Topics) * (32 * (msgp.ByteSize))) + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Topics) * (32 * (msgp.ByteSize))) + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	o = msgp.AppendUint16(o, uint16(z.To))
+	o = msgp.AppendUint8(o, uint8(z.Step))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Range.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		z.To = Group(zb0002)
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+		z.Step = Step(zb0003)
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if zb0004 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Keys) >= int(zb0004) {
+		z.Keys = (z.Keys)[:zb0004]
+	} else {
+		z.Keys = make([]Key, zb0004)
+	}
+	for za0001 := range z.Keys {
+		bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Move) Msgsize() (s int) {
+	s = 1 + z.Range.Msgsize() + msgp.Uint16Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
 	return
 }
 
@@ -904,6 +1040,66 @@ func (z *Place) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.Since))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Range.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		z.Group = Group(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		z.Since = Position(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Placement) Msgsize() (s int) {
+	s = 1 + z.Range.Msgsize() + msgp.Uint16Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -928,6 +1124,48 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Position) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.First)[:])
+	o = msgp.AppendBytes(o, (z.Last)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.First)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Last)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Range) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
 	return
 }
 
@@ -996,6 +1234,34 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Step(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Step) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -19,8 +19,9 @@ import (
 const digestWait = 10 * time.Second
 
 // GroupOf returns the group that hosts an address.
-func (w weft) GroupOf(address common.Address) entry.Group {
-	return w.network.Placement().GroupOf(address)
+func (w weft) GroupOf(ctx context.Context, address common.Address) (entry.Group, error) {
+	_, err := w.chain.Head(ctx) // it brings the placement up to date
+	return w.network.Placement().GroupOf(address), err
 }
 
 // Position returns the end of the log, for reads that have to agree with one another.

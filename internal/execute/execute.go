@@ -57,7 +57,7 @@ func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *ent
 		if c.Write || o.Verdict == entry.Void {
 			o.Changes = append(o.Changes, entry.Change{Key: c.Key, Group: c.Group, Before: t.Inputs[i], After: after[i]})
 		}
-		if c.Write && c.Kind == entry.Code && after[i] != (common.Hash{}) {
+		if (c.Write || e.IsStep()) && c.Kind == entry.Code && after[i] != (common.Hash{}) {
 			code, _ := s.Code(c.Address, after[i])
 			o.Code = append(o.Code, code)
 		}
@@ -139,19 +139,22 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 			after[j] = a.After
 		}
 	}
-	for i, log := range r.Logs {
-		if (i == 0 || log.Address != r.Logs[i-1].Address) && !s.mayLog(log.Address) {
+	for i := range r.Logs {
+		if log := &r.Logs[i]; i > 0 && log.Address == r.Logs[i-1].Address {
+			log.Group = r.Logs[i-1].Group
+		} else if !s.mayLog(log) {
 			return nil, false
 		}
 	}
 	return after, true
 }
 
-// mayLog reports whether a claim makes the address's group a participant. That the
-// group happens to be one is not enough: placement must decide no verdict.
-func (s *state) mayLog(address common.Address) bool {
+// mayLog reports whether a claim makes the log's group a participant, and names the
+// group in the log. That it happens to be one is not enough: placement must decide no verdict.
+func (s *state) mayLog(log *entry.Log) bool {
 	for i := range s.entry.Claims {
-		if c := &s.entry.Claims[i]; c.Address == address && (c.Write || c.Kind == entry.Logs) {
+		if c := &s.entry.Claims[i]; c.Address == log.Address && (c.Write || c.Kind == entry.Logs) {
+			log.Group = c.Group
 			return true
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/store"
@@ -35,7 +33,7 @@ func (h *host) useStore(ctx context.Context) error {
 	}
 	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
 		Log:          h.env.Log,
-		Owns:         func(a common.Address) bool { return h.env.Network.Placement().GroupOf(a) == h.env.Self.Group },
+		Group:        h.env.Self.Group,
 		Contradicted: h.contradicted,
 	})
 	if err != nil {

@@ -71,7 +71,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	e := &engine{
 		host: h, store: s,
 		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
-		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1)},
+		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), placed: stored == 0},
 		unstored: make(signal, 1),
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: map[entry.Position][]watcher{},
@@ -196,7 +196,7 @@ func (e *engine) storeResults() error {
 
 		results := make([]protocol.Result, len(tasks))
 		for i, t := range tasks {
-			results[i] = protocol.ResultOf(t.Entry, t.Outcome.Keep(e.env.Self.Group))
+			results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
 		}
 		if err := e.store.Apply(results, through); err != nil {
 			return err

@@ -38,6 +38,7 @@ type follower struct {
 	wanted  entry.Position
 	overdue bool // a timer will hurry to awaited
 	awaited entry.Position
+	placed  bool // the network's placement is right up to the mark
 }
 
 // current reports whether the engine is near enough to the log's end to give witnesses.
@@ -89,7 +90,7 @@ func (e *engine) followRequest() *protocol.FollowRequest {
 		time.Sleep(storeEvery / 4)
 		e.mu.Lock()
 	}
-	return &protocol.FollowRequest{Group: e.env.Self.Group, After: e.graph.Mark(), Durable: e.store.Durable()}
+	return &protocol.FollowRequest{Group: e.env.Self.Group, After: e.graph.Mark(), Durable: e.store.Durable(), Placements: len(e.env.Network.Placement().Placements())}
 }
 
 // receive adds a reply's entries, and reports whether any was new.
@@ -97,6 +98,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	if err != nil {
 		return false, err
 	}
+	e.env.Network.LearnPlacements(reply.Placements)
 	for entries := reply.Entries; len(entries) > 0; {
 		// A few at a time, so that the first runs while the rest are decoded.
 		var messages [16]*evm.Message
@@ -114,6 +116,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	}
 	e.mu.Lock()
 	e.graph.Advance(reply.Mark)
+	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Mark()
 	e.announce()
 	e.mu.Unlock()
 	e.unstored.raise()

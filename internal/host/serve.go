@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/schedule"
 	"weft.dev/weft/internal/wire"
@@ -45,8 +46,13 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 	if !e.current() {
 		return nil, e.notReady()
 	}
+	var placed *placement.Map
 	err := e.until(ctx, func() entry.Position {
+		placed = e.env.Network.Placement()
 		for _, want := range request.Wants {
+			if missing := e.arriving(placed, want.Key.Address, entry.Forever); missing != 0 {
+				return missing
+			}
 			if want.After != 0 {
 				if missing := e.missing(want.Key, want.After); missing != 0 {
 					return missing
@@ -66,7 +72,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 	reply := &protocol.WitnessReply{Witnesses: make([]entry.Witness, len(versions))}
 	for i, v := range versions {
 		reply.Witnesses[i].AsOf = v.AsOf
-		if reply.Witnesses[i].Value, err = e.valueOf(request.Wants[i].Key, v); err != nil {
+		if reply.Witnesses[i].Value, err = e.valueOf(placed, request.Wants[i].Key, v); err != nil {
 			return nil, err
 		}
 	}
@@ -75,11 +81,16 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 
 func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*protocol.ReadReply, error) {
 	versions := make([]schedule.Version, 0, len(request.Keys))
+	var placed *placement.Map
 	err := e.until(ctx, func() entry.Position {
 		if request.At > e.graph.Mark() {
 			return request.At
 		}
+		placed = e.env.Network.Placement()
 		for _, k := range request.Keys[len(versions):] {
+			if missing := e.arriving(placed, k.Address, request.At); missing != 0 {
+				return missing
+			}
 			v, unfinished := e.graph.At(k, request.At)
 			if unfinished != 0 {
 				return unfinished
@@ -94,7 +105,7 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 	e.mu.Unlock()
 	reply := &protocol.ReadReply{Values: make([]common.Hash, len(versions))}
 	for i, v := range versions {
-		if reply.Values[i], err = e.valueOf(request.Keys[i], v); err != nil {
+		if reply.Values[i], err = e.valueOf(placed, request.Keys[i], v); err != nil {
 			return nil, err
 		}
 	}
@@ -110,9 +121,25 @@ func (e *engine) missing(k entry.Key, p entry.Position) entry.Position {
 	return unfinished
 }
 
-func (e *engine) valueOf(k entry.Key, v schedule.Version) (common.Hash, error) {
-	if e.env.Network.Placement().GroupOf(k.Address) != e.env.Self.Group {
-		return common.Hash{}, wire.Errorf(wire.Invalid, "group %d does not host %s", e.env.Self.Group, k.Address)
+// arriving returns what must be stored before an address that has moved here is
+// known as of p: what a move brings goes only to the store. The lock is held.
+func (e *engine) arriving(placed *placement.Map, address common.Address, p entry.Position) entry.Position {
+	if !e.follower.placed {
+		return e.graph.Mark()
+	}
+	if len(placed.Placements()) == 0 {
+		return 0
+	}
+	if g, since := placed.At(address, p); g == e.env.Self.Group && !e.graph.Passed(since) {
+		return since
+	}
+	return 0
+}
+
+// valueOf answers only for a position at which the group hosted the key. So every witness is true, whoever was asked.
+func (e *engine) valueOf(placed *placement.Map, k entry.Key, v schedule.Version) (common.Hash, error) {
+	if g, _ := placed.At(k.Address, v.AsOf); g != e.env.Self.Group {
+		return common.Hash{}, wire.Errorf(wire.Moved, "group %d hosts %s at position %d, not group %d", g, k.Address, v.AsOf, e.env.Self.Group)
 	}
 	if v.Stored {
 		return e.store.Get(k, v.AsOf)

@@ -17,7 +17,7 @@ const longestPause = 100 * time.Millisecond
 
 // Ask calls the members until one answers or the context ends. It starts with
 // the first healthy one, and turns to the next on an error or after patience.
-// The call must be safe to repeat. An Invalid or Denied answer is final, and so
+// The call must be safe to repeat. An Invalid, Denied or Moved answer is final, and so
 // is Pruned once every member has been heard or has failed.
 func Ask[Request, Reply any](ctx context.Context, members []*Member, method *wire.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
 	return wire.Wait(ctx, func(done func(*Reply, error)) { Go(ctx, members, method, request, patience, done) })
@@ -115,7 +115,7 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, reply *Reply,
 			}
 		}
 		fallthrough
-	case wire.Invalid, wire.Denied:
+	case wire.Invalid, wire.Denied, wire.Moved:
 		q.finish(reply, err)
 		return
 	case wire.Pruned:

@@ -69,15 +69,17 @@ type heads struct {
 
 // Latest returns the end of the log: it covers everything saved before the call.
 func (n *Network) Latest(ctx context.Context) (*protocol.Head, error) {
-	return wire.Wait(ctx, func(done func(*protocol.Head, error)) {
-		n.heads.mu.Lock()
-		defer n.heads.mu.Unlock()
-		n.heads.waiting = append(n.heads.waiting, done)
-		if !n.heads.asking {
-			n.heads.asking = true
-			go n.askHeads()
-		}
-	})
+	return wire.Wait(ctx, n.latest)
+}
+
+func (n *Network) latest(done func(*protocol.Head, error)) {
+	n.heads.mu.Lock()
+	defer n.heads.mu.Unlock()
+	n.heads.waiting = append(n.heads.waiting, done)
+	if !n.heads.asking {
+		n.heads.asking = true
+		go n.askHeads()
+	}
 }
 
 func (n *Network) askHeads() {
@@ -91,6 +93,9 @@ func (n *Network) askHeads() {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		head, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{})
+		if err == nil && n.lacksPlacements(head) {
+			_, err = n.Moves(ctx)
+		}
 		cancel()
 		for _, done := range waiting {
 			done(head, err)

@@ -154,8 +154,5 @@ func (n *Network) Others(members []*Member) []*Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Name == n.self })
 }
 
-// Placement returns the newest placement that this node knows.
-func (n *Network) Placement() *placement.Map { return n.placement.Load() }
-
 // Close ends all connections.
 func (n *Network) Close() { n.SetNodes(nil) }

@@ -34,6 +34,7 @@ type Machine struct {
 	clockMs int64 // never jumps and never goes back
 
 	placement *placement.Map
+	moves     []protocol.MoveState // under way
 	writers   window
 	senders   senders
 	leases    map[entry.Key]lease
@@ -94,14 +95,15 @@ func (m *Machine) tick(wallMs int64) {
 }
 
 func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
-	m.gateways[request.Gateway] = m.clockMs
-	for _, code := range request.Code {
-		hash := crypto.Keccak256Hash(code)
-		if _, known := m.code[hash]; !known {
-			m.code[hash] = struct{}{}
-			batch.Code = append(batch.Code, code)
+	if request.Move != nil {
+		reply := &protocol.MoveReply{}
+		if err := m.move(request.Move, batch); err != nil {
+			reply.Refusal = err.Error()
 		}
+		return &protocol.SubmitReply{Move: reply}
 	}
+	m.gateways[request.Gateway] = m.clockMs
+	m.addCode(request.Code, batch)
 	for _, s := range request.Settled {
 		m.senders.settle(s, batch)
 	}
@@ -113,6 +115,16 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 		reply.Admissions[i] = m.admit(&request.Submissions[i], batch)
 	}
 	return reply
+}
+
+func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
+	for _, code := range codes {
+		hash := crypto.Keccak256Hash(code)
+		if _, known := m.code[hash]; !known {
+			m.code[hash] = struct{}{}
+			batch.Code = append(batch.Code, code)
+		}
+	}
 }
 
 func (m *Machine) admit(s *protocol.Submission, batch *entry.Batch) protocol.Admission {
@@ -131,21 +143,27 @@ func (m *Machine) admit(s *protocol.Submission, batch *entry.Batch) protocol.Adm
 		return denial
 	}
 
-	m.head.Position++
-	e := &entry.Entry{Attempt: *a, Place: entry.Place{
-		Position: m.head.Position,
-		Block:    m.head.Block,
-		Time:     m.head.Time,
-		Index:    uint32(m.head.Position - m.head.Sealed - 1),
-	}}
+	e := m.place(a)
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Position, previous.Groups[0]
 		e.Anchor = m.senders.pending[a.Sender][0].Entry.Position
 	}
 	m.stamp(e)
+	m.mirror(e)
 	m.senders.add(e, m.clockMs)
 	batch.Entries = append(batch.Entries, e)
 	return protocol.Admission{Status: protocol.Placed, Place: e.Place}
+}
+
+// place gives an attempt the next position.
+func (m *Machine) place(a *entry.Attempt) *entry.Entry {
+	m.head.Position++
+	return &entry.Entry{Attempt: *a, Place: entry.Place{
+		Position: m.head.Position,
+		Block:    m.head.Block,
+		Time:     m.head.Time,
+		Index:    uint32(m.head.Position - m.head.Sealed - 1),
+	}}
 }
 
 // checkWitnesses makes sure that the entry could be run from the log alone.

@@ -30,6 +30,8 @@ type image struct {
 	Leases          []leaseImage
 	Code            []common.Hash
 	Gateways        map[string]int64
+	Placements      []entry.Placement
+	Moves           []protocol.MoveState
 }
 
 type writerImage struct {
@@ -64,6 +66,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	im := &image{
 		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor,
 		Code: slices.Collect(maps.Keys(m.code)), Gateways: maps.Clone(m.gateways),
+		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves),
 	}
 	for _, pending := range m.senders.pending {
 		for _, a := range pending {
@@ -115,5 +118,6 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.code[hash] = struct{}{}
 	}
 	maps.Copy(m.gateways, im.Gateways)
+	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
 	return m, nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -88,9 +89,9 @@ func (z *attemptImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 12
 	// string "Head"
-	o = append(o, 0x8a, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0x8c, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -159,6 +160,26 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0008, za0009 := range z.Gateways {
 		o = msgp.AppendString(o, za0008)
 		o = msgp.AppendInt64(o, za0009)
+	}
+	// string "Placements"
+	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+	for za0010 := range z.Placements {
+		o, err = z.Placements[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0010)
+			return
+		}
+	}
+	// string "Moves"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+	for za0011 := range z.Moves {
+		o, err = z.Moves[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves", za0011)
+			return
+		}
 	}
 	return
 }
@@ -366,6 +387,44 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Gateways[za0008] = za0009
 			}
+		case "Placements":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placements")
+				return
+			}
+			if cap(z.Placements) >= int(zb0012) {
+				z.Placements = (z.Placements)[:zb0012]
+			} else {
+				z.Placements = make([]entry.Placement, zb0012)
+			}
+			for za0010 := range z.Placements {
+				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Placements", za0010)
+					return
+				}
+			}
+		case "Moves":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+			if cap(z.Moves) >= int(zb0013) {
+				z.Moves = (z.Moves)[:zb0013]
+			} else {
+				z.Moves = make([]protocol.MoveState, zb0013)
+			}
+			for za0011 := range z.Moves {
+				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0011)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -398,6 +457,14 @@ func (z *image) Msgsize() (s int) {
 			_ = za0009
 			s += msgp.StringPrefixSize + len(za0008) + msgp.Int64Size
 		}
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0010 := range z.Placements {
+		s += z.Placements[za0010].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0011 := range z.Moves {
+		s += z.Moves[za0011].Msgsize()
 	}
 	return
 }

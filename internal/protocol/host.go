@@ -11,6 +11,7 @@ import (
 
 // Hosts answer these. One that lacks a position waits for it, about a second at
 // most, and then says wire.NotReady. What is older than its retention is wire.Pruned.
+// A key that the group does not host at the position in question is wire.Moved.
 var (
 	// Witness returns the newest finished version of each key.
 	Witness = wire.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)
@@ -23,9 +24,9 @@ var (
 	// Outcomes returns stored outcomes in log order.
 	Outcomes = wire.Define[OutcomesRequest, OutcomesReply](64, "Outcomes", host, gateway, operator)
 	// Scan pages through the group's state as of a position.
-	Scan = wire.Define[ScanRequest, ScanReply](65, "Scan", host, operator)
+	Scan = wire.Define[ScanRequest, ScanReply](65, "Scan", sequencer, host, operator)
 	// Digest sums up the group's state as of a position.
-	Digest = wire.Define[DigestRequest, DigestReply](66, "Digest", host, gateway, operator)
+	Digest = wire.Define[DigestRequest, DigestReply](66, "Digest", sequencer, host, gateway, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = wire.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
@@ -105,11 +106,14 @@ type Record struct {
 type Result struct {
 	Record  Record
 	Outcome *entry.Outcome
+	// Moved holds what a move did to keys that the group did not host, whatever the verdict.
+	Moved []entry.Change `msg:",omitempty"`
 }
 
-// ResultOf pairs an entry with its outcome.
-func ResultOf(e *entry.Entry, o *entry.Outcome) Result {
-	return Result{Record{Position: e.Position, Block: e.Block, Time: e.Time, Index: e.Index, Hash: e.Hash}, o}
+// ResultOf returns what group g stores of an entry's whole outcome.
+func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
+	kept, moved := e.Keep(o, g)
+	return Result{Record{Position: e.Position, Block: e.Block, Time: e.Time, Index: e.Index, Hash: e.Hash}, kept, moved}
 }
 
 // An OutcomesRequest asks for what follows After. If Last is not 0, the host

@@ -1874,8 +1874,8 @@ func (z *FindRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -1890,6 +1890,14 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Mark))
 	o = msgp.AppendUint64(o, uint64(z.Last))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+	for za0002 := range z.Placements {
+		o, err = z.Placements[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1901,8 +1909,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1956,6 +1964,28 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Last = entry.Position(zb0004)
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Placements")
+		return
+	}
+	if zb0005 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Placements) >= int(zb0005) {
+		z.Placements = (z.Placements)[:zb0005]
+	} else {
+		z.Placements = make([]entry.Placement, zb0005)
+	}
+	for za0002 := range z.Placements {
+		bts, err = z.Placements[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1970,19 +2000,23 @@ func (z *FollowReply) Msgsize() (s int) {
 			s += z.Entries[za0001].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Placements {
+		s += z.Placements[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
 	o = msgp.AppendUint64(o, uint64(z.Durable))
+	o = msgp.AppendInt(o, z.Placements)
 	return
 }
 
@@ -1994,8 +2028,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -2034,13 +2068,18 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Durable = entry.Position(zb0005)
 	}
+	z.Placements, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Placements")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -2222,13 +2261,14 @@ func (z *HandOverReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
 	o = msgp.AppendUint64(o, uint64(z.Sealed))
+	o = msgp.AppendInt(o, z.Placements)
 	return
 }
 
@@ -2240,8 +2280,8 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2277,13 +2317,18 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Sealed = entry.Position(zb0003)
 	}
+	z.Placements, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Placements")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Head) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -3223,6 +3268,721 @@ func (z *Membership) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *MovePage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "After"
+	o = append(o, 0x86, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, uint64(z.After))
+	// string "Scanned"
+	o = append(o, 0xa7, 0x53, 0x63, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Scanned)
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	// string "Claims"
+	o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
+	o, err = z.Claims.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	// string "Code"
+	o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0001 := range z.Code {
+		o = msgp.AppendBytes(o, z.Code[za0001])
+	}
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	if z.Next == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Next.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MovePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "After":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "After")
+					return
+				}
+				z.After = entry.Position(zb0002)
+			}
+		case "Scanned":
+			z.Scanned, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scanned")
+				return
+			}
+		case "Start":
+			bts, err = z.Start.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		case "Claims":
+			bts, err = z.Claims.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims")
+				return
+			}
+		case "Code":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+			if zb0003 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Code) >= int(zb0003) {
+				z.Code = (z.Code)[:zb0003]
+			} else {
+				z.Code = make([][]byte, zb0003)
+			}
+			for za0001 := range z.Code {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Code", za0001)
+					return
+				}
+				if zb0004 > za60609bdlimitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Code[za0001] == nil || uint32(cap(z.Code[za0001])) < zb0004 {
+					z.Code[za0001] = make([]byte, zb0004)
+				} else {
+					z.Code[za0001] = z.Code[za0001][:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Code[za0001], bts[:zb0004])
+				bts = bts[zb0004:]
+			}
+		case "Next":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Next = nil
+			} else {
+				if z.Next == nil {
+					z.Next = new(entry.Key)
+				}
+				bts, err = z.Next.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Next")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MovePage) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + z.Start.Msgsize() + 7 + z.Claims.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Code {
+		s += msgp.BytesPrefixSize + len(z.Code[za0001])
+	}
+	s += 5
+	if z.Next == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Next.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z MovePhase) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MovePhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = MovePhase(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MovePhase) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z MoveReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Refusal"
+	o = append(o, 0x81, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c)
+	o = msgp.AppendString(o, z.Refusal)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MoveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Refusal":
+			z.Refusal, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusal")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MoveReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Refusal)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Range"
+	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendUint16(o, uint16(z.To))
+	// string "Cancel"
+	o = append(o, 0xa6, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c)
+	o = msgp.AppendBool(o, z.Cancel)
+	// string "Page"
+	o = append(o, 0xa4, 0x50, 0x61, 0x67, 0x65)
+	if z.Page == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Page.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "To":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To")
+					return
+				}
+				z.To = entry.Group(zb0002)
+			}
+		case "Cancel":
+			z.Cancel, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cancel")
+				return
+			}
+		case "Page":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Page = nil
+			} else {
+				if z.Page == nil {
+					z.Page = new(MovePage)
+				}
+				bts, err = z.Page.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Page")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MoveRequest) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 3 + msgp.Uint16Size + 7 + msgp.BoolSize + 5
+	if z.Page == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Page.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MoveState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "Range"
+	o = append(o, 0x88, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendUint16(o, uint16(z.To))
+	// string "Phase"
+	o = append(o, 0xa5, 0x50, 0x68, 0x61, 0x73, 0x65)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	// string "Groups"
+	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o = msgp.AppendUint16(o, uint16(z.Groups[za0001]))
+	}
+	// string "Scanned"
+	o = append(o, 0xa7, 0x53, 0x63, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Scanned)
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendUint64(o, z.Keys)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MoveState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "To":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To")
+					return
+				}
+				z.To = entry.Group(zb0002)
+			}
+		case "Phase":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Phase")
+					return
+				}
+				z.Phase = MovePhase(zb0003)
+			}
+		case "Last":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Last")
+					return
+				}
+				z.Last = entry.Position(zb0004)
+			}
+		case "Groups":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0005 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0005) {
+				z.Groups = (z.Groups)[:zb0005]
+			} else {
+				z.Groups = make([]entry.Group, zb0005)
+			}
+			for za0001 := range z.Groups {
+				{
+					var zb0006 uint16
+					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Groups", za0001)
+						return
+					}
+					z.Groups[za0001] = entry.Group(zb0006)
+				}
+			}
+		case "Scanned":
+			z.Scanned, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scanned")
+				return
+			}
+		case "Next":
+			bts, err = z.Next.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		case "Keys":
+			z.Keys, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MoveState) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 3 + msgp.Uint16Size + 6 + msgp.Uint8Size + 5 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + 8 + msgp.IntSize + 5 + z.Next.Msgsize() + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MovesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Placements"
+	o = append(o, 0x82, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+	for za0001 := range z.Placements {
+		o, err = z.Placements[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0001)
+			return
+		}
+	}
+	// string "Moves"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+	for za0002 := range z.Moves {
+		o, err = z.Moves[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MovesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Placements":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placements")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Placements) >= int(zb0002) {
+				z.Placements = (z.Placements)[:zb0002]
+			} else {
+				z.Placements = make([]entry.Placement, zb0002)
+			}
+			for za0001 := range z.Placements {
+				bts, err = z.Placements[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Placements", za0001)
+					return
+				}
+			}
+		case "Moves":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+			if zb0003 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Moves) >= int(zb0003) {
+				z.Moves = (z.Moves)[:zb0003]
+			} else {
+				z.Moves = make([]MoveState, zb0003)
+			}
+			for za0002 := range z.Moves {
+				bts, err = z.Moves[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MovesReply) Msgsize() (s int) {
+	s = 1 + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.Placements {
+		s += z.Placements[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Moves {
+		s += z.Moves[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z MovesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Placements"
+	o = append(o, 0x81, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendInt(o, z.Placements)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MovesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Placements":
+			z.Placements, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placements")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MovesRequest) Msgsize() (s int) {
+	s = 1 + 11 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z None) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 0
@@ -3427,24 +4187,10 @@ func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x83, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
-		// map header, size 2
-		// string "Record"
-		o = append(o, 0x82, 0xa6, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64)
-		o, err = z.Results[za0001].Record.MarshalMsg(o)
+		o, err = z.Results[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Record")
+			err = msgp.WrapError(err, "Results", za0001)
 			return
-		}
-		// string "Outcome"
-		o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65)
-		if z.Results[za0001].Outcome == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Results[za0001].Outcome.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Results", za0001, "Outcome")
-				return
-			}
 		}
 	}
 	// string "Through"
@@ -3495,75 +4241,31 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Results = make([]Result, zb0002)
 			}
 			for za0001 := range z.Results {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Results[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Results", za0001)
 					return
 				}
-				if zb0003 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Results", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Record":
-						bts, err = z.Results[za0001].Record.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Results", za0001, "Record")
-							return
-						}
-					case "Outcome":
-						if msgp.IsNil(bts) {
-							bts, err = msgp.ReadNilBytes(bts)
-							if err != nil {
-								return
-							}
-							z.Results[za0001].Outcome = nil
-						} else {
-							if z.Results[za0001].Outcome == nil {
-								z.Results[za0001].Outcome = new(entry.Outcome)
-							}
-							bts, err = z.Results[za0001].Outcome.UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Results", za0001, "Outcome")
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Results", za0001)
-							return
-						}
-					}
-				}
 			}
 		case "Through":
 			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Through")
 					return
 				}
-				z.Through = entry.Position(zb0004)
+				z.Through = entry.Position(zb0003)
 			}
 		case "Stored":
 			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Stored")
 					return
 				}
-				z.Stored = entry.Position(zb0005)
+				z.Stored = entry.Position(zb0004)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -3581,12 +4283,7 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *OutcomesReply) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
-		s += 1 + 7 + z.Results[za0001].Record.Msgsize() + 8
-		if z.Results[za0001].Outcome == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Results[za0001].Outcome.Msgsize()
-		}
+		s += z.Results[za0001].Msgsize()
 	}
 	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	return
@@ -4877,23 +5574,48 @@ func (z *RestartsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Record"
-	o = append(o, 0x82, 0xa6, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64)
-	o, err = z.Record.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Moved == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Outcome"
-	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65)
-	if z.Outcome == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Outcome.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Record"
+		o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64)
+		o, err = z.Record.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
+			err = msgp.WrapError(err, "Record")
 			return
+		}
+		// string "Outcome"
+		o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65)
+		if z.Outcome == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Outcome.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcome")
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Moved"
+			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
+			for za0001 := range z.Moved {
+				o, err = z.Moved[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Moved", za0001)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -4944,6 +5666,29 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Moved":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moved")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Moved) >= int(zb0002) {
+				z.Moved = (z.Moved)[:zb0002]
+			} else {
+				z.Moved = make([]entry.Change, zb0002)
+			}
+			for za0001 := range z.Moved {
+				bts, err = z.Moved[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moved", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4963,6 +5708,10 @@ func (z *Result) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Outcome.Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Moved {
+		s += z.Moved[za0001].Msgsize()
 	}
 	return
 }
@@ -6098,8 +6847,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -6128,6 +6877,14 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Move == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 1
+		// string "Refusal"
+		o = append(o, 0x81, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c)
+		o = msgp.AppendString(o, z.Move.Refusal)
+	}
 	return
 }
 
@@ -6139,8 +6896,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -6255,6 +7012,51 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Move = nil
+	} else {
+		if z.Move == nil {
+			z.Move = new(MoveReply)
+		}
+		var field []byte
+		_ = field
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Move")
+			return
+		}
+		if zb0008 > za60609bdlimitMaps {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		for zb0008 > 0 {
+			zb0008--
+			field, bts, err = msgp.ReadMapKeyZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Move")
+				return
+			}
+			switch msgp.UnsafeString(field) {
+			case "Refusal":
+				z.Move.Refusal, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Move", "Refusal")
+					return
+				}
+			default:
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Move")
+					return
+				}
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -6273,14 +7075,19 @@ func (z *SubmitReply) Msgsize() (s int) {
 	for za0004 := range z.Admissions {
 		s += z.Admissions[za0004].Msgsize()
 	}
+	if z.Move == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.StringPrefixSize + len(z.Move.Refusal)
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
 	for za0001 := range z.Code {
@@ -6314,6 +7121,15 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Submissions[za0004].Replaces))
 		o = msgp.AppendBool(o, z.Submissions[za0004].Leased)
 	}
+	if z.Move == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Move.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Move")
+			return
+		}
+	}
 	return
 }
 
@@ -6325,8 +7141,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -6462,6 +7278,22 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Move = nil
+	} else {
+		if z.Move == nil {
+			z.Move = new(MoveRequest)
+		}
+		bts, err = z.Move.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Move")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -6483,6 +7315,11 @@ func (z *SubmitRequest) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Submissions {
 		s += 1 + z.Submissions[za0004].Attempt.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	}
+	if z.Move == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Move.Msgsize()
 	}
 	return
 }

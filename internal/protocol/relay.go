@@ -27,7 +27,7 @@ var (
 	Sender = wire.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
 	// has witnessed, for ever; hosts answer too, for their own contracts.
-	Code = wire.Define[CodeRequest, CodeReply](36, "Code", host, gateway, operator)
+	Code = wire.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, operator)
 	// Restarts tells what the relay's own followers have said of their disks.
 	Restarts = wire.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
 )
@@ -41,13 +41,16 @@ type FollowRequest struct {
 	// Durable is where the host would start again after a power loss. Relays keep
 	// what a group needs from there on, even beyond their retention.
 	Durable entry.Position
+	// Placements is how many of the log's the caller has.
+	Placements int
 }
 
 // A FollowReply holds all the group's entries after the request's After, up to Mark.
 type FollowReply struct {
-	Entries []*entry.Entry
-	Mark    entry.Position // never below After; below Last if the reply was full
-	Last    entry.Position // the end of the relay's log
+	Entries    []*entry.Entry
+	Mark       entry.Position    // never below After; below Last if the reply was full
+	Last       entry.Position    // the end of the relay's log
+	Placements []entry.Placement // those that the caller lacks, up to Last at least
 }
 
 // A TailRequest asks for the batches after a Seq.

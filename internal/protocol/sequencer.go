@@ -22,11 +22,12 @@ var (
 
 // A Head is the end of the log.
 type Head struct {
-	Seq      uint64
-	Position entry.Position
-	Block    uint64         // the open block
-	Time     uint64         // its time
-	Sealed   entry.Position // the last position of the block before it
+	Seq        uint64
+	Position   entry.Position
+	Block      uint64         // the open block
+	Time       uint64         // its time
+	Sealed     entry.Position // the last position of the block before it
+	Placements int            // how many the log holds
 }
 
 // A SubmitRequest is applied in the order of its fields. An empty one says that the gateway lives.
@@ -36,6 +37,7 @@ type SubmitRequest struct {
 	Settled     []entry.Settlement
 	Leases      []LeaseRequest
 	Submissions []Submission
+	Move        *MoveRequest // comes alone, and not from a gateway
 }
 
 // A Submission asks for a position.
@@ -60,6 +62,7 @@ type SubmitReply struct {
 	Gateways   []string // those heard from lately, sorted
 	Leases     []LeaseReply
 	Admissions []Admission
+	Move       *MoveReply
 }
 
 // A LeaseReply says who holds the keys now.

@@ -12,7 +12,7 @@ import (
 
 func TestActivityCoversTheLastTenSealedBlocks(t *testing.T) {
 	r := &Relay{recent: newRecent()}
-	r.recent.restart(protocol.Head{})
+	r.recent.restart(protocol.Head{}, nil)
 	pool := entry.Key{Address: common.Address{1}}
 	code := entry.Key{Address: pool.Address, Kind: entry.Code}
 	for block := uint64(1); block <= 30; block++ { // one entry in each; the even ones are swaps

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/database"
 	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/wire"
 )
@@ -31,8 +31,8 @@ func (r *Relay) path(suffix string) string { return r.env.FS.PathJoin(r.env.Dir,
 // open opens the archive, or an empty one in place of a damaged one. The channel reports later damage.
 func (r *Relay) open() (<-chan error, error) {
 	a, damage, err := r.openArchive()
-	if err != nil && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.ENOSPC) { // locked or full is not damaged
-		r.env.Log.Warn("the relay sets its damaged archive aside", "error", err)
+	if database.IsDamage(err) {
+		r.env.Log.Warn("the relay sets its damaged archive aside", "error", err.Error())
 		if err = r.setAside(); err == nil {
 			a, damage, err = r.openArchive()
 		}
@@ -44,7 +44,7 @@ func (r *Relay) open() (<-chan error, error) {
 	defer r.disk.Unlock()
 	r.archive = a
 	r.durable.Store(a.Head().Seq)
-	r.recent.restart(a.Head())
+	r.recent.restart(a.Head(), a.Placements())
 	return damage, nil
 }
 

@@ -75,17 +75,17 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		p.failure = wire.Errorf(wire.NotReady, "the relay has stopped")
 	case p.After < m.before:
 	case len(list) > 0:
-		p.answer = &protocol.FollowReply{Entries: firstPage(list, archive.EntrySize), Mark: last, Last: last}
+		p.answer = &protocol.FollowReply{Entries: firstPage(list, archive.EntrySize), Mark: last}
 		if n := len(p.answer.Entries); n < len(list) {
 			p.answer.Mark = list[n].Position - 1
 		}
 	case p.Need != 0 && p.Need <= last:
-		p.answer = &protocol.FollowReply{Mark: max(p.After, last), Last: last}
+		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
 	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
 		waited >= stallTime && p.After > last:
 		p.failure = wire.Errorf(wire.NotReady, "the relay is held up at position %d", last)
 	case waited >= longPoll || len(m.polls.idle[p.Group]) >= maxGroupPolls:
-		p.answer = &protocol.FollowReply{Mark: max(p.After, last), Last: last}
+		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
 	case p.Need != 0:
 		m.polls.woken = append(m.polls.woken, p)
 		return false
@@ -93,7 +93,15 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		m.polls.idle[p.Group] = append(m.polls.idle[p.Group], p)
 		return false
 	}
+	if p.answer != nil {
+		m.complete(p.answer, p.FollowRequest)
+	}
 	return true
+}
+
+// complete adds what a reply says of the log's end. The lock is held.
+func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowRequest) {
+	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
 }
 
 func (p *poll) finish() {

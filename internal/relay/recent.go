@@ -26,19 +26,20 @@ const (
 
 // recent is the end of the log, in memory: all that is unwritten, and a little more.
 type recent struct {
-	mu      sync.Mutex
-	head    protocol.Head
-	grewAt  time.Time
-	batches queue                          // consecutive, up to the head
-	before  entry.Position                 // the last position that is not in memory
-	groups  map[entry.Group][]*entry.Entry // the entries of batches
-	written uint64                         // the archive's Seq
-	backlog int                            // unwritten bytes
-	ahead   queue                          // consecutive, after a gap
-	closed  bool
-	changed chan struct{} // if not nil, closed when the head or written moves
-	polls   polls
-	reports reports
+	mu         sync.Mutex
+	head       protocol.Head
+	grewAt     time.Time
+	placements []entry.Placement              // all of the log's
+	batches    queue                          // consecutive, up to the head
+	before     entry.Position                 // the last position that is not in memory
+	groups     map[entry.Group][]*entry.Entry // the entries of batches
+	written    uint64                         // the archive's Seq
+	backlog    int                            // unwritten bytes
+	ahead      queue                          // consecutive, after a gap
+	closed     bool
+	changed    chan struct{} // if not nil, closed when the head or written moves
+	polls      polls
+	reports    reports
 
 	hurry chan struct{} // asks for a write
 	gap   chan struct{} // asks for the batches before ahead
@@ -70,11 +71,11 @@ func newRecent() *recent {
 }
 
 // restart forgets the batches in memory, and goes on from a new archive's head.
-func (m *recent) restart(head protocol.Head) {
+func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
-	m.batches, m.groups = queue{}, map[entry.Group][]*entry.Entry{}
+	m.batches, m.groups, m.placements = queue{}, map[entry.Group][]*entry.Entry{}, slices.Clip(placements)
 	m.polls.wakeAll()
 	m.closeGap()
 	m.announce()
@@ -133,6 +134,9 @@ func (m *recent) grow(b *entry.Batch) {
 		for _, g := range e.Groups {
 			m.groups[g] = append(m.groups[g], e)
 			m.polls.wake(g)
+		}
+		if p, ok := e.Placement(); ok {
+			m.placements = append(m.placements, p)
 		}
 	}
 }

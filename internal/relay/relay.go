@@ -90,7 +90,7 @@ func (r *Relay) run(ctx context.Context, damage <-chan error) error {
 		if ctx.Err() != nil {
 			return r.close(true)
 		}
-		r.env.Log.Warn("the relay replaces its archive", "why", why)
+		r.env.Log.Warn("the relay replaces its archive", "why", why.Error())
 		r.durable.Store(0)
 		_ = r.close(false) // it is given up anyway
 		replace := r.setAside

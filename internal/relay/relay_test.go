@@ -186,6 +186,7 @@ func TestARelayFillsItselfAfterLosingItsDisk(t *testing.T) {
 	for loss, lose := range map[string]func(*rig, string){
 		"emptied": func(r *rig, name string) { r.SetFS(name, vfs.NewMem()) },
 		"tables":  func(r *rig, name string) { r.scribble(name, ".sst") },
+		"entries": func(r *rig, name string) { r.scribble(name, ".blob") },
 		"catalog": func(r *rig, name string) { r.scribble(name, "MANIFEST") },
 	} {
 		t.Run(loss, func(t *testing.T) {

@@ -44,7 +44,11 @@ func (r *Relay) serve() {
 func (r *Relay) followOld(p *poll) {
 	p.reply(read(r, func(v *archive.View) (*protocol.FollowReply, error) {
 		entries, mark, err := v.Follow(p.Group, p.After)
-		return &protocol.FollowReply{Entries: entries, Mark: mark, Last: r.recent.end().Position}, err
+		reply := &protocol.FollowReply{Entries: entries, Mark: mark}
+		r.recent.mu.Lock()
+		defer r.recent.mu.Unlock()
+		r.recent.complete(reply, p.FollowRequest)
+		return reply, err
 	}))
 }
 

@@ -99,3 +99,8 @@ func (g *Graph) Forget() {
 		clear(g.anchored)
 	}
 }
+
+// Passed reports whether all the group's entries up to p have gone to the store.
+func (g *Graph) Passed(p entry.Position) bool {
+	return p <= g.mark && (len(g.own) == 0 || g.own[0].Entry.Position > p)
+}

@@ -45,6 +45,7 @@ type applier struct {
 	tasks     chan task
 	snapshots chan snapshot
 	saving    atomic.Bool
+	moving    atomic.Bool // a move is under way
 
 	machine    *order.Machine
 	snapshotAt time.Time
@@ -101,6 +102,7 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	}
 	batch, replies := a.machine.Apply(proposal)
 	a.relay.Append(batch)
+	a.moving.Store(a.machine.Moving())
 	if r != nil {
 		for i, call := range r.submits {
 			call.reply(replies[i], nil)

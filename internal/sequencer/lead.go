@@ -127,15 +127,20 @@ func (in *inbox) fail(r *round, err error) {
 
 func (s *sequencer) serveClients() {
 	protocol.Submit.HandleInline(s.env.Server, func(_ context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
-		call, in := submit{request, request.Msgsize(), reply}, &s.inbox
-		if call.bytes > requestBytes {
-			reply(nil, wire.Errorf(wire.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
-		} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
-			reply(nil, err)
-		}
+		s.submit(request, reply)
 	})
 	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
+}
+
+// submit calls reply once the request is saved and applied.
+func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+	call, in := submit{request, request.Msgsize(), reply}, &s.inbox
+	if call.bytes > requestBytes {
+		reply(nil, wire.Errorf(wire.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
+	} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
+		reply(nil, err)
+	}
 }
 
 // serveRead answers a method from a state that holds all that was saved before the call.

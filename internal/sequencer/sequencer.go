@@ -85,9 +85,10 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	}
 	s.applier = newApplier(s, embedded, c)
 	s.serveClients()
+	s.serveMoves()
 	s.servePeers()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, embedded.Wait} {
 		workers.Go(work)
 	}
 	return workers.Wait()

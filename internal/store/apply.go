@@ -124,16 +124,20 @@ func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
 	if err != nil {
 		return err
 	}
+	moved, err := s.fillBefore(r.Moved)
+	if err != nil {
+		return err
+	}
+	packed := protocol.Result{Record: r.Record, Outcome: stored, Moved: moved}
 	if p > 0 {
-		if err := s.addToPack(batch, h.tally, protocol.Result{Record: r.Record, Outcome: stored}); err != nil {
+		if err := s.addToPack(batch, h.tally, packed); err != nil {
 			return err
 		}
 	}
-	if count(&h.tally, r); r.Outcome.Verdict == entry.Void {
-		return nil
-	}
-	for i := range r.Outcome.Changes {
-		c := &r.Outcome.Changes[i]
+	count(&h.tally, &packed)
+	changes := effects(&packed)
+	for i := range changes {
+		c := &changes[i]
 		k := w.writeOf(c)
 		if k.newest.value != c.Before {
 			s.contradicted(Contradiction{c.Key, c.Before, k.newest.value})
@@ -144,6 +148,30 @@ func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
 		}
 	}
 	return nil
+}
+
+// fillBefore completes a move's changes. The log does not know what this store had in their keys.
+func (s *Store) fillBefore(moved []entry.Change) ([]entry.Change, error) {
+	w := &s.scratch
+	moved = slices.Clone(moved)
+	for i := range moved {
+		var newest version
+		if j, ok := w.index[moved[i].Key]; ok {
+			newest = w.writes[j].newest
+		} else if _, err := s.lookup(newestKey(nil, &moved[i].Key), newest.decode); err != nil {
+			return nil, err
+		}
+		moved[i].Before = newest.value
+	}
+	return moved, nil
+}
+
+// effects returns what a result does to the state.
+func effects(r *protocol.Result) []entry.Change {
+	if r.Outcome.Verdict == entry.Void {
+		return r.Moved
+	}
+	return append(slices.Clip(r.Outcome.Changes), r.Moved...)
 }
 
 // extractCode stores an outcome's code, and returns it with hashes in place of the code.
@@ -177,8 +205,8 @@ func (s *Store) addToPack(batch *pebble.Batch, before protocol.Tally, r protocol
 	}
 	w.pack = appendItem(w.pack, r.Record.Position, w.value)
 	for i := range r.Outcome.Logs {
-		if address := r.Outcome.Logs[i].Address; !slices.Contains(w.unfiled, address) && s.owns(address) {
-			w.unfiled = append(w.unfiled, address)
+		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(w.unfiled, log.Address) {
+			w.unfiled = append(w.unfiled, log.Address)
 		}
 	}
 	if len(w.pack) >= packBytes {

@@ -186,11 +186,9 @@ func count(t *protocol.Tally, r *protocol.Result) {
 		t.Results++
 		t.Outcomes += r.Outcome.Digest
 	}
-	if r.Outcome.Verdict == entry.Void {
-		return
-	}
-	for i := range r.Outcome.Changes {
-		if c := &r.Outcome.Changes[i]; c.Before != c.After {
+	changes := effects(r)
+	for i := range changes {
+		if c := &changes[i]; c.Before != c.After {
 			t.State += Weight(&c.Key, &c.After) - Weight(&c.Key, &c.Before)
 		}
 	}

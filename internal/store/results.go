@@ -104,7 +104,7 @@ func (s *Store) Logs(request *protocol.LogsRequest) ([]protocol.Event, error) {
 // AppendEvents appends those of a result's events that Logs would return. It need not be stored.
 func (s *Store) AppendEvents(events []protocol.Event, r *protocol.Result, filter *protocol.Filter) []protocol.Event {
 	for i, log := range r.Outcome.Logs {
-		if matches(filter, &log) && s.owns(log.Address) {
+		if matches(filter, &log) && log.Group == s.group {
 			events = append(events, protocol.Event{Record: r.Record, Index: uint32(i), Log: log})
 		}
 	}

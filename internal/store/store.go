@@ -17,8 +17,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/database"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/wire"
 )
@@ -34,9 +34,8 @@ var (
 
 // Options may all be left out.
 type Options struct {
-	// Owns says whose events Logs returns: an outcome also has those of other
-	// groups' contracts. Without it, all are the group's own.
-	Owns func(common.Address) bool
+	// Group says whose events Logs returns: an outcome also has those of other groups' contracts.
+	Group entry.Group
 	// Contradicted is called by Apply.
 	Contradicted func(Contradiction)
 	Log          *slog.Logger
@@ -49,7 +48,7 @@ type Options struct {
 type Store struct {
 	db           *pebble.DB
 	contradicted func(Contradiction)
-	owns         func(common.Address) bool
+	group        entry.Group
 	head         atomic.Pointer[head]
 	durable      atomic.Uint64
 	broken       context.Context
@@ -66,12 +65,9 @@ type Store struct {
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
-	s := &Store{owns: options.Owns, contradicted: options.Contradicted}
+	s := &Store{group: options.Group, contradicted: options.Contradicted}
 	if s.contradicted == nil {
 		s.contradicted = func(Contradiction) {}
-	}
-	if s.owns == nil {
-		s.owns = func(common.Address) bool { return true }
 	}
 	s.broken, s.fail = context.WithCancelCause(context.Background())
 	db, err := pebble.Open(dir, tune(fs, options, func(err error) { s.corrupt(err) }))
@@ -325,7 +321,7 @@ func (s *Store) iterate(lower, upper []byte, visit func(*pebble.Iterator) error)
 
 // check breaks the store if err is a sign of damage.
 func (s *Store) check(err error) error {
-	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errMalformed)) {
+	if err != nil && (database.IsCorruption(err) || errors.Is(err, errMalformed)) {
 		return s.corrupt(err)
 	}
 	return err

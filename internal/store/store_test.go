@@ -30,7 +30,7 @@ func word(n uint64) common.Hash { return uint256.NewInt(n).Bytes32() }
 
 func open(t testing.TB, fs vfs.FS) *store.Store {
 	t.Helper()
-	s, err := store.Open(fs, "state", store.Options{CacheBytes: 2 << 20, Owns: func(a common.Address) bool { return a != foreign }})
+	s, err := store.Open(fs, "state", store.Options{CacheBytes: 2 << 20})
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
@@ -98,7 +98,7 @@ func (m *model) grow(n int) []protocol.Result {
 		}
 		if o.Verdict == entry.Committed && m.through > 0 {
 			own := m.key().Address
-			o.Logs = []entry.Log{{Address: foreign}, {Address: own, Topics: []common.Hash{word(m.Uint64N(2))}, Data: make([]byte, 1+m.IntN(9000))}}
+			o.Logs = []entry.Log{{Address: foreign, Group: 1}, {Address: own, Topics: []common.Hash{word(m.Uint64N(2))}, Data: make([]byte, 1+m.IntN(9000))}}
 		}
 		apply(state, o)
 		m.results = append(m.results, protocol.Result{Record: protocol.Record{Position: m.through}, Outcome: o})

@@ -170,6 +170,7 @@ func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
 	}
 	if reply.Head.Seq > c.news.Load().head.Seq {
 		c.news.Store(&news{reply.Head, reply.WallMs, time.Now(), reply.Gateways})
+		c.env.Network.NoteHead(&reply.Head)
 	}
 	c.firstTime.Do(func() { close(c.heard) })
 	for _, p := range parts {

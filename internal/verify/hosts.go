@@ -154,10 +154,20 @@ func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key
 func (a *auditor) facts() map[entry.Group][]fact {
 	facts := map[entry.Group][]fact{}
 	a.oracle.State(a.senders, func(key entry.Key, value common.Hash) {
-		g := a.net.Placement().GroupOf(key.Address)
+		g, _ := a.net.Placement().At(key.Address, a.Position)
 		facts[g] = append(facts[g], fact{key, value})
 	})
 	return facts
+}
+
+// inTransit reports whether a group that does not host an address may have some of its state.
+func (a *auditor) inTransit(g entry.Group, address common.Address) bool {
+	for r := range a.moving {
+		if host, _ := a.net.Placement().At(address, a.Position); r.Contains(address) && host != g {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *auditor) compareState(ctx context.Context) {
@@ -177,7 +187,7 @@ func (a *auditor) compareState(ctx context.Context) {
 				}
 				err := c.page.err
 				if err == nil {
-					err = compareHost(ctx, c.host, a.Position, want, differs)
+					err = a.compareHost(ctx, c.host, want, differs)
 				}
 				mu.Lock()
 				if err != nil {
@@ -194,16 +204,19 @@ func (a *auditor) compareState(ctx context.Context) {
 }
 
 // compareHost checks that a host has exactly the sorted facts, and the code that they name.
-func compareHost(ctx context.Context, host *network.Member, at entry.Position, want []fact, differs func(string, ...any)) error {
+func (a *auditor) compareHost(ctx context.Context, host *network.Member, want []fact, differs func(string, ...any)) error {
 	only := []*network.Member{host}
 	code := map[common.Hash]bool{}
 	for next := new(entry.Key); next != nil; {
-		page, err := ask(ctx, only, protocol.Scan, &protocol.ScanRequest{At: at, Start: *next})
+		page, err := ask(ctx, only, protocol.Scan, &protocol.ScanRequest{At: a.Position, Start: *next})
 		if err != nil {
 			return err
 		}
 		next = page.Next
 		for i, key := range page.Keys {
+			if a.inTransit(host.Group, key.Address) {
+				continue
+			}
 			for ; len(want) > 0 && compareKeys(want[0].key, key) < 0; want = want[1:] {
 				differs("lacks %v", want[0].key)
 			}

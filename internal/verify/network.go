@@ -60,6 +60,7 @@ type auditor struct {
 	cursors   map[entry.Group][]*cursor
 	unsettled map[entry.Position]entry.Settlement // what the log should come to say
 	senders   map[common.Address]struct{}
+	moving    map[entry.Range]bool // other groups than their hosts may have state there
 }
 
 // Network replays a running network's log from genesis, leaving out the void entries, and compares every
@@ -75,6 +76,7 @@ func Network(ctx context.Context, file *cluster.File, net *network.Network) (*Au
 	a := &auditor{
 		Audit: Audit{Position: head.Position}, net: net, oracle: New(file.ChainID),
 		cursors: map[entry.Group][]*cursor{}, unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{},
+		moving: map[entry.Range]bool{},
 	}
 	genesis := types.GenesisAlloc{}
 	for address, account := range file.Genesis {
@@ -196,6 +198,12 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 	}
 	a.Outcomes += len(outcomes)
 	a.unsettled[e.Position] = entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: first.Verdict, GasUsed: first.GasUsed}
+	if e.IsStep() {
+		if a.moving[e.Moves[0].Range] = true; e.Moves[0].Step == entry.End {
+			delete(a.moving, e.Moves[0].Range)
+		}
+		return
+	}
 	if first.Verdict == entry.Void {
 		a.Void++
 		return

@@ -27,6 +27,7 @@ const (
 	Pruned                      // the answer is older than the node's retention
 	Invalid                     // no node will accept this request
 	Denied                      // the caller's role may not make this call
+	Moved                       // another group has the answer: bring the placement up to date
 )
 
 // An Error is the only kind of error that crosses the wire.

@@ -1,0 +1,95 @@
+// Package database holds what the users of Pebble share: one that has no
+// write-ahead log, and that reports damage instead of ending the process.
+package database
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options returns options to be tuned further. damaged may be called from any goroutine.
+func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 blobGuard{disk, damaged},
+		Logger:             logger{log},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// The network's log is the write-ahead log.
+		DisableWAL:                  true,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       200,
+		MaxManifestFileSize:         4 << 20,
+		MaxOpenFiles:                4096,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					damaged(err)
+				}
+				log.Error("the database can't flush or compact", "error", err)
+			},
+		},
+	}
+	// The usual scheduler wakes ten times a second, in case the allowed number of
+	// compactions has changed. Here it is always one.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return o
+}
+
+var errBlob = errors.New("the blob file is damaged")
+
+// IsCorruption reports whether a read failed because of damage.
+func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) }
+
+// IsDamage tells damage to a folder that would not open from the troubles of a
+// machine, which pass. Pebble marks only some of the former.
+func IsDamage(err error) bool {
+	_, system := errors.AsType[syscall.Errno](err)
+	return err != nil && (!system || errors.Is(err, fs.ErrNotExist))
+}
+
+// A blobGuard finds a missing blob file or a damaged footer before Pebble does,
+// because version 2.1 panics on those instead of reporting them.
+type blobGuard struct {
+	vfs.FS
+	damaged func(error)
+}
+
+func (g blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, ".blob") {
+		if err := g.readFooter(name); pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+			g.damaged(err)
+			return nil, fmt.Errorf("%s: %w", name, errBlob) // not Pebble's own error, on which it would panic
+		}
+	}
+	return g.FS.Open(name, options...)
+}
+
+func (g blobGuard) readFooter(name string) error {
+	file, err := g.FS.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
+
+type logger struct{ log *slog.Logger }
+
+func (l logger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,99 @@
+package entry
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+//msgp:tuple Range Move Placement
+
+// A Range is the addresses from First to Last, both included.
+type Range struct {
+	First, Last common.Address
+}
+
+// Contains reports whether the address is in the range.
+func (r Range) Contains(a common.Address) bool { return r.First.Cmp(a) <= 0 && a.Cmp(r.Last) <= 0 }
+
+// Overlaps reports whether an address is in both ranges.
+func (r Range) Overlaps(other Range) bool { return r.Contains(other.First) || other.Contains(r.First) }
+
+func (r Range) String() string {
+	if r.First == r.Last {
+		return r.First.Hex()
+	}
+	return r.First.Hex() + ".." + r.Last.Hex()
+}
+
+// A Placement says that a group hosts a range from a position on.
+type Placement struct {
+	Range Range
+	Group Group
+	Since Position
+}
+
+// A Step is an entry's part in a move.
+//
+// State moves through the log, so a move needs no recovery of its own. From
+// Begin to Switch the old groups still host the range, while the new one builds
+// a copy from two kinds of entry: transactions that write there, and Copy steps.
+// It applies both in log order, so the copy is exact at the Switch.
+type Step uint8
+
+const (
+	Begin Step = iota + 1
+	// Mirror marks a transaction that may write in the range: the new group takes part, and keeps those writes.
+	Mirror
+	// Copy claims some keys of the range, and the new group keeps their values.
+	Copy
+	// Switch makes the new group the range's host.
+	Switch
+	// Drop has its participant set some keys to zero that it does not host.
+	Drop
+	// End says that only its hosts have any of the range's state.
+	End
+)
+
+// A Move says what an entry does towards moving a range to a group.
+type Move struct {
+	Range Range
+	To    Group
+	Step  Step
+	Keys  []Key // to Drop
+}
+
+// IsStep reports whether the entry holds no transaction, but only a step of a
+// move. Such an entry is void, which hides it from clients.
+func (e *Entry) IsStep() bool { return len(e.Moves) > 0 && e.Moves[0].Step != Mirror }
+
+// Placement returns what the entry changes in the placement, if anything.
+func (e *Entry) Placement() (Placement, bool) {
+	if len(e.Moves) == 0 || e.Moves[0].Step != Switch {
+		return Placement{}, false
+	}
+	return Placement{e.Moves[0].Range, e.Moves[0].To, e.Position}, true
+}
+
+// Keep returns what group g stores of the entry's outcome: its own part, and
+// the values that a move gives to keys that it does not host. Those have no Before.
+func (e *Entry) Keep(o *Outcome, g Group) (kept *Outcome, moved []Change) {
+	kept = o.Keep(g)
+	for _, m := range e.Moves {
+		for _, k := range m.Keys {
+			moved = append(moved, Change{Key: k, Group: g})
+		}
+		if m.To != g {
+			continue
+		}
+		for _, c := range o.Changes {
+			if c.Group != g && m.Range.Contains(c.Key.Address) && (m.Step == Copy || c.Before != c.After) {
+				moved = append(moved, Change{Key: c.Key, Group: g, After: c.After})
+			}
+		}
+	}
+	if slices.ContainsFunc(moved, func(c Change) bool { return c.Key.Kind == Code }) {
+		kept.Code = o.Code
+	}
+	return kept, moved
+}

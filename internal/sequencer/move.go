@@ -1,0 +1,33 @@
+package sequencer
+
+import (
+	"context"
+
+	"weft.dev/weft/internal/mover"
+	"weft.dev/weft/internal/order"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+func (s *sequencer) serveMoves() {
+	serveRead(s, protocol.Moves, (*order.Machine).Moves)
+	protocol.Move.HandleInline(s.env.Server, func(_ context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
+		if !request.Cancel && len(s.env.Network.Hosts(request.To)) == 0 {
+			reply(nil, wire.Errorf(wire.Invalid, "there is no group %d", request.To))
+			return
+		}
+		s.submit(&protocol.SubmitRequest{Move: request}, func(applied *protocol.SubmitReply, err error) {
+			if err != nil {
+				reply(nil, err)
+			} else {
+				reply(applied.Move, nil)
+			}
+		})
+	})
+}
+
+// driveMoves has the leader see each move to its end, whatever becomes of the operator who began it.
+func (s *sequencer) driveMoves() error {
+	mover.Run(s.ctx, s.env.Network, s.env.Log, func() bool { return s.leads.Load() && s.applier.moving.Load() })
+	return nil
+}
