@@ -59,6 +59,11 @@ func (s *stage) round(r *rand.Rand, wanted []string) {
 		scripts[pick(r, scriptNames)](s, r)
 		return
 	}
+	s.disturb(r, mishapNames, troubleNames)
+}
+
+// disturb lets some of the mishaps and troubles happen, each within half a second.
+func (s *stage) disturb(r *rand.Rand, mishapNames, troubleNames []string) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	start := func(do func(*rand.Rand)) {

@@ -108,7 +108,7 @@ func (c *checker) checkLogs(call *record.Call) error {
 		return err
 	}
 	if len(filter.Address) > 0 {
-		c.checkAnswered(call, c.groupsOf(filter.Address))
+		c.checkAnswered(call, c.groupsOf(filter.Address, 0, c.Through))
 	}
 	if !call.Found() {
 		return nil

@@ -6,14 +6,17 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/record"
 	"weft.dev/weft/internal/verify"
 )
 
-func (c *checker) groupsOf(accounts []common.Address) (set groups) {
+// groupsOf returns those that hosted the accounts from one position to another.
+func (c *checker) groupsOf(accounts []common.Address, first, last uint64) (set groups) {
 	for _, address := range accounts {
-		set.bits.SetBit(&set.bits, int(placement.ByHash(address, c.Groups)), 1)
+		for _, g := range c.placement.Between(address, entry.Position(first), entry.Position(last)) {
+			set.bits.SetBit(&set.bits, int(g), 1)
+		}
 	}
 	return set
 }
@@ -35,7 +38,7 @@ func (c *checker) foresee(f record.Fault, block verify.Block) {
 	for _, t := range c.executed {
 		if t.msg != nil && t.first < f.End && t.confirmed() > f.End {
 			_, _ = c.Oracle.Call(*t.msg, block) // a revert has a call tree too
-			foreseen := c.groupsOf(c.Oracle.Touched())
+			foreseen := c.groupsOf(c.Oracle.Touched(), uint64(t.receipt.Position), uint64(t.receipt.Position))
 			t.foreseen.bits.Or(&t.foreseen.bits, &foreseen.bits)
 		}
 	}

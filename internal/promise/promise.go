@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/record"
 	"weft.dev/weft/internal/verify"
 )
@@ -88,11 +89,12 @@ func (r *Report) Broken() (broken []Promise) {
 type checker struct {
 	*record.Record
 	Report
-	signer   types.Signer
-	txs      map[common.Hash]*tx
-	sent     []*tx // in the order of their first call's end
-	executed []*tx // by position
-	clock    clock
+	signer    types.Signer
+	placement *placement.Map
+	txs       map[common.Hash]*tx
+	sent      []*tx // in the order of their first call's end
+	executed  []*tx // by position
+	clock     clock
 }
 
 // Check judges a record. An error means that it is malformed.
@@ -101,6 +103,7 @@ func Check(r *record.Record) (*Report, error) {
 	if r.Groups < 1 {
 		return nil, fmt.Errorf("a record of %d groups", r.Groups)
 	}
+	c.placement = placement.New(r.Groups).With(r.Placements...)
 	if err := c.collect(); err != nil {
 		return nil, err
 	}

@@ -126,7 +126,7 @@ func (c *checker) try(r *read, block verify.Block, next uint64) bool {
 	if r.got != "" && r.got != want && r.last >= next {
 		return false
 	}
-	c.checkAnswered(r.Call, c.groupsOf(accounts))
+	c.checkAnswered(r.Call, c.groupsOf(accounts, r.first, r.last))
 	if r.got != "" {
 		c.expectOf(r.Call, P3, r.got == want, "%.200s fits no position from %d to %d; at the last it is %.200s", r.got, r.first, r.last, want)
 	}
@@ -145,7 +145,7 @@ func (c *checker) apply(t *tx, block verify.Block) {
 		c.expectOf(t.receipts[0], P2, false, "%v could not have run at position %d: %v", t, r.Position, err)
 		return
 	}
-	t.touched = c.groupsOf(c.Oracle.Touched())
+	t.touched = c.groupsOf(c.Oracle.Touched(), uint64(r.Position), uint64(r.Position))
 	const differs = "at position %d the receipt says %v; the replay %v"
 	c.expectOf(t.receipts[0], P2, got == want, differs, r.Position, got, want)
 	if t.isCycle() {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/entry"
 )
 
 // A Time is in microseconds of Unix time, but follows the recorder's monotonic clock.
@@ -32,6 +34,8 @@ func (t Time) String() string { return time.UnixMicro(int64(t)).Format("15:04:05
 type Record struct {
 	ChainID uint64 `json:"chainId"`
 	Groups  int    `json:"groups"`
+	// Placements are the log's, if contracts were moved.
+	Placements []entry.Placement `json:"placements,omitempty"`
 	// Funded is what the record's accounts had been given before it began.
 	Funded types.GenesisAlloc `json:"funded"`
 	Faults []Fault            `json:"faults"`
