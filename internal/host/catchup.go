@@ -58,7 +58,7 @@ func (r *replica) worthApplying(p peer) bool {
 	if r.store.Count() == 0 && missing > 0 {
 		return false
 	}
-	return p.Oldest <= r.position()+1 && (missing < fewResults || missing*resultCostBytes < p.DiskBytes)
+	return p.Oldest <= r.position()+1 && (r.copied || missing < fewResults || missing*resultCostBytes < p.DiskBytes)
 }
 
 // copyFrom returns errCopied, or nil if no peer gives a snapshot. The old store

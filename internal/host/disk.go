@@ -27,7 +27,7 @@ func (h *host) path(folder string) string { return h.env.FS.PathJoin(h.env.Dir, 
 //
 // An empty disk becomes a store at the genesis, which is merely a very old one:
 // like any other, it answers only for the positions that it has.
-func (h *host) useStore(ctx context.Context) error {
+func (h *host) useStore(ctx context.Context, copied bool) error {
 	if err := h.move(copyFolder, StateFolder); err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (h *host) useStore(ctx context.Context) error {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
 	}
 	if err == nil {
-		err = (&replica{host: h, store: s}).run(ctx)
+		err = (&replica{host: h, store: s, copied: copied}).run(ctx)
 	}
 	if unsynced := s.Close(); unsynced != nil && s.Err() == nil {
 		h.env.Log.Warn("the store did not close cleanly", "error", unsynced)

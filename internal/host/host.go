@@ -10,6 +10,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/protocol"
@@ -40,14 +41,17 @@ func Run(ctx context.Context, env *node.Env) error {
 	defer cancel()
 	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
 
-	for {
-		switch err := h.useStore(ctx); {
+	for err := error(nil); ; {
+		switch err = h.useStore(ctx, errors.Is(err, errCopied)); {
 		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged):
 			if err := h.setAside(err); err != nil {
 				return err
 			}
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, syscall.ENOSPC):
+			env.SetNotReady("the disk is full: " + err.Error())
+			pause(ctx, watchEvery)
 		case !errors.Is(err, errCopied):
 			return err
 		}

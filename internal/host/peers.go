@@ -47,7 +47,11 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 			return nil, err
 		}
 	}
+	stored := r.position()
 	results, through, err := r.store.Results(request.After, request.Last, maxResultsBytes)
+	if request.Last == 0 && len(results) > 0 && through < stored {
+		r.lent.Store(true)
+	}
 	return &protocol.OutcomesReply{Results: results, Through: through, Stored: r.position()}, err
 }
 

@@ -64,6 +64,30 @@ func TestAnEmptyDiskIsRebuiltAfterTheLogIsGone(t *testing.T) {
 	r.Check()
 }
 
+// A slowDisk takes longer than the retention to finish a copy.
+type slowDisk struct{ vfs.FS }
+
+func (d slowDisk) Rename(from, to string) error {
+	if strings.HasSuffix(from, ".sst.part") {
+		time.Sleep(3 * shortRetention * time.Second)
+	}
+	return d.FS.Rename(from, to)
+}
+
+func TestACopyMayOutlastTheRetention(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	r.Stop(first)
+	r.SetFS(first, slowDisk{vfs.NewMem()})
+	r.StartHost(first)
+	r.Ready(first)
+	if copies := r.Metric(first, "weft_host_snapshots_copied_total"); copies != 1 {
+		t.Errorf("it copied %v snapshots", copies)
+	}
+	r.Check()
+}
+
 func TestAnOldDiskCatchesUpByResults(t *testing.T) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)

@@ -32,7 +32,9 @@ var (
 type replica struct {
 	*host
 	store    *store.Store
+	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
+	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 }
 
@@ -70,6 +72,7 @@ func (r *replica) advance(ctx context.Context) error {
 		if err := errors.Join(r.store.Err(), r.catchUp(ctx, peers)); err != nil {
 			return err
 		}
+		r.copied = false
 		if stranded && r.stranded(ctx) {
 			pause(ctx, watchEvery)
 			continue

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/snapshot"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	idleSyncRounds = 12
 
 	prunesPerRetention = 8
+	holdAfterUse       = 5 * time.Second
+	longestHold        = time.Hour
 
 	// A scrub reads a megabyte at each step, and then rests.
 	scrubStep = 250 * time.Millisecond
@@ -46,8 +49,17 @@ type milestone struct {
 func (r *replica) prune(ctx context.Context) error {
 	retention := r.env.Cluster.Retention()
 	milestones := r.oldMilestones()
-	for pause(ctx, max(retention/prunesPerRetention, storeEvery)) {
+	every := max(retention/prunesPerRetention, storeEvery)
+	var neededAt time.Time
+	for pause(ctx, every) {
 		milestones = append(milestones, milestone{r.position(), time.Now()})
+		// Whoever copies a snapshot needs all results since, even if that takes longer than the retention.
+		if r.lent.Swap(false) || snapshot.Offered(r.env) {
+			neededAt = time.Now()
+		}
+		if time.Since(neededAt) < holdAfterUse && time.Since(milestones[0].at) < retention+longestHold {
+			continue
+		}
 		var before entry.Position
 		for len(milestones) > 0 && time.Since(milestones[0].at) > retention {
 			before, milestones = milestones[0].position, milestones[1:]

@@ -75,6 +75,12 @@ func Serve(ctx context.Context, env *node.Env, checkpoint func(dir string) error
 	}
 }
 
+// Offered reports whether the node has a snapshot that someone may be copying.
+func Offered(env *node.Env) bool {
+	names, _ := env.FS.List(folder(env, "")) // there may be no folder yet
+	return len(names) > 0
+}
+
 // Withdraw removes the node's snapshots, because what they were taken of can't be trusted.
 func Withdraw(env *node.Env) error { return env.FS.RemoveAll(folder(env, "")) }
 
