@@ -31,6 +31,11 @@ func runCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return node.Run(cmd.Context(), clusterFile, name, dir, func(ctx context.Context, env *node.Env) error {
+				if env.Self.Role != cluster.Sequencer {
+					if err := env.AwaitLog(ctx); err != nil {
+						return err
+					}
+				}
 				return roles[env.Self.Role](ctx, env)
 			})
 		},

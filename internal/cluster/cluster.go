@@ -11,6 +11,10 @@ import (
 	"weft.dev/weft/internal/entry"
 )
 
+//go:generate go tool msgp -io=false -tests=false
+//msgp:ignore File Account
+//msgp:replace entry.Group with:uint16
+
 // A Role is what a node does. It is also in the node's certificate.
 type Role string
 
@@ -41,10 +45,13 @@ type File struct {
 	// Groups is how many groups share addresses by hash. It never changes.
 	Groups int `json:"groups"`
 	// RetentionSeconds is how long the log, receipts and old versions are kept at least.
-	RetentionSeconds int                        `json:"retentionSeconds"`
-	Limits           Limits                     `json:"limits,omitzero"`
-	Nodes            []Node                     `json:"nodes"`
-	Genesis          map[common.Address]Account `json:"genesis"`
+	RetentionSeconds int    `json:"retentionSeconds"`
+	Limits           Limits `json:"limits,omitzero"`
+	// Version counts the changes that "weft node" has made to Nodes. A node that
+	// learns of a higher one from the log uses that list instead.
+	Version uint64                     `json:"version,omitempty"`
+	Nodes   []Node                     `json:"nodes"`
+	Genesis map[common.Address]Account `json:"genesis"`
 }
 
 // An Account is an address's state at position 0.

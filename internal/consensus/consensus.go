@@ -94,6 +94,7 @@ type Node struct {
 	members  *protocol.Membership
 	out      Output
 	handed   protocol.LogEnd // the last record given out as Committed
+	changing protocol.LogEnd // the last change proposed here
 	election election
 	recovery recovery
 }
@@ -231,6 +232,7 @@ func (n *Node) Leading() bool {
 type Status struct {
 	Term    uint64
 	Leader  uint64 // 0 if none is known
+	Commit  uint64
 	Members *protocol.Membership
 	// Unheard are the voters that a recovering node still waits for.
 	Unheard []uint64
@@ -241,5 +243,5 @@ type Status struct {
 // Status returns the node's view.
 func (n *Node) Status() Status {
 	s := n.raft.BasicStatus()
-	return Status{Term: s.GetTerm(), Leader: s.Lead, Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done}
+	return Status{Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done}
 }

@@ -39,8 +39,11 @@ func (n *Node) Followers() []Follower {
 	return followers
 }
 
-// ProposeChange is Propose for a record that also adds, promotes or removes a member.
+// ProposeChange is Propose for a record that also adds, promotes or removes a member; or none, if id is 0.
 func (n *Node) ProposeChange(change pb.ConfChangeType, id uint64, data []byte) (protocol.LogEnd, error) {
+	if s := n.raft.BasicStatus(); n.changing.Term == s.GetTerm() && n.changing.Index > s.Applied {
+		return protocol.LogEnd{}, ErrChanging
+	}
 	if !n.Leading() || n.raft.ProposeConfChange(&pb.ConfChange{Type: &change, NodeId: &id, Context: data}) != nil {
 		return protocol.LogEnd{}, ErrNotLeading
 	}
@@ -50,6 +53,7 @@ func (n *Node) ProposeChange(change pb.ConfChangeType, id uint64, data []byte) (
 	if entries[0].GetType() != pb.EntryConfChange { // the library has blanked it
 		return protocol.LogEnd{}, ErrChanging
 	}
+	n.changing = end
 	return end, nil
 }
 

@@ -49,6 +49,7 @@ type Network struct {
 	placement atomic.Pointer[placement.Map]
 	leader    atomic.Pointer[Member]
 	heads     heads
+	log       atomic.Uint64
 }
 
 type directory struct {
@@ -78,6 +79,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, Peer: wire.NewPeer(node.Name, node.Addr, n.tls)}
+			m.Peer.Log = &n.log
 		}
 		d.all, d.byName[node.Name] = append(d.all, m), m
 		d.roles[node.Role] = append(d.roles[node.Role], m)
@@ -98,6 +100,9 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		}
 	}
 }
+
+// SetLog names the log that this node follows, so that those who follow another refuse its calls.
+func (n *Network) SetLog(log uint64) { n.log.Store(log) }
 
 // rankOf returns a node's number among its like, and its zone.
 func (d *directory) rankOf(name string) (int, string) {

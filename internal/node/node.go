@@ -24,15 +24,17 @@ import (
 // that adds its handlers to Server and returns when the context ends or it cannot go on.
 type Env struct {
 	Self    cluster.Node
-	Cluster *cluster.File
-	FS      vfs.FS // the one seam for the disk
-	Dir     string // the node's own folder, in FS
+	Cluster *cluster.File // as at the start: Network has the current list of nodes
+	FS      vfs.FS        // the one seam for the disk
+	Dir     string        // the node's own folder, in FS
 	Server  *wire.Server
 	Network *network.Network
 	Log     *slog.Logger
 	Metrics promauto.Factory // names start with weft_
 
 	clockError func() time.Duration
+	roster     rosterKeeper
+	trouble    atomic.Pointer[error] // overrides state
 	state      atomic.Pointer[string]
 	mu         sync.Mutex
 	progress   float64
@@ -55,6 +57,9 @@ func (e *Env) SetNotReady(why string) { e.state.Store(&why) }
 
 // NotReady returns the reason given last, or nothing if the node is ready.
 func (e *Env) NotReady() string {
+	if err := e.trouble.Load(); err != nil {
+		return (*err).Error()
+	}
 	if why := e.state.Load(); why != nil {
 		return *why
 	}

@@ -121,15 +121,44 @@ func Serve(ctx context.Context, c Config, role Role) error {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer cancel()
-	serving.Go(func() { env.Server.Serve(ctx, peers, identity) })
 	serving.Go(func() { serveOps(ctx, ops, env, registry) })
 
 	c.Log.Info("starting", "name", c.Self.Name, "addr", c.Self.Addr, "ops", c.Self.Ops, "dir", c.Dir)
-	if err := role(ctx, env); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+	err = env.play(ctx, role, func(ctx context.Context) { env.Server.Serve(ctx, peers, identity) })
+	if errors.Is(err, errRemoved) {
+		// To exit would look like a crash, and have the node started again.
+		c.Log.Warn(err.Error())
+		env.trouble.Store(&errRemoved)
+		<-ctx.Done()
+	} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return fmt.Errorf("%s: %w", c.Self.Name, err)
 	}
 	c.Log.Info("stopped")
 	return nil
+}
+
+// play runs the role and its server for as long as the node is on the roster.
+func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) error {
+	roster, err := e.openLabel()
+	if err != nil {
+		return err
+	}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	member, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	e.roster.stop, e.roster.current.Version = stop, e.Cluster.Version
+	e.useRoster(roster)
+	serveRoster(e)
+	helpers.Go(func() { serve(member) })
+	helpers.Go(func() { e.watchRoster(member) })
+	if member.Err() == nil {
+		err = role(member, e)
+	}
+	if member.Err() != nil && ctx.Err() == nil {
+		return context.Cause(member)
+	}
+	return err
 }
 
 // makeFolder makes a folder that outlasts a loss of power.
@@ -141,7 +170,11 @@ func makeFolder(fs vfs.FS, dir string) error {
 	if err := errors.Join(makeFolder(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
-	folder, err := fs.OpenDir(parent)
+	return syncFolder(fs, parent)
+}
+
+func syncFolder(fs vfs.FS, dir string) error {
+	folder, err := fs.OpenDir(dir)
 	if err != nil {
 		return err
 	}

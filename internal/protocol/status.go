@@ -7,10 +7,10 @@ import (
 	"weft.dev/weft/internal/wire"
 )
 
-// These calls only describe the network to people. Nothing else depends on their answers.
+// These calls only describe the network to people. No transaction depends on their answers.
 var (
 	// Health is answered by every node, at once, ready or not.
-	Health = wire.Define[None, HealthReply](110, "Health", gateway, operator)
+	Health = wire.Define[None, HealthReply](110, "Health", sequencer, gateway, operator)
 	// Activity has a relay sum up the last second of its log.
 	Activity = wire.Define[ActivityRequest, ActivityReply](111, "Activity", gateway, operator)
 	// Timeline asks a gateway where the time went for a transaction that it handled lately.

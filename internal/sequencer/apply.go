@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -33,9 +35,16 @@ type task struct {
 
 // A snapshot is the state after a record, not yet encoded.
 type snapshot struct {
-	after  consensus.Record
-	seq    uint64
-	encode func() []byte
+	after   consensus.Record
+	seq     uint64
+	machine func() []byte
+	roster  protocol.Roster
+}
+
+func (s *snapshot) encode() []byte {
+	machine := s.machine()
+	data, _ := s.roster.MarshalMsg(machine) // it was decoded from the same form
+	return binary.BigEndian.AppendUint64(data, uint64(len(machine)))
 }
 
 type applier struct {
@@ -48,6 +57,7 @@ type applier struct {
 	moving    atomic.Bool // a move is under way
 
 	machine    *order.Machine
+	roster     protocol.Roster
 	snapshotAt time.Time
 	bytes      int // applied since then
 }
@@ -77,7 +87,10 @@ func (a *applier) do(t task) error {
 		}
 	case t.record.Kind == consensus.Restored:
 		return a.restore(t.record.Data)
-	case len(t.record.Data) > 0:
+	case len(t.record.Data) == 0:
+	case t.record.Kind == consensus.Changed:
+		return a.applyRoster(t.record.Data)
+	default:
 		return a.apply(t.record, t.round)
 	}
 	return nil
@@ -89,8 +102,25 @@ func (a *applier) restore(data []byte) (err error) {
 		a.machine = order.New(a.s.env.Cluster)
 		return nil
 	}
-	a.machine, err = order.Restore(a.s.env.Cluster, data)
-	return err
+	// A snapshot is the machine, the roster, and where that begins.
+	end := len(data) - 8
+	if end < 0 || binary.BigEndian.Uint64(data[end:]) > uint64(end) {
+		return errors.New("the snapshot has no roster")
+	}
+	split := binary.BigEndian.Uint64(data[end:])
+	if a.machine, err = order.Restore(a.s.env.Cluster, data[:split]); err != nil {
+		return err
+	}
+	return a.applyRoster(data[split:end])
+}
+
+func (a *applier) applyRoster(data []byte) error {
+	var roster protocol.Roster
+	if _, err := roster.UnmarshalMsg(data); err != nil {
+		return err
+	}
+	a.roster = roster
+	return a.s.env.Learn(&roster)
 }
 
 func (a *applier) apply(record consensus.Record, r *round) error {
@@ -123,7 +153,7 @@ func (a *applier) maybeSnapshot(after consensus.Record) {
 	if encode := a.machine.Snapshot(); encode != nil {
 		a.saving.Store(true)
 		a.snapshotAt, a.bytes, after.Data = time.Now(), 0, nil
-		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode}
+		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode, a.roster}
 	}
 }
 

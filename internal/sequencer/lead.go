@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -76,6 +77,12 @@ func (in *inbox) add(put func()) error {
 	return nil
 }
 
+func (in *inbox) addRead(r read) {
+	if err := in.add(func() { in.reads = append(in.reads, r) }); err != nil {
+		r(nil, err)
+	}
+}
+
 func (in *inbox) takeRound() (r *round, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -146,21 +153,20 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 // serveRead answers a method from a state that holds all that was saved before the call.
 func serveRead[Request, Reply any](s *sequencer, method *wire.Method[Request, Reply], answer func(*order.Machine, *Request) *Reply) {
 	method.HandleInline(s.env.Server, func(_ context.Context, request *Request, reply func(*Reply, error)) {
-		call := func(m *order.Machine, err error) {
+		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err != nil {
 				reply(nil, err)
 			} else {
 				reply(answer(m, request), nil)
 			}
-		}
-		if err := s.inbox.add(func() { s.inbox.reads = append(s.inbox.reads, call) }); err != nil {
-			reply(nil, err)
-		}
+		})
 	})
 }
 
 // A leadership is what the loop keeps for one term as leader.
 type leadership struct {
+	open     bool     // it takes calls
+	checking bool     // the applier is being asked whether it may
 	rounds   []*round // uncommitted, oldest first
 	proposed time.Time
 	reads    []read // waiting for a quorum
@@ -170,8 +176,34 @@ type leadership struct {
 
 func (s *sequencer) stepUp() {
 	s.lead = &leadership{}
-	s.inbox.setOpen(true)
 	s.metrics.leader.Set(1)
+	s.prepare()
+}
+
+// prepare has a new leader take calls once it has applied all that came before,
+// and the log has a name. Until then, each tick tries again.
+func (s *sequencer) prepare() {
+	l := s.lead
+	if l.checking {
+		return
+	}
+	l.checking = true
+	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
+		named, seq := s.applier.roster.Log != 0, m.Head().Seq
+		s.post(func() {
+			switch l.checking = false; {
+			case s.lead != l:
+			case seq < s.relayedSeq:
+				s.lost = fmt.Sprintf("the Raft log ends at batch %d, but this node has relayed batch %d: every sequencer has lost "+
+					"saved transactions, and to go on would contradict them", seq, s.relayedSeq)
+			case !named:
+				_ = s.nameLog() // it fails while the last try is under way
+			default:
+				l.open = true
+				s.inbox.setOpen(true)
+			}
+		})
+	}}})
 }
 
 func (s *sequencer) stepDown() {
@@ -187,7 +219,7 @@ func (s *sequencer) stepDown() {
 	for _, read := range append(s.lead.reads, s.inbox.takeReads()...) {
 		read(nil, errNotLeader)
 	}
-	s.lead = nil
+	s.lead, s.lost = nil, ""
 }
 
 // propose puts the waiting requests, or a new block's start, in the log. It

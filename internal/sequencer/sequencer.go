@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,10 +50,12 @@ type sequencer struct {
 	leads   atomic.Bool // for the operator
 
 	// The rest belongs to the loop.
-	raft      *consensus.Node
-	status    consensus.Status
-	lead      *leadership // nil unless this node leads
-	transport transport
+	raft       *consensus.Node
+	status     consensus.Status
+	lead       *leadership // nil unless this node leads
+	transport  transport
+	relayedSeq uint64 // the end of the relay's log at the start
+	lost       string // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.
@@ -78,7 +81,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		return err
 	}
 	s := &sequencer{
-		env: env, ctx: ctx, log: log, raft: raft, metrics: newMetrics(env),
+		env: env, ctx: ctx, log: log, raft: raft, status: raft.Status(), metrics: newMetrics(env), relayedSeq: embedded.Durable(),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
@@ -87,6 +90,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveClients()
 	s.serveMoves()
 	s.servePeers()
+	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, embedded.Wait} {
 		workers.Go(work)
@@ -109,8 +113,7 @@ func (s *sequencer) loop() error {
 		case <-s.inbox.filled:
 		case <-alarm.C:
 		case <-ticker.C:
-			s.raft.Tick()
-			s.report()
+			s.tick()
 		case <-s.ctx.Done():
 			s.resign()
 			return nil
@@ -119,12 +122,24 @@ func (s *sequencer) loop() error {
 			(<-s.events)()
 		}
 		s.flush()
-		if s.lead != nil {
+		if s.lead != nil && s.lead.open {
 			alarm.Reset(s.propose(time.Now()))
 			s.confirm()
 			s.flush()
 		}
 	}
+}
+
+func (s *sequencer) tick() {
+	s.raft.Tick()
+	switch {
+	case s.lead == nil:
+	case s.lead.open:
+		s.promote()
+	default:
+		s.prepare()
+	}
+	s.report()
 }
 
 // flush passes on the work that Raft has for the others.
@@ -166,15 +181,17 @@ func (s *sequencer) report() {
 	s.metrics.term.Set(float64(s.status.Term))
 	s.leads.Store(s.lead != nil)
 	switch {
+	case s.lost != "":
+		s.env.SetNotReady(s.lost)
 	case len(s.status.Unheard) > 0:
 		var names []string
 		for _, id := range s.status.Unheard {
 			names = append(names, s.nameOf(id))
 		}
 		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
-	case !s.status.Recovered || len(s.applier.tasks) > maxBacklog/8:
+	case !s.status.Recovered || len(s.applier.tasks) > maxBacklog/8 || !slices.Contains(s.status.Members.Voters, s.raft.ID):
 		s.env.SetNotReady("catching up with the log")
-	case s.status.Leader == 0 || s.status.Leader == s.raft.ID && s.lead == nil:
+	case s.status.Leader == 0 || s.status.Leader == s.raft.ID && (s.lead == nil || !s.lead.open):
 		s.env.SetNotReady("no sequencer leads")
 	default:
 		s.env.SetReady()

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
@@ -27,6 +28,7 @@ const (
 // A Peer is another node. It connects when first called, and again after a failure.
 type Peer struct {
 	Name string
+	Log  *atomic.Uint64 // the caller's, if it has one: see Server.Log. Set it before the first call
 	addr string
 	tls  *tls.Config
 
@@ -41,6 +43,7 @@ type Peer struct {
 type link struct {
 	out    *outbox
 	nextID uint64
+	log    uint64 // as last told to the peer
 	open   map[uint64]func([]byte, error)
 	cancel context.CancelFunc
 	heard  atomic.Bool
@@ -90,6 +93,13 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 		go p.run(ctx, p.link)
 	}
 	l := p.link
+	if p.Log != nil && p.Log.Load() != l.log {
+		log := p.Log.Load()
+		if err := l.out.put(noReply, logMethod, text(binary.BigEndian.AppendUint64(nil, log))); err != nil {
+			return err
+		}
+		l.log = log
+	}
 	if done == nil {
 		return l.out.put(noReply, method, request)
 	}

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -20,6 +21,9 @@ type handler func(c *caller, id uint64, body []byte)
 // A Server answers calls. Handlers may be added while it runs; until then their
 // methods are NotReady. The zero value is ready for use.
 type Server struct {
+	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
+	Log atomic.Uint64
+
 	handlers    [256]atomic.Pointer[handler]
 	connections atomic.Int64
 }
@@ -59,6 +63,8 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	_ = readFrames(conn, func(id uint64, method byte, body []byte) { // callers come and go
 		if method == pingMethod {
 			c.reply(id, text(""), nil)
+		} else if method == logMethod && len(body) == 8 {
+			c.log.Store(binary.BigEndian.Uint64(body))
 		} else if h := s.handlers[method].Load(); h != nil {
 			(*h)(c, id, body)
 		} else {
@@ -86,6 +92,14 @@ type caller struct {
 	role   cluster.Role
 	out    *outbox
 	hangUp context.CancelFunc
+	log    atomic.Uint64
+}
+
+func (c *caller) checkLog(s *Server) error {
+	if theirs, ours := c.log.Load(), s.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
+		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)
+	}
+	return nil
 }
 
 func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {

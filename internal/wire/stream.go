@@ -21,7 +21,8 @@ const (
 	// Larger buffers are not kept, so that a quiet connection stays small.
 	keepBufferBytes = 256 << 10
 	pingMethod      = 0
-	noReply         = 0 // the id of a call that nobody waits for
+	logMethod       = 255 // its body names the log of the calls that follow
+	noReply         = 0   // the id of a call that nobody waits for
 )
 
 // Traffic counts the bytes of this process's frames.

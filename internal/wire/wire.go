@@ -28,6 +28,7 @@ const (
 	Invalid                     // no node will accept this request
 	Denied                      // the caller's role may not make this call
 	Moved                       // another group has the answer: bring the placement up to date
+	OtherLog                    // the two nodes follow different logs, so neither's data means anything to the other
 )
 
 // An Error is the only kind of error that crosses the wire.
@@ -96,7 +97,7 @@ func Decode(b []byte, body msgp.Unmarshaler) error {
 
 // Define declares a method that only the given roles may call.
 func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, name string, callers ...cluster.Role) *Method[Request, Reply] {
-	if id == pingMethod || methodNames[id] != "" {
+	if id == pingMethod || id == logMethod || methodNames[id] != "" {
 		panic(fmt.Sprintf("wire: method id %d of %s is taken", id, name))
 	}
 	methodNames[id] = name
@@ -164,12 +165,19 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 			c.reply(id, nil, Errorf(Denied, "a %s may not call %s", c.role, m.name))
 			return
 		}
+		if err := c.checkLog(s); err != nil {
+			c.reply(id, nil, err)
+			return
+		}
 		request := new(Request)
 		if err := Decode(body, any(request).(msgp.Unmarshaler)); err != nil {
 			c.reply(id, nil, Errorf(Invalid, "%s: malformed request: %v", m.name, err))
 			return
 		}
 		handle(c.ctx, request, func(reply *Reply, err error) {
+			if err == nil {
+				err = c.checkLog(s) // the server may have learned its log since
+			}
 			if id != noReply {
 				c.reply(id, any(reply).(msgp.Marshaler), err)
 			}

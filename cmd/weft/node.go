@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/devnet"
+	"weft.dev/weft/internal/membership"
+)
+
+func nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "List, add, remove and replace the nodes of a live network",
+		Long: "Change a live network's nodes through the log, and bring the cluster file up to date.\n" +
+			"On a dev network, addresses are chosen and processes started and stopped as well.",
+	}
+	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand())
+	return cmd
+}
+
+// editing gives a command the flags that name a network, and an editor of it.
+func editing(cmd *cobra.Command, run func(*membership.Editor, []string) error) *cobra.Command {
+	var target checkedNetwork
+	target.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		editor, err := membership.Open(cmd.Context(), cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)), cmd.OutOrStdout())
+		if err != nil {
+			return err
+		}
+		defer editor.Close()
+		return run(editor, args)
+	}
+	return cmd
+}
+
+func placeFlags(cmd *cobra.Command, n *cluster.Node) (machine *string) {
+	flags := cmd.Flags()
+	flags.StringVar(&n.Zone, "zone", "", "the machine's zone")
+	flags.StringVar(&n.Addr, "addr", "", "host:port for other nodes (default: the machine's next port)")
+	flags.StringVar(&n.Ops, "ops", "", "host:port for metrics and health (default: likewise)")
+	flags.StringVar(&n.RPC, "rpc", "", "a gateway's host:port for clients (default: likewise)")
+	return flags.String("machine", "", "the name or address of the machine that it will run on")
+}
+
+func forceFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("force", false, "drop a host even though no other of its group is caught up")
+}
+
+func nodeListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the nodes, as the log has them", Args: cobra.NoArgs}
+	return editing(cmd, func(e *membership.Editor, _ []string) error {
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tROLE\tZONE\tADDR\tOPS\tRPC")
+		for _, n := range e.File.Nodes {
+			role := string(n.Role)
+			if n.Role == cluster.Host {
+				role = fmt.Sprint("host of group ", n.Group)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, role, n.Zone, n.Addr, n.Ops, n.RPC)
+		}
+		return table.Flush()
+	})
+}
+
+func nodeAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add NAME... --role ROLE",
+		Short:   "Add nodes; hosts with the next group number make a new group",
+		Example: "  weft node add host-4-0 host-4-1 host-4-2 --role host --group 4\n  weft node add gateway-2 --role gateway --machine d1.example --cluster net/cluster.json",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	var like cluster.Node
+	machine := placeFlags(cmd, &like)
+	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host or gateway")
+	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
+	wait := cmd.Flags().Bool("wait", true, "wait until the nodes are ready")
+	return editing(cmd, func(e *membership.Editor, names []string) error {
+		if cmd.Flags().Changed("group") != (like.Role == cluster.Host) {
+			return errors.New("hosts, and only they, need --group")
+		}
+		var nodes []cluster.Node
+		for _, like.Name = range names {
+			nodes = append(nodes, like)
+		}
+		return e.Add(cmd.Context(), nodes, *machine, *wait)
+	})
+}
+
+func nodeRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove NAME", Short: "Remove a node, unless that would lose a quorum or a last copy", Args: cobra.ExactArgs(1)}
+	force := forceFlag(cmd)
+	return editing(cmd, func(e *membership.Editor, args []string) error { return e.Remove(cmd.Context(), args[0], *force) })
+}
+
+func nodeReplaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace OLD NEW",
+		Short: "Add a node like an old one, wait until it is ready, and remove the old one",
+		Long: "Add a node like an old one, wait until it is ready, and remove the old one.\n" +
+			"With the same name twice, a host, relay or gateway just gets other addresses.\n" +
+			"A node that has only lost its disk needs no command: start it again.",
+		Args: cobra.ExactArgs(2),
+	}
+	var heir cluster.Node
+	machine, force := placeFlags(cmd, &heir), forceFlag(cmd)
+	return editing(cmd, func(e *membership.Editor, args []string) error {
+		heir.Name = args[1]
+		return e.Replace(cmd.Context(), args[0], heir, *machine, *force)
+	})
+}

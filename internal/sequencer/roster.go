@@ -1,0 +1,231 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/health"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/order"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+const (
+	changeTimeout = 10 * time.Second
+	// A node that has not applied a record this long after the leader is not caught up.
+	catchUpTime = 200 * time.Millisecond
+	// A learner gets its vote once it is within this many records of the leader.
+	promoteWithin = 256
+)
+
+// Every change of the roster is a change of Raft's configuration, if only an
+// empty one, and its record holds the whole new roster.
+func (s *sequencer) proposeRoster(kind pb.ConfChangeType, id uint64, r *protocol.Roster) error {
+	data, err := r.MarshalMsg(nil)
+	if err == nil {
+		_, err = s.raft.ProposeChange(kind, id, data)
+	}
+	return err
+}
+
+// nameLog makes the first record of a new log, which sets it apart from any other.
+func (s *sequencer) nameLog() error {
+	r, _ := s.env.Roster()
+	r.Log = rand.Uint64() | 1
+	return s.proposeRoster(pb.ConfChangeUpdateNode, 0, &r)
+}
+
+// promote gives a vote to a learner that has caught up.
+func (s *sequencer) promote() {
+	if len(s.status.Members.Learners) == 0 {
+		return
+	}
+	for _, f := range s.raft.Followers() {
+		if !f.Voter && f.Live && f.Match+promoteWithin >= s.status.Commit {
+			_, _ = s.raft.ProposeChange(pb.ConfChangeAddNode, f.ID, nil) // the next tick tries again
+			return
+		}
+	}
+}
+
+func (s *sequencer) serveOperator() {
+	turn := make(chan struct{}, 1)
+	protocol.ChangeNodes.Handle(s.env.Server, func(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		defer cancel()
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+			return s.changeNodes(ctx, request)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+}
+
+// A view is the ordered state at a moment when this node led.
+type view struct {
+	roster protocol.Roster
+	head   protocol.Head
+}
+
+func (s *sequencer) look(ctx context.Context) (*view, error) {
+	return wire.Wait(ctx, func(done func(*view, error)) {
+		s.inbox.addRead(func(m *order.Machine, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			r, _ := s.env.Roster()
+			r.Retired = s.applier.roster.Retired
+			done(&view{r, m.Head()}, nil)
+		})
+	})
+}
+
+// onLoop runs f on the loop and waits for it.
+func onLoop[T any](ctx context.Context, s *sequencer, f func() (*T, error)) (*T, error) {
+	return wire.Wait(ctx, func(done func(*T, error)) { s.post(func() { done(f()) }) })
+}
+
+func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
+	before, err := onLoop(ctx, s, func() (*consensus.Status, error) { return new(s.status), nil })
+	if err != nil {
+		return nil, err
+	}
+	now, err := s.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c, err := plan(s.env.Cluster, now.roster, request)
+	if err == nil && c == nil {
+		return &now.roster, nil
+	}
+	if err == nil && c.leaving != nil {
+		err = s.checkLeaving(*c.leaving, now.head, before.Members.Voters, request.Force)
+	}
+	if err != nil {
+		return nil, wire.Errorf(wire.Invalid, "%v", err)
+	}
+	_, changed := s.env.Roster()
+	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
+		if s.status.Term != before.Term || s.status.Members != before.Members {
+			return nil, consensus.ErrChanging // what was checked no longer holds
+		}
+		if c.id == s.raft.ID {
+			s.raft.Resign() // the next leader removes this one
+			return nil, errNotLeader
+		}
+		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-changed:
+		return s.changeNodes(ctx, request) // which finds it in effect, unless another leader's won
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// A change is a new roster, and what it means to Raft.
+type change struct {
+	roster  protocol.Roster
+	leaving *cluster.Node
+	kind    pb.ConfChangeType
+	id      uint64
+}
+
+// plan returns nil if the request is in effect already.
+func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeRequest) (*change, error) {
+	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
+	nodes := slices.Clone(old.Nodes)
+	added := slices.DeleteFunc(slices.Clone(request.Add), func(n cluster.Node) bool { return slices.Contains(nodes, n) })
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Name == request.Remove }); i >= 0 && !slices.Contains(request.Add, nodes[i]) {
+		c.leaving, nodes = new(nodes[i]), slices.Delete(nodes, i, i+1)
+		if c.leaving.Role == cluster.Sequencer {
+			c.kind, c.id = pb.ConfChangeRemoveNode, idOf(c.leaving.Name)
+			c.roster.Retired = append(slices.Clip(old.Retired), c.leaving.Name)
+		}
+	} else if len(added) == 0 {
+		return nil, nil
+	}
+	for _, n := range added {
+		switch {
+		case slices.Contains(c.roster.Retired, n.Name):
+			return nil, fmt.Errorf("%s has been a sequencer's name, and two of one name could vote twice: choose another", n.Name)
+		case c.leaving != nil && n.Name == c.leaving.Name && (n.Role != c.leaving.Role || n.Group != c.leaving.Group):
+			return nil, fmt.Errorf("%s can't change its role or group: choose another name", n.Name)
+		case n.Role == cluster.Sequencer && c.id != 0:
+			return nil, errors.New("sequencers come and go one at a time")
+		case n.Role == cluster.Sequencer:
+			c.kind, c.id = pb.ConfChangeAddLearnerNode, idOf(n.Name)
+		}
+	}
+	next := *file
+	next.Nodes = append(nodes, added...)
+	c.roster.Version, c.roster.Nodes = old.Version+1, next.Nodes
+	if err := next.Validate(); err != nil {
+		return nil, fmt.Errorf("after that change, %w", err)
+	}
+	if c.leaving != nil && c.leaving.Role == cluster.Gateway && next.WithRole(cluster.Gateway) == nil {
+		return nil, fmt.Errorf("%s is the last gateway: add another first", c.leaving.Name)
+	}
+	if n := c.leaving; n != nil && n.Role == cluster.Host && !slices.ContainsFunc(next.WithRole(cluster.Host), func(h cluster.Node) bool { return h.Group == n.Group }) {
+		return nil, fmt.Errorf("%s is the last host of group %d", n.Name, n.Group)
+	}
+	return c, nil
+}
+
+// checkLeaving makes sure that the others can do without a node.
+func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []uint64, force bool) error {
+	net := s.env.Network
+	others := func(members []*network.Member) []*network.Member {
+		return slices.DeleteFunc(slices.Clone(members), func(m *network.Member) bool { return m.Name == n.Name })
+	}
+	switch {
+	case n.Role == cluster.Host && !force:
+		if ready, lacking := caughtUp(others(net.Hosts(n.Group)), 0); ready == 0 {
+			return fmt.Errorf("%s may hold the last copy of group %d, as no other host of it is caught up %q", n.Name, n.Group, lacking)
+		}
+	case n.Role == cluster.Relay:
+		if ready, lacking := caughtUp(others(net.Relays()), head.Block); ready == 0 {
+			return fmt.Errorf("%s may hold the last copy of the log, as no other relay is caught up %q", n.Name, lacking)
+		}
+	case n.Role == cluster.Sequencer && slices.Contains(voters, idOf(n.Name)):
+		rest := slices.DeleteFunc(others(net.WithRole(cluster.Sequencer)), func(m *network.Member) bool { return !slices.Contains(voters, idOf(m.Name)) })
+		if ready, lacking := caughtUp(rest, head.Block); ready <= len(rest)/2 {
+			return fmt.Errorf("without %s there would be no quorum: %d of the %d other voting sequencers are caught up %q", n.Name, ready, len(rest), lacking)
+		}
+	}
+	return nil
+}
+
+// caughtUp counts the members that are ready and have reached a block, and says what the others lack.
+func caughtUp(members []*network.Member, block uint64) (ready int, lacking []string) {
+	time.Sleep(catchUpTime)
+	replies := health.AskAll(members, protocol.Health, &protocol.None{})
+	for _, m := range members {
+		switch reply := replies[m.Name]; {
+		case reply == nil:
+			lacking = append(lacking, m.Name+" does not answer")
+		case reply.NotReady != "":
+			lacking = append(lacking, m.Name+": "+reply.NotReady)
+		case reply.Block < block:
+			lacking = append(lacking, fmt.Sprintf("%s is at block %d of %d", m.Name, reply.Block, block))
+		default:
+			ready++
+		}
+	}
+	return ready, lacking
+}
