@@ -20,7 +20,7 @@ func main() {
 	}
 	root.AddCommand(benchCommand(), verifyCommand(), chaosCommand(), simCommand())
 	root.AddCommand(devCommand(), initCommand(), certsCommand(), upCommand(), runCommand(), statusCommand())
-	root.AddCommand(backupCommand(), restoreCommand(), moveCommand())
+	root.AddCommand(backupCommand(), restoreCommand(), moveCommand(), nodeCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {

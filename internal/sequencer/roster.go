@@ -175,14 +175,14 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 	next := *file
 	next.Nodes = append(nodes, added...)
 	c.roster.Version, c.roster.Nodes = old.Version+1, next.Nodes
-	if err := next.Validate(); err != nil {
-		return nil, fmt.Errorf("after that change, %w", err)
-	}
-	if c.leaving != nil && c.leaving.Role == cluster.Gateway && next.WithRole(cluster.Gateway) == nil {
-		return nil, fmt.Errorf("%s is the last gateway: add another first", c.leaving.Name)
+	if n := c.leaving; n != nil && n.Role == cluster.Gateway && next.WithRole(cluster.Gateway) == nil {
+		return nil, fmt.Errorf("%s is the last gateway: add another first", n.Name)
 	}
 	if n := c.leaving; n != nil && n.Role == cluster.Host && !slices.ContainsFunc(next.WithRole(cluster.Host), func(h cluster.Node) bool { return h.Group == n.Group }) {
 		return nil, fmt.Errorf("%s is the last host of group %d", n.Name, n.Group)
+	}
+	if err := next.Validate(); err != nil {
+		return nil, fmt.Errorf("after that change, %w", err)
 	}
 	return c, nil
 }

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
 	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
 )
 
 const patience = time.Minute
@@ -260,5 +261,53 @@ func TestDamagedSnapshotIsReplaced(t *testing.T) {
 	g.check(victim)
 	if _, err := g.FS(victim).Stat(nodetest.Dir + "/raft/damaged"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestShortenedLogIsNotContinued(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
+	const name, raft = "sequencer-0", nodetest.Dir + "/raft"
+	g.submit(1)
+	old := g.disk(name)
+	g.submit(5)
+	g.Stop(name)
+	if err := g.FS(name).RemoveAll(raft); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := vfs.Clone(old, g.FS(name), raft, raft); err != nil {
+		t.Fatal(err)
+	}
+	g.start(name)
+	g.eventually("it notices", func() bool { return strings.Contains(g.envs[name].NotReady(), "lost saved transactions") })
+	if g.try(time.Second) == nil {
+		t.Error("it gave out a position")
+	}
+}
+
+func TestOnlyTheOperatorChangesNodes(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1, Replicas: 2}, eager)
+	g.submit(1)
+	request := &protocol.ChangeRequest{Remove: "host-0-1", Force: true}
+	for _, caller := range []string{"gateway-0", "host-0-0", "sequencer-0"} {
+		if _, err := protocol.ChangeNodes.Call(t.Context(), g.Dial(caller).Leader().Peer, request); wire.CodeOf(err) != wire.Denied {
+			t.Errorf("%s: got %v", caller, err)
+		}
+	}
+	for range 2 { // the second changes nothing
+		if roster, err := protocol.ChangeNodes.Call(t.Context(), g.operator.Leader().Peer, request); err != nil || roster.Version != 1 {
+			t.Fatalf("got %+v, %v", roster, err)
+		}
+	}
+
+	// The list is in the snapshot, not only in the folder's label.
+	g.snapshotFile("sequencer-0")
+	g.Stop("sequencer-0")
+	if err := g.FS("sequencer-0").Remove(nodetest.Dir + "/label"); err != nil {
+		t.Fatal(err)
+	}
+	g.start("sequencer-0")
+	g.submit(1)
+	if g.envs["sequencer-0"].Network.Member("host-0-1") != nil {
+		t.Error("the removed host is back")
 	}
 }
