@@ -74,6 +74,8 @@ func (f *File) Validate() error {
 		return fmt.Errorf("groups is %d; it must be from 1 to %d", f.Groups, math.MaxUint16)
 	case f.RetentionSeconds < 1:
 		return errors.New("retentionSeconds must be at least 1")
+	case f.Limits.negative():
+		return errors.New("limits must not be negative")
 	case len(f.WithRole(Sequencer)) == 0:
 		return errors.New("there is no sequencer")
 	}

@@ -37,3 +37,7 @@ func (l Limits) WithDefaults() Limits {
 	l.CallGas = cmp.Or(l.CallGas, 50_000_000)
 	return l
 }
+
+func (l Limits) negative() bool {
+	return min(l.RequestBytes, l.ReplyBytes, l.BatchCalls, l.Connections, l.Subscriptions, l.Sends, l.Reads, l.HeldBytes) < 0 || l.CallsPerSecond < 0
+}

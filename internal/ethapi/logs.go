@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,6 +12,7 @@ import (
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/jsonrpc"
 	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
 )
 
 // go-ethereum's bounds on a filter.
@@ -101,6 +103,9 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	found, err := e.chain.Events(ctx, c.filter, first, last)
 	if errors.Is(err, chain.ErrTooMany) {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "query returned more than %d results: ask for a shorter range", chain.MaxEvents)
+	}
+	if wire.CodeOf(err) == wire.Pruned { // many tools start from block 0 unless they are told
+		return nil, fmt.Errorf("%w; give a later fromBlock, or run the network with a longer --retention", err)
 	}
 	return found, err
 }

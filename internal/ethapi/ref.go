@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -129,7 +128,7 @@ func (b *backend) point(ctx context.Context, r blockRef) (chain.Head, chain.Poin
 func (b *backend) span(ctx context.Context, head chain.Head, number uint64) (*chain.Span, error) {
 	span, err := b.chain.Span(ctx, head, number)
 	if err != nil {
-		return nil, fmt.Errorf("block %d: %w", number, err)
+		return nil, err
 	}
 	if span == nil {
 		return nil, errNoBlock

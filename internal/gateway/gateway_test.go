@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/contracts"
 	"weft.dev/weft/internal/launch"
 )
 
@@ -48,6 +49,39 @@ func TestBlocksReceiptsAndLogsAgree(t *testing.T) {
 	u.equal("unknown block", u.call("eth_getBlockByHash", common.Hash{1}, false).Raw, "null")
 	u.equal("future block", u.call("eth_getBlockByNumber", "0xffffffff", false).Raw, "null")
 	u.equal("genesis", u.call("eth_getBlockByNumber", "earliest", false).Get("[number,transactions]"), `["0x0",[]]`)
+}
+
+// Buyers who mint at once spoil one another's predictions.
+func TestVoidAttemptsAreInvisible(t *testing.T) {
+	u, mint := newUser(t), contracts.Get("Mint")
+	for range 50 {
+		address := common.HexToAddress(u.send(nil, mint.Deploy()).Get("contractAddress").Str)
+		first := number(u.call("eth_blockNumber"))
+		batch := make([]rpc.BatchElem, 20)
+		for i := range batch {
+			batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{newUser(t).next(&address, mint.Call("mint", common.Big1))}, Result: new(string)}
+		}
+		u.equal("batch", u.sends.BatchCall(batch), nil)
+		listed := map[string][]string{}
+		for n, last := first, number(u.call("eth_blockNumber")); n <= last; n++ {
+			for _, tx := range u.call("eth_getBlockByNumber", hexutil.Uint64(n), true).Get("transactions").Array() {
+				listed[tx.Get("hash").Str] = append(listed[tx.Get("hash").Str], tx.Get("position").Str)
+			}
+		}
+		voids := 0
+		for _, call := range batch {
+			hash := *call.Result.(*string)
+			attempts := u.call("weft_attempts", hash)
+			ran := attempts.Get(`#(verdict=="committed")#.position`).Array()
+			u.equal("positions in blocks", listed[hash], ran)
+			u.equal("the receipt's position", u.call("eth_getTransactionReceipt", hash).Get("[position]").Array(), ran)
+			voids += len(attempts.Array()) - 1
+		}
+		if voids > 0 {
+			return
+		}
+	}
+	t.Fatal("no attempt was void")
 }
 
 func TestReadsAtAPosition(t *testing.T) {

@@ -35,12 +35,24 @@ type coalescer struct {
 	closed  bool
 }
 
-func (c *coalescer) Write(b []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *coalescer) awaitRoom() {
 	for len(c.waiting) >= backlogBytes && !c.closed {
 		c.changed.Wait()
 	}
+}
+
+// Read takes no more requests from a client that does not take its replies.
+func (c *coalescer) Read(b []byte) (int, error) {
+	c.mu.Lock()
+	c.awaitRoom()
+	c.mu.Unlock()
+	return c.Conn.Read(b)
+}
+
+func (c *coalescer) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaitRoom()
 	if c.closed {
 		return 0, net.ErrClosed
 	}

@@ -200,6 +200,17 @@ func TestRepliesInMemoryAreBounded(t *testing.T) {
 	}
 }
 
+func TestAClientThatDoesNotReadIsNotRead(t *testing.T) {
+	conn, message := dial(t, newServer(t, cluster.Limits{}, simpleSends)), []byte(request(1, "send", `"`+strings.Repeat("x", 4000)+`"`))
+	for range 50_000 { // 200 MB: more than the sockets hold, less than HeldBytes
+		conn.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+		if conn.WriteMessage(websocket.TextMessage, message) != nil {
+			return
+		}
+	}
+	t.Fatal("the server took every request")
+}
+
 func TestRatesAndKeys(t *testing.T) {
 	const slow = 1e-6 // an allowance of one call
 	keys := map[string]float64{fmt.Sprintf("%x", sha256.Sum256([]byte("secret"))): 0}
