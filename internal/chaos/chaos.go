@@ -119,6 +119,9 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 	if cause := context.Cause(s.ctx); cause != nil {
 		failure = cause
 	}
+	if failure != nil {
+		s.dump()
+	}
 	s.counts.collect(s.File, s.except())
 	s.counts.LeaderChanges = leaderChanges(s.dir, s.role(cluster.Sequencer))
 	report, err := promise.Check(rec)

@@ -39,16 +39,28 @@ type counter struct {
 
 var scraper = &http.Client{Timeout: 300 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// scrape returns a node's metrics, or none if it does not answer.
-func scrape(n cluster.Node) map[string]int {
-	response, err := scraper.Get("http://" + n.Ops + "/metrics")
+// page returns one of a node's ops port, or nothing if it does not answer.
+func page(n cluster.Node, path string) []byte {
+	response, err := scraper.Get("http://" + n.Ops + path)
 	if err != nil {
 		return nil
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body) // what came will do
+	return text
+}
+
+// dump keeps what each node is doing beside its log, for whoever studies a failure.
+func (s *stage) dump() {
+	for _, n := range s.File.Nodes {
+		text := slices.Concat(page(n, "/readyz"), page(n, "/metrics"), page(n, "/debug/pprof/goroutine?debug=1"))
+		_ = os.WriteFile(filepath.Join(s.dir, "logs", n.Name+".state"), text, 0o644) // the failure is reported anyway
+	}
+}
+
+func scrape(n cluster.Node) map[string]int {
 	metrics := map[string]int{}
-	for line := range strings.Lines(string(text)) {
+	for line := range strings.Lines(string(page(n, "/metrics"))) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if number, err := strconv.ParseFloat(value, 64); err == nil {
 			metrics[name] = int(number)

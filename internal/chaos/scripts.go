@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -58,8 +59,10 @@ func (s *stage) calm() {
 		s.commit(g, 2)
 	}
 	since := record.Now()
-	for deadline := time.Now().Add(patience); s.waitingSince(since) && time.Now().Before(deadline) && s.ctx.Err() == nil; {
-		s.sleep(20 * time.Millisecond)
+	for deadline := time.Now().Add(patience); s.waitingSince(since) && s.ctx.Err() == nil; s.sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.fail(errors.New("the backlog of a round did not go away"))
+		}
 	}
 }
 

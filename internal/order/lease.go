@@ -1,6 +1,8 @@
 package order
 
 import (
+	"slices"
+
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
 )
@@ -33,19 +35,30 @@ func (m *Machine) lease(gateway string, request protocol.LeaseRequest) protocol.
 			if l.Holder != gateway && !request.Steal {
 				return protocol.LeaseReply{Holder: l.Holder}
 			}
+			// Keys change hands only towards the first name. If each gateway could take
+			// them from the other, every theft would cause the voids that call for the next.
+			if l.Holder < next.Holder {
+				next = l
+			}
 		case m.clockMs < l.RestUntilMs:
 			return protocol.LeaseReply{}
 		}
 	}
-	reply := protocol.LeaseReply{Holder: gateway}
+	reply := protocol.LeaseReply{Holder: next.Holder}
 	for _, k := range request.Keys {
-		m.leases[k] = next
-		reply.Writers = append(reply.Writers, m.writers.last(k))
+		if l := m.leases[k]; l.Holder != next.Holder || l.UntilMs < next.UntilMs {
+			m.leases[k] = next
+		}
+		if next.Holder == gateway {
+			reply.Writers = append(reply.Writers, m.writers.last(k))
+		}
 	}
 	return reply
 }
 
-func (m *Machine) checkLeases(claims entry.Claims) protocol.Admission {
+// checkLeases turns down a write to a leased key, unless it was predicted in the lane
+// of a gateway that holds one of them. lane is that gateway, or nothing.
+func (m *Machine) checkLeases(claims entry.Claims, lane string) protocol.Admission {
 	var denial protocol.Admission
 	if len(m.leases) == 0 {
 		return denial
@@ -55,10 +68,36 @@ func (m *Machine) checkLeases(claims entry.Claims) protocol.Admission {
 			continue
 		}
 		l, ok := m.leases[claims[i].Key]
-		if ok && m.clockMs < l.UntilMs && (denial.Holder == "" || denial.Holder == l.Holder) {
+		switch {
+		case !ok || m.clockMs >= l.UntilMs:
+		case l.Holder == lane:
+			return protocol.Admission{}
+		case denial.Holder == "" || denial.Holder == l.Holder:
 			denial.Status, denial.Holder = protocol.Leased, l.Holder
 			denial.Keys = append(denial.Keys, claims[i].Key)
 		}
 	}
 	return denial
+}
+
+// A lane is one request's submissions that were predicted in order under leases. If one
+// of them gets no position, those that counted on its writes would only be void.
+type lane struct {
+	gateway string
+	spoiled map[entry.Key]bool
+}
+
+func (l *lane) spoil(claims entry.Claims) {
+	if l.spoiled == nil {
+		l.spoiled = map[entry.Key]bool{}
+	}
+	for i := range claims {
+		if claims[i].Write {
+			l.spoiled[claims[i].Key] = true
+		}
+	}
+}
+
+func (l *lane) spoils(claims entry.Claims) bool {
+	return l.spoiled != nil && slices.ContainsFunc(claims, func(c entry.Claim) bool { return l.spoiled[c.Key] })
 }

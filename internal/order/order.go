@@ -111,8 +111,12 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 	for _, l := range request.Leases {
 		reply.Leases = append(reply.Leases, m.lease(request.Gateway, l))
 	}
+	l := lane{gateway: request.Gateway}
 	for i := range request.Submissions {
-		reply.Admissions[i] = m.admit(&request.Submissions[i], batch)
+		s := &request.Submissions[i]
+		if reply.Admissions[i] = m.admit(s, &l, batch); s.Leased && reply.Admissions[i].Status != protocol.Placed {
+			l.spoil(s.Attempt.Claims)
+		}
 	}
 	return reply
 }
@@ -127,17 +131,24 @@ func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
 	}
 }
 
-func (m *Machine) admit(s *protocol.Submission, batch *entry.Batch) protocol.Admission {
+func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) protocol.Admission {
 	a := &s.Attempt
 	if s.Replaces != 0 {
 		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void}, batch)
 	}
 	previous, denial := m.senders.turn(a)
-	if denial.Status == 0 && !s.Leased {
-		denial = m.checkLeases(a.Claims)
+	switch {
+	case denial.Status != 0:
+	case !s.Leased:
+		denial = m.checkLeases(a.Claims, "")
+	default:
+		denial = m.checkLeases(a.Claims, l.gateway)
 	}
 	if denial.Status == 0 {
 		denial = m.checkWitnesses(a.Claims)
+	}
+	if denial.Status == 0 && s.Leased && l.spoils(a.Claims) {
+		denial.Status = protocol.Spoiled
 	}
 	if denial.Status != 0 {
 		return denial

@@ -19,6 +19,7 @@ import (
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
 //	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [replaces=P] [leased]
+//	              each line below it is one more submission in the same request
 //	settle at=P from=S nonce=N [void]
 //	lease keys=(K,…) ms=N [rest=N] [steal]
 //	wait ms=N
@@ -76,6 +77,13 @@ func (p *player) play(t *testing.T, c command) {
 	switch c.Cmd {
 	case "submit":
 		request.Submissions = []protocol.Submission{submission(c)}
+		for line := range strings.Lines(c.Input) {
+			_, args, err := datadriven.ParseLine(line)
+			if err != nil {
+				t.Fatal(err)
+			}
+			request.Submissions = append(request.Submissions, submission(command{&datadriven.TestData{CmdArgs: args}}))
+		}
 		if c.HasArg("code") {
 			request.Code = [][]byte{[]byte(c.word("code"))}
 		}
@@ -166,6 +174,8 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			p.say("stale witness")
 		case protocol.UnknownCode:
 			p.say("unknown code")
+		case protocol.Spoiled:
+			p.say("spoiled")
 		case protocol.Leased:
 			p.say("%s is leased by %s", nameOf(a.Keys[0].Address), a.Holder)
 		}

@@ -44,7 +44,7 @@ type SubmitRequest struct {
 type Submission struct {
 	Attempt  entry.Attempt
 	Replaces entry.Position // the void attempt that this one retries, or 0
-	Leased   bool           // predicted in order by a lease holder, so leases do not stop it
+	Leased   bool           // predicted in order by a lease holder, which may then write others' leased keys too
 }
 
 // A LeaseRequest takes, renews or, with no time, ends a lease on keys.
@@ -52,7 +52,7 @@ type LeaseRequest struct {
 	Keys   []entry.Key
 	ForMs  uint32
 	RestMs uint32 // how long after the lease ends nobody may lease the keys
-	Steal  bool   // take them even from another gateway
+	Steal  bool   // if others hold some, gather all at the first by name of those and this gateway
 }
 
 // A SubmitReply answers each lease request and submission, in order.
@@ -82,6 +82,7 @@ const (
 	Stale                         // a witness is older than the sequencer's memory
 	UnknownCode                   // send the code of Missing along
 	Leased                        // it writes a key that Holder has leased
+	Spoiled                       // it was predicted on top of a submission that was turned down
 )
 
 // An Admission is a Status with its details.

@@ -43,10 +43,15 @@ func (s *sender) attempt(run []*job) {
 	for _, p := range predictions {
 		cost += p.Cost
 	}
-	if holder := s.lane.holder(run, predictions); holder != "" {
-		s.throughLane(holder, run[:len(predictions)], predictions)
-	} else {
+	// A transaction that is counted on in a lane and then does not run upsets all that
+	// follow it there. So a gap is probed directly, and earlier attempts must end first.
+	switch holder := s.lane.holder(run, predictions); {
+	case holder == "" || s.knowNext && run[0].tx.Nonce > s.next:
 		s.direct(run, predictions)
+	case s.first() == run[0]:
+		s.throughLane(holder, run[:len(predictions)], predictions)
+	default:
+		s.awaitEarlier()
 	}
 	if cost > 2*runBudget {
 		time.Sleep(heavyRest * cost)
@@ -131,10 +136,7 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 // out of date, and the original of a duplicate may have spent the money, so
 // this asks the end of the log about both.
 func (s *sender) checkFunds(j *job) {
-	s.mu.Lock()
-	first := s.jobs[0] == j
-	s.mu.Unlock()
-	if !first { // an earlier transaction may yet bring the money
+	if s.first() != j { // an earlier transaction may yet bring the money
 		s.sleep(time.After(10 * time.Millisecond))
 		return
 	}

@@ -251,12 +251,17 @@ func (l *lane) serve(batch []*laneRequest) (rest []*laneRequest) {
 	for i, grant := range request.grants {
 		l.granted(request.leases[i].Keys, grant)
 	}
+	var again []*laneRequest
 	for _, r := range served {
 		n := len(r.predictions)
-		r.reply(&protocol.PlaceReply{Placings: placings[:n], Doubt: request.doubt}, nil)
+		if n > 0 && placings[0].Admission.Status == protocol.Spoiled && !request.doubt {
+			again = append(again, r)
+		} else {
+			r.reply(&protocol.PlaceReply{Placings: placings[:n], Doubt: request.doubt}, nil)
+		}
 		placings = placings[n:]
 	}
-	return rest
+	return append(again, rest...)
 }
 
 // remember notes what a batch writes. Of earlier writes it keeps those to leased

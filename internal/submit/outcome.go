@@ -108,7 +108,12 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 	}
 	truth, err := replay()
 	if err != nil {
-		j.voids++
+		// A storm of voids makes its own diagnosis too slow, and only a lease ends it.
+		if j.voids++; j.voids >= 2 {
+			for _, c := range stale {
+				j.steering = append(j.steering, c.Key)
+			}
+		}
 		return
 	}
 	needed := dryrun.ClaimsOf(truth)

@@ -108,6 +108,25 @@ func (s *sender) nextRun() (run []*job, alive bool) {
 	return run, true
 }
 
+// first returns the job with the lowest nonce. There is one while the sender has a run.
+func (s *sender) first() *job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.jobs[0]
+}
+
+// awaitEarlier returns once the first job is one that needs an attempt.
+func (s *sender) awaitEarlier() {
+	placed := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.jobs[0].placed
+	}
+	for placed() && s.ctx.Err() == nil {
+		s.sleep(nil)
+	}
+}
+
 // admitted acts on the sequencer's answers to the start of a run.
 func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ticket, doubt bool) {
 	inOrder := true
@@ -133,6 +152,7 @@ func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ti
 		case a.Status == protocol.NonceGap:
 			s.gap(j, a.Next)
 		case a.Status == protocol.Leased:
+			s.knowNext = false // whatever was missing has come
 			s.lane.heard(a.Holder, a.Keys)
 		case a.Status == protocol.Stale:
 			time.Sleep(10 * time.Millisecond) // until a fresher witness is to be had
