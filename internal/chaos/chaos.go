@@ -88,11 +88,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	defer s.Stop()
-	board.change(func() {
-		for _, n := range s.File.Nodes {
-			board.names[n.Addr] = n.Name
-		}
-	})
+	board.introduce(s.File.Nodes)
 	if s.awaitReady(); s.ctx.Err() != nil {
 		return nil, context.Cause(s.ctx)
 	}
@@ -123,7 +119,7 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 		s.dump()
 	}
 	s.counts.collect(s.File, s.except())
-	s.counts.LeaderChanges = leaderChanges(s.dir, s.role(cluster.Sequencer))
+	s.counts.LeaderChanges = leaderChanges(s.dir)
 	report, err := promise.Check(rec)
 	if err = errors.Join(err, rec.Save(filepath.Join(s.dir, RecordFile))); err != nil {
 		return nil, err

@@ -92,10 +92,11 @@ func (c *counter) collect(file *cluster.File, names []string) {
 var newLeader = regexp.MustCompile(`a sequencer leads.* term=(\d+)`)
 
 // leaderChanges goes by the sequencers' logs, which outlast their processes.
-func leaderChanges(dir string, sequencers []string) int {
+func leaderChanges(dir string) int {
 	terms := map[string]bool{}
-	for _, name := range sequencers {
-		text, _ := os.ReadFile(filepath.Join(dir, "logs", name+".log")) // no log, no leaders
+	logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
+	for _, path := range logs {
+		text, _ := os.ReadFile(path) // no log, no leaders
 		for _, match := range newLeader.FindAllSubmatch(text, -1) {
 			terms[string(match[1])] = true
 		}

@@ -2,13 +2,13 @@ package chaos
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"sync"
 
+	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/fault"
 )
 
@@ -53,6 +53,15 @@ func (s *switchboard) change(f func()) {
 	defer s.mu.Unlock()
 	f()
 	s.changed.Broadcast()
+}
+
+// introduce tells whose each address is.
+func (s *switchboard) introduce(nodes []cluster.Node) {
+	s.change(func() {
+		for _, n := range nodes {
+			s.names[n.Addr] = n.Name
+		}
+	})
 }
 
 func (s *switchboard) close() {
@@ -117,7 +126,7 @@ func (s *switchboard) serve(conn net.Conn) {
 	if !s.await(func() bool { return there() && back() }) {
 		return
 	}
-	callee, err := new(net.Dialer).DialContext(context.Background(), "tcp", target)
+	callee, err := net.Dial("tcp", target)
 	if err != nil {
 		return
 	}

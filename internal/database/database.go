@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -19,8 +21,9 @@ import (
 
 // Options returns options to be tuned further. damaged may be called from any goroutine.
 func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
+	slow := &brake{FS: disk}
 	o := &pebble.Options{
-		FS:                 blobGuard{disk, damaged},
+		FS:                 blobGuard{slow, damaged},
 		Logger:             logger{log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The network's log is the write-ahead log.
@@ -36,6 +39,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 				if pebble.IsCorruptionError(err) {
 					damaged(err)
 				}
+				slow.on.Store(true)
 				log.Error("the database can't flush or compact", "error", err)
 			},
 		},
@@ -44,6 +48,19 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 	// compactions has changed. Here it is always one.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return o
+}
+
+// A brake delays the next file after a failure: on a full disk, Pebble would try again thousands of times a second.
+type brake struct {
+	vfs.FS
+	on atomic.Bool
+}
+
+func (b *brake) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if b.on.Swap(false) {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return b.FS.Create(name, category)
 }
 
 var errBlob = errors.New("the blob file is damaged")

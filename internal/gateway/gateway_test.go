@@ -265,3 +265,21 @@ func TestAPausedGroupDelaysOnlyItsOwn(t *testing.T) {
 	u.equal("sent again", u.call("eth_sendRawTransactionSync", raw).Get("status"), "0x1")
 	u.equal("transfers", u.call("eth_getLogs", object{"address": stuck, "fromBlock": "0x0"}).Get("#"), 2)
 }
+
+func TestADuplicateNeedsNoGroupThatItsOriginalDidNot(t *testing.T) {
+	u, knot := newUser(t), contracts.Get("Knot")
+	deploy := func() (common.Address, int64) {
+		address := common.HexToAddress(u.send(nil, knot.Deploy()).Get("contractAddress").Str)
+		return address, u.call("weft_groupOf", address).Int()
+	}
+	healthy, group := deploy()
+	stuck, other := deploy()
+	for other == group {
+		stuck, other = deploy()
+	}
+	raw := u.next(&healthy, knot.Call("dispatch", []common.Address{healthy, stuck})) // a second run would call stuck
+	receipt := u.call("eth_sendRawTransactionSync", raw)
+
+	breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(int(other)))
+	u.equal("the duplicate's receipt", u.call("eth_sendRawTransactionSync", raw, 20_000), receipt)
+}

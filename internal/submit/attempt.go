@@ -111,7 +111,7 @@ func (s *sender) unfinished() map[entry.Key]entry.Position {
 // waitFor parks the sender until a group is back.
 func (s *sender) waitFor(j *job, g entry.Group) {
 	back := s.hosts.Down(g)
-	if back == nil {
+	if back == nil || s.turnsOutUsed(j) {
 		return
 	}
 	defer s.stats.stopWaiting(g)
@@ -130,6 +130,24 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 		}
 		return
 	}
+}
+
+// turnsOutUsed deals with a job whose nonce the log already has. Such a duplicate needs
+// no group, wherever a dry run on today's state leads, and must not hold up later nonces.
+func (s *sender) turnsOutUsed(j *job) bool {
+	if j.saved.Load() || s.knowNext && j.tx.Nonce >= s.next {
+		return false
+	}
+	head := s.log.news.Load().head
+	request := &protocol.SenderRequest{Seq: head.Seq, Address: s.address, At: head.Position}
+	known, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Sender, request, network.Patience)
+	// The empty request brings the news up to whatever that relay knew.
+	if err != nil || known.Pending <= j.tx.Nonce || s.log.send(&part{}) != nil {
+		return false
+	}
+	s.markPlaced(j)
+	go s.findOriginal(j, known.Pending)
+	return true
 }
 
 // checkFunds refuses a transfer that the sender cannot afford. A witness may be

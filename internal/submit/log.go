@@ -168,10 +168,12 @@ func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
 		reply, _, err = network.AskLeader(c.ctx, c.env.Network, protocol.Submit, request)
 		doubt = true
 	}
+	c.mu.Lock() // news must never go back: a refusal may rest on it
 	if reply.Head.Seq > c.news.Load().head.Seq {
 		c.news.Store(&news{reply.Head, reply.WallMs, time.Now(), reply.Gateways})
 		c.env.Network.NoteHead(&reply.Head)
 	}
+	c.mu.Unlock()
 	c.firstTime.Do(func() { close(c.heard) })
 	for _, p := range parts {
 		p.grants, reply.Leases = reply.Leases[:len(p.leases)], reply.Leases[len(p.leases):]
