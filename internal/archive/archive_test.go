@@ -200,12 +200,16 @@ func TestAnswersAreTheLogsThroughPruningAndPowerLoss(t *testing.T) {
 }
 
 func TestAnUnsettledAttemptIsNotPruned(t *testing.T) {
-	log, a := logtest.New(file, 2), open(t, vfs.NewMem(), "a", time.Second)
+	log, a := logtest.New(file, 2), open(t, vfs.NewMem(), "a", 2*time.Second)
 	log.StepMs = 5000
 	must(t, a.Write([]*entry.Batch{log.Grow(3), log.Grow(0), log.Grow(0)}))
 	must(t, a.Prune(nil)) // the genesis
 	if !a.Due() || a.Prune(nil) == nil {
 		t.Fatal("the era of an unsettled attempt was pruned, or was never due")
+	}
+	must(t, a.Write([]*entry.Batch{log.Grow(0)}))
+	if a.Prune(nil) == nil {
+		t.Fatal("the era was pruned as soon as its last attempt was settled")
 	}
 	must(t, a.Write([]*entry.Batch{log.Grow(0)}))
 	must(t, a.Prune(nil))

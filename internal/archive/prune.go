@@ -18,18 +18,19 @@ func (a *Archive) Due() bool {
 
 // Prune drops the oldest era, which must be Due, but spares what each group g
 // needs to restart after position durable[g]. It refuses while an attempt of
-// that era is unsettled, because that one's sender could no longer be counted.
+// that era is unsettled, because that one's sender could no longer be counted,
+// and for a while after, because later attempts may name it as their previous.
 func (a *Archive) Prune(durable []entry.Position) error {
 	var kept layout
 	w := &writer{batch: a.db.NewBatch(), era: lasting}
 	defer w.batch.Close()
 	err := a.Read(func(v *View) error {
-		void, err := v.voids()
+		void, settledAt, err := v.voids()
 		if err != nil {
 			return err
 		}
 		v.foldSenders(w, void)
-		if kept, err = v.spare(w, durable); err != nil {
+		if kept, err = v.spare(w, durable, settledAt); err != nil {
 			return err
 		}
 		return w.batch.DeleteRange(key{}.number(v.Eras[0].Block), key{}.number(v.Eras[1].Block), nil)
@@ -48,22 +49,26 @@ func (a *Archive) Prune(durable []entry.Position) error {
 	return nil
 }
 
-// voids returns the void positions of the oldest era.
-func (v *View) voids() (map[entry.Position]bool, error) {
+// voids returns the void positions of the oldest era, and when the last of its attempts was settled.
+func (v *View) voids() (void map[entry.Position]bool, settledAt uint64, _ error) {
 	void, next := map[entry.Position]bool{}, v.Eras[0].First
 	for k, value := range v.ascend(v.Eras[0].table(verdicts), prefixBytes) {
 		if k.lastPosition() != next {
 			break
 		}
-		if entry.Verdict(value[0]) == entry.Void {
+		var verdict, gasUsed, seconds uint64
+		if unpack(value, &verdict, &gasUsed, &seconds); entry.Verdict(verdict) == entry.Void {
 			void[next] = true
 		}
-		next++
+		next, settledAt = next+1, max(settledAt, v.Eras[0].Time+seconds)
 	}
 	if next < v.Eras[1].First {
-		return nil, fmt.Errorf("the attempt at position %d is not settled", next)
+		return nil, 0, fmt.Errorf("the attempt at position %d is not settled", next)
 	}
-	return void, nil
+	if settledAt+uint64(v.archive.options.Retention.Seconds()/2) > v.Head.Time {
+		return nil, 0, fmt.Errorf("an attempt before position %d was settled only lately", next)
+	}
+	return void, settledAt, nil
 }
 
 // foldSenders adds the oldest era's attempts to their senders' counts.

@@ -18,14 +18,14 @@ const (
 )
 
 // spare copies into the second era what groups would lack without the first:
-// their entries after their durable positions, and the entries from which the
-// inputs of those can be recomputed. The next pruning does the same again, so a
-// copy that is no longer needed goes with its era.
+// their entries after their durable positions, the attempts that are unsettled,
+// and the entries from which the inputs of those can be recomputed. The next
+// pruning does the same again, so a copy that is no longer needed goes with its era.
 //
 // It returns the new layout, less its eras.
-func (v *View) spare(w *writer, durable []entry.Position) (layout, error) {
+func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (layout, error) {
 	heir, last := v.Eras[1], v.Head.Position
-	if i := v.find(func(e era) bool { return e.Time > heir.Time+reachSeconds }); i+1 < len(v.Eras) {
+	if i := v.find(func(e era) bool { return e.Time > max(heir.Time, settledAt)+reachSeconds }); i+1 < len(v.Eras) {
 		last = v.Eras[i+1].First - 1
 	}
 	kept := layout{Restart: map[entry.Group]entry.Position{}}
@@ -42,9 +42,16 @@ func (v *View) spare(w *writer, durable []entry.Position) (layout, error) {
 			if p < heir.First {
 				w.set(heir.table(groups).group(g).position(p), pack(nil, uint64(p)))
 			}
-			c.roots[p], kept.Spared = true, max(kept.Spared, p)
-			heap.Push(&c.todo, p)
+			c.addRoot(p)
 		}
+	}
+	for p := heir.First; p <= last; p++ {
+		if verdict, _ := v.verdict(v.Eras[v.eraOf(p)], p); verdict == 0 {
+			c.addRoot(p)
+		}
+	}
+	if len(c.todo) > 0 {
+		kept.Spared = c.todo[0]
 	}
 	return kept, v.copyClosure(c, heir)
 }
@@ -103,6 +110,11 @@ type closure struct {
 	todo      positionHeap
 	current   entry.Position
 	published map[entry.Key][]entry.Witness
+}
+
+func (c *closure) addRoot(p entry.Position) {
+	c.roots[p] = true
+	heap.Push(&c.todo, p)
 }
 
 // next returns the newest position that has not been visited, or 0.

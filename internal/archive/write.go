@@ -77,7 +77,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	w.indexGroups(all)
 	w.indexAttempts(slices.DeleteFunc(all, (*entry.Entry).IsStep))
 	for _, b := range log {
-		w.settle(&layout, b.Settled)
+		w.settle(&layout, b)
 		for _, c := range b.Code {
 			w.set(lasting.table(code).bytes(crypto.Keccak256(c)), c)
 		}
@@ -164,10 +164,10 @@ func (w *writer) indexAttempts(all []*entry.Entry) {
 }
 
 // settle files each verdict in the era of its entry.
-func (w *writer) settle(l *layout, settled []entry.Settlement) {
-	for _, s := range settled {
+func (w *writer) settle(l *layout, b *entry.Batch) {
+	for _, s := range b.Settled {
 		if i := l.eraOf(s.Position); i >= 0 {
-			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed)
+			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Time-l.Eras[i].Time)
 			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
 		}
 	}

@@ -29,7 +29,7 @@ type report struct {
 func (rs reports) note(g entry.Group, durable entry.Position, now uint64) {
 	r := rs[g]
 	switch {
-	case r == nil:
+	case r == nil || now > r.heard+graceSeconds: // what was heard long ago is no longer true
 		rs[g] = &report{durable, durable, now, now}
 	case now >= r.began+graceSeconds:
 		*r = report{durable, r.current, now, now}

@@ -15,8 +15,9 @@ import (
 // It belongs to its sender's goroutine, except while it is placed: then it belongs
 // to the goroutine that waits for the outcome. The sender's lock guards placed.
 type job struct {
-	tx     *evm.Tx
-	placed bool
+	tx      *evm.Tx
+	placed  bool
+	adopted bool // it is an orphan
 
 	doubt    bool           // a submission of it may be applied without our hearing
 	funded   bool           // the sender was seen to have the value

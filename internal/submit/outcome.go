@@ -23,10 +23,11 @@ const (
 	maxSuspects = 24
 	maxAlso     = 2048
 
-	orphanAge   = 600 * time.Millisecond
-	adoptEvery  = 200 * time.Millisecond
-	retryPause  = 100 * time.Millisecond
-	maxVoidRest = 250 * time.Millisecond
+	orphanAge    = 600 * time.Millisecond
+	adoptEvery   = 200 * time.Millisecond
+	retryPause   = 100 * time.Millisecond
+	recomputeFor = 5 * time.Second
+	maxVoidRest  = 250 * time.Millisecond
 )
 
 // outcome waits for as long as it takes, unless the gateway stops or the entry is forgotten.
@@ -40,6 +41,14 @@ func (p *Pipeline) outcome(place *entry.Place) (*entry.Outcome, error) {
 	}
 }
 
+// recompute has an attempt run again. Relays keep what that takes for as long as it is unsettled.
+func (p *Pipeline) recompute(place *entry.Place) (*entry.Outcome, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, recomputeFor)
+	defer cancel()
+	request := &protocol.AwaitRequest{Position: place.Position, Recompute: true}
+	return network.Ask(ctx, p.env.Network.Participants(place.Groups), protocol.Await, request, time.Second)
+}
+
 func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome) {
 	p.log.settle(entry.Settlement{Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed})
 }
@@ -47,6 +56,9 @@ func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome)
 // await follows a placed attempt to its end. claims is nil if they are not known here.
 func (s *sender) await(j *job, place entry.Place, claims entry.Claims, t *ticket) {
 	outcome, err := s.outcome(&place)
+	if wire.CodeOf(err) == wire.Pruned && j.adopted { // no gateway ran for a long time
+		outcome, err = s.recompute(&place)
+	}
 	s.gate.leave(t)
 	s.mu.Lock()
 	// A witness fetched before this attempt may still be fresh, so the sender's

@@ -159,7 +159,7 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt bool, orphan *entry.Entry) (*job, e
 	p.jobs.Add(1)
 	p.jobBytes.Add(int64(len(tx.Raw)))
 	if orphan != nil {
-		j.placed = true
+		j.placed, j.adopted = true, true
 		j.saved.Store(true)
 		go s.await(j, orphan.Place, orphan.Claims, nil)
 	}
