@@ -73,7 +73,9 @@ func New(t *testing.T, groups, retentionSeconds int) *Rig {
 			c.File.Genesis[address] = cluster.Account{Code: counter, Nonce: 1}
 		}
 	}
-	c.StartAll(cluster.Sequencer, sequencer.Run)
+	for _, env := range c.StartAll(cluster.Sequencer, sequencer.Run) {
+		r.envs[env.Self.Name] = env
+	}
 	pipelines := make(chan *submit.Pipeline)
 	c.StartAll(cluster.Gateway, func(ctx context.Context, env *node.Env) error {
 		pipelines <- submit.New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID))
@@ -168,7 +170,7 @@ func (r *Rig) Last() (p entry.Position) {
 // StartHost starts a host on the disk that it has.
 func (r *Rig) StartHost(name string) { r.envs[name] = r.Start(name, host.Run) }
 
-// Env returns the surroundings of a host's latest start.
+// Env returns the surroundings of a host's or the sequencer's latest start.
 func (r *Rig) Env(name string) *node.Env { return r.envs[name] }
 
 // CopyDisk returns what a power loss would leave of a node's disk now.
@@ -225,7 +227,7 @@ func (r *Rig) Outlast() {
 		return wire.CodeOf(err) == wire.Pruned
 	})
 	r.Stop(relay.Name)
-	r.Start(relay.Name, sequencer.Run)
+	r.envs[relay.Name] = r.Start(relay.Name, sequencer.Run)
 }
 
 // Check ends the load. Every host must then count every receipt and have its
