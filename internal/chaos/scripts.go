@@ -16,6 +16,7 @@ import (
 // A script has the network to itself.
 var scripts = map[string]func(*stage, *rand.Rand){
 	"everything":    (*stage).everything,
+	"blackout":      func(s *stage, r *rand.Rand) { s.losePower(r, s.except()) },
 	"outage":        (*stage).outage,
 	"lone-entry":    (*stage).loneEntry,
 	"forget":        (*stage).forget,
@@ -43,7 +44,7 @@ func Outage(group int, from, to record.Time) record.Fault {
 }
 
 func (s *stage) everything(r *rand.Rand) {
-	mishaps[pick(r, []string{"kill", "pause", "power-loss", "power-loss"})].do(s, r, s.except())
+	mishaps[pick(r, []string{"kill", "pause"})].do(s, r, s.except())
 }
 
 // commit runs transactions on a group one after another, and gives up after a while.

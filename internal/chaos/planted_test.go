@@ -1,0 +1,102 @@
+package chaos
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/promise"
+)
+
+// An edit replaces some text in a file under internal.
+type edit struct{ file, old, new string }
+
+// planted are bugs put in on purpose. They reach the compiler as an overlay, and never the tree.
+var planted = []struct {
+	name   string
+	breaks promise.Promise
+	fault  string
+	edits  []edit
+}{
+	{"the log is acknowledged before it is synced", promise.P1, "blackout", []edit{
+		{"raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<19 { return nil }; return l.file.SyncData()"}}},
+	{"nobody adopts a dead gateway's void attempts", promise.P1, "gateway-void", []edit{
+		{"order/senders.go", "return (a.Verdict == 0 || a.Verdict == entry.Void) &&", "return a.Verdict == 0 &&"},
+		{"submit/outcome.go", "s.metrics.voids.Inc()", "if s.metrics.voids.Inc(); claims == nil && j.timeline.Attempts == 0 { s.finish(j, Result{Saved: true}, context.Canceled); return }"}}},
+	{"a witness that is slightly out of date is believed", promise.P2, "pause", []edit{
+		{"order/order.go", "writer > c.AsOf {", "writer > c.AsOf+2 || writer > c.AsOf && c.Kind != entry.Storage {"}}},
+	{"latest is a little old", promise.P3, "pause", []edit{
+		{"ethapi/ref.go", "at := head.Point()", "at := head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
+	{"a read at a position sees the next", promise.P3, "pause", []edit{
+		{"schedule/versions.go", "writers[i].Entry.Position > p })", "writers[i].Entry.Position > p+1 })"}}},
+	{"a range of logs lacks its first position", promise.P3, "pause", []edit{
+		{"ethapi/logs.go", "return span.First, span.Last, nil", "return span.First + 1, span.Last, nil"}}},
+	{"the last nonce may be used again", promise.P4, "pause", []edit{
+		{"order/senders.go", "	case a.Nonce < first,", "	case a.Nonce > 3 && a.Nonce+1 == first && len(pending) == 0:\n	case a.Nonce < first,"}}},
+	{"a time-out is a refusal", promise.P4, "pause", []edit{
+		{"ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
+	{"hosts wait for a silent group", promise.P5, "lone-entry", []edit{
+		{"host/inputs.go", "silent := network.Silent(", "silent := false && network.Silent("}}},
+	{"a contract that is entered again misses its own write", promise.P6, "pause", []edit{
+		{"evm/world.go", "	sender      common.Address", "	sender, callee common.Address"},
+		{"evm/statedb.go", "w.mark(*to, warm)", "w.mark(*to, warm); w.callee = *to"},
+		{"evm/statedb.go", "current, _ := w.GetStateAndCommittedState(a, key)",
+			"current, before := w.GetStateAndCommittedState(a, key); if a == w.callee && len(w.snapshots) > 2 { return before }"}}},
+	{"a sequencer that forgot votes without hearing the others", promise.P7, "forget", []edit{
+		{"consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		n.join(t.term, n.last(), 0, false)\n	case enough && !voter:"}}},
+	{"a host answers from an old disk", promise.P7, "stale-host", []edit{
+		{"host/serve.go", "if request.At > e.graph.Mark() {", "if request.At > e.graph.Mark() && e.current() {"}}},
+}
+
+// TestPlantedBugs shows that each promise's check can fail. It builds weft once for each bug.
+func TestPlantedBugs(t *testing.T) {
+	if os.Getenv("WEFT_PLANTED") == "" {
+		t.Skip("it takes minutes: set WEFT_PLANTED=1")
+	}
+	for _, bug := range planted {
+		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			result, err := Run(t.Context(), Config{
+				Load: Load{Seed: 1, Rate: 150}, Rounds: 2, Faults: []string{bug.fault},
+				Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, bug.edits), Progress: io.Discard,
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.Contains(result.Broken(), bug.breaks) {
+				t.Fatalf("%v was not found broken; the run's error: %v", bug.breaks, result.Err())
+			}
+			t.Logf("broken: %v; %.400v", result.Broken(), result.Verdicts[bug.breaks].Broken.Err())
+		})
+	}
+}
+
+func buildWith(t *testing.T, dir string, edits []edit) (binary string) {
+	replaced := map[string]string{}
+	for _, e := range edits {
+		source, _ := filepath.Abs(filepath.Join("..", e.file))
+		from, edited := source, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+		if replaced[source] != "" {
+			from = edited
+		}
+		text, err := os.ReadFile(from)
+		if err != nil || !strings.Contains(string(text), e.old) {
+			t.Fatalf("%s no longer has %q: %v", e.file, e.old, err)
+		}
+		replaced[source] = edited
+		must(t, os.WriteFile(edited, []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o644))
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replaced})
+	binary, overlayFile := filepath.Join(dir, "weft"), filepath.Join(dir, "overlay.json")
+	must(t, os.WriteFile(overlayFile, overlay, 0o644))
+	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "weft.dev/weft/cmd/weft").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return binary
+}
