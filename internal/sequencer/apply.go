@@ -97,7 +97,7 @@ func (a *applier) do(t task) error {
 }
 
 func (a *applier) restore(data []byte) (err error) {
-	a.snapshotAt, a.bytes = time.Now(), 0
+	a.snapshotAt, a.bytes, a.roster = time.Now(), 0, protocol.Roster{}
 	if len(data) == 0 {
 		a.machine = order.New(a.s.env.Cluster)
 		return nil
@@ -118,6 +118,9 @@ func (a *applier) applyRoster(data []byte) error {
 	var roster protocol.Roster
 	if _, err := roster.UnmarshalMsg(data); err != nil {
 		return err
+	}
+	if a.roster.Log != 0 && roster.Log != a.roster.Log {
+		return nil // a leader may name the log again before it has applied the first name
 	}
 	a.roster = roster
 	return a.s.env.Learn(&roster)
