@@ -56,28 +56,36 @@ func (m *Machine) lease(gateway string, request protocol.LeaseRequest) protocol.
 	return reply
 }
 
-// checkLeases turns down a write to a leased key, unless it was predicted in the lane
-// of a gateway that holds one of them. lane is that gateway, or nothing.
+// checkLeases turns down a write to a leased key, unless it was predicted in the lane of
+// the holder. lane is that gateway, or nothing. No lane could predict a write to the
+// keys of several holders, so that gathers them at the first by name.
 func (m *Machine) checkLeases(claims entry.Claims, lane string) protocol.Admission {
-	var denial protocol.Admission
 	if len(m.leases) == 0 {
-		return denial
+		return protocol.Admission{}
 	}
+	var first lease
+	var keys []entry.Key
+	several := false
 	for i := range claims {
 		if !claims[i].Write {
 			continue
 		}
-		l, ok := m.leases[claims[i].Key]
-		switch {
-		case !ok || m.clockMs >= l.UntilMs:
-		case l.Holder == lane:
-			return protocol.Admission{}
-		case denial.Holder == "" || denial.Holder == l.Holder:
-			denial.Status, denial.Holder = protocol.Leased, l.Holder
-			denial.Keys = append(denial.Keys, claims[i].Key)
+		if l := m.leases[claims[i].Key]; m.clockMs < l.UntilMs {
+			several = several || keys != nil && l.Holder != first.Holder
+			if keys = append(keys, claims[i].Key); len(keys) == 1 || l.Holder < first.Holder {
+				first = l
+			}
 		}
 	}
-	return denial
+	if keys == nil || !several && first.Holder == lane {
+		return protocol.Admission{}
+	}
+	for _, k := range keys {
+		if m.leases[k].Holder != first.Holder {
+			m.leases[k] = first
+		}
+	}
+	return protocol.Admission{Status: protocol.Leased, Holder: first.Holder, Keys: keys}
 }
 
 // A lane is one request's submissions that were predicted in order under leases. If one

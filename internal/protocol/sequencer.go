@@ -44,7 +44,7 @@ type SubmitRequest struct {
 type Submission struct {
 	Attempt  entry.Attempt
 	Replaces entry.Position // the void attempt that this one retries, or 0
-	Leased   bool           // predicted in order by a lease holder, which may then write others' leased keys too
+	Leased   bool           // predicted in order by a lease holder, so its leases do not stop it
 }
 
 // A LeaseRequest takes, renews or, with no time, ends a lease on keys.

@@ -248,6 +248,11 @@ func (l *lane) serve(batch []*laneRequest) (rest []*laneRequest) {
 	}
 	l.metrics.leased.Add(float64(len(placings)))
 	l.remember(after, placings)
+	for _, p := range placings {
+		if p.Admission.Status == protocol.Leased { // this lane has lost keys, or gained some
+			l.note(p.Admission.Holder, p.Admission.Keys)
+		}
+	}
 	for i, grant := range request.grants {
 		l.granted(request.leases[i].Keys, grant)
 	}

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// diagnoseFor bounds the study of a void attempt. Without it the retry only predicts worse.
-	diagnoseFor = 50 * time.Millisecond
+	// diagnoseFor bounds the study of a void attempt. It is long because a busy machine
+	// needs the study most; a group that is down ends it much sooner.
+	diagnoseFor = time.Second
 	// maxSuspects bounds the runs that look for the inputs which led an attempt astray.
 	maxSuspects = 24
 	maxAlso     = 2048
