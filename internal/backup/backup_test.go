@@ -3,18 +3,22 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/backup"
+	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/node/nodetest"
+	"weft.dev/weft/internal/protocol"
 )
 
 const retentionSeconds = 2
@@ -103,6 +107,38 @@ func TestAGapStartsANewSeries(t *testing.T) {
 	})
 	loseGroup(r)
 	restore(t, r, b)
+}
+
+// damageChunks makes a node's snapshots look as if its disk had flipped a bit in every table.
+func damageChunks(r *hosttest.Rig, name string) {
+	env := r.Env(name)
+	protocol.ReadSnapshot.Handle(env.Server, func(_ context.Context, request *protocol.ChunkRequest) (*protocol.Chunk, error) {
+		file, err := env.FS.Open(fmt.Sprintf("%s/snapshots/%016x/%s", env.Dir, request.ID, request.Name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, request.Bytes)
+		_, err = file.ReadAt(data, request.Offset)
+		if strings.HasSuffix(request.Name, ".blob") || strings.HasSuffix(request.Name, ".sst") && env.Self.Role == cluster.Host {
+			data[0] ^= 1
+		}
+		return &protocol.Chunk{Data: data, Sum: xxhash.Sum64(data)}, err
+	})
+}
+
+func TestDamageThatASourceHasNotNoticedStaysOut(t *testing.T) {
+	r := hosttest.New(t, 2, 600)
+	r.Run(100)
+	damageChunks(r, replicas[0])
+	damageChunks(r, replicas[1])
+	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err != nil {
+		t.Errorf("with one whole replica: %v", err)
+	}
+	damageChunks(r, "sequencer-0")
+	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err == nil || !strings.Contains(err.Error(), "copying a relay's archive") {
+		t.Errorf("with only a damaged archive: %v", err)
+	}
 }
 
 func TestRestoreRefusesToDoHarm(t *testing.T) {

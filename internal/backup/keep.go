@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/wire"
@@ -92,8 +91,12 @@ func (k *keeper) run(ctx context.Context) (err error) {
 	// A relay's archive has what Tail can't give: all code, and what stopped groups still need.
 	log := k.work.in("log")
 	if !log.exists() {
-		if err := k.fetch(ctx, k.net.Relays(), log); err != nil {
+		fetched := k.work.in("new-log")
+		if err := k.fetch(ctx, k.net.Relays(), fetched, func() error { return k.inspectLog(fetched) }); err != nil {
 			return fmt.Errorf("copying a relay's archive: %w", err)
+		}
+		if err := fetched.moveTo(log); err != nil {
+			return err
 		}
 	}
 	ctx, fail := context.WithCancelCause(ctx)
@@ -124,16 +127,6 @@ func (k *keeper) run(ctx context.Context) (err error) {
 
 func (b *Backup) openLog(f folder, retention time.Duration, damaged func(error)) (*archive.Archive, error) {
 	return archive.Open(archive.Options{FS: f.fs, Dir: f.path, Retention: retention, Nonces: b.Cluster.GenesisNonces(), Log: b.Log, Damaged: damaged})
-}
-
-func (k *keeper) fetch(ctx context.Context, sources []*network.Member, to folder) error {
-	shown := time.Now()
-	return snapshot.Fetch(ctx, &node.Env{FS: to.fs}, sources, to.path, func(p snapshot.Progress) {
-		if time.Since(shown) > publishEvery {
-			k.Log.Info(p.String())
-			shown = time.Now()
-		}
-	})
 }
 
 // tail keeps the archive up to date until it fails.

@@ -1,15 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/archive"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/snapshot"
 	"weft.dev/weft/internal/store"
 )
 
@@ -27,10 +31,11 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) error {
 		return errors.New("no host has a state that the archived log continues")
 	}
 	fetched := k.work.in(groupPrefix(g) + "new")
-	if err := errors.Join(fetched.remove(), k.fetch(ctx, sources, fetched)); err != nil {
+	var position entry.Position
+	err = k.fetch(ctx, sources, fetched, func() (err error) {
+		position, err = inspect(ctx, fetched)
 		return err
-	}
-	position, err := inspect(ctx, fetched)
+	})
 	if err != nil {
 		return err
 	}
@@ -42,6 +47,48 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) error {
 	}
 	k.Log.Info("took a snapshot", "group", g, "position", position)
 	return k.series.keepNewest(groupPrefix(g), 1)
+}
+
+// fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.
+func (k *keeper) fetch(ctx context.Context, sources []*network.Member, to folder, check func() error) error {
+	for shown := time.Now(); ; {
+		if err := to.remove(); err != nil {
+			return err
+		}
+		var source string
+		err := snapshot.Fetch(ctx, &node.Env{FS: to.fs}, sources, to.path, func(p snapshot.Progress) {
+			if source = p.Source; time.Since(shown) > publishEvery {
+				k.Log.Info(p.String())
+				shown = time.Now()
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if err = check(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		k.Log.Warn("a copy is damaged", "source", source, "error", err)
+		if sources = slices.DeleteFunc(slices.Clone(sources), func(m *network.Member) bool { return m.Name == source }); len(sources) == 0 {
+			return err
+		}
+	}
+}
+
+// inspectLog reads a whole archive.
+func (k *keeper) inspectLog(f folder) error {
+	a, err := k.openLog(f, 0, func(error) {}) // the read fails too
+	if err != nil {
+		return err
+	}
+	it, err := a.DB().NewIter(nil)
+	if err == nil {
+		for ok := it.First(); ok && err == nil; ok = it.Next() {
+			_, err = it.ValueAndErr()
+		}
+		err = cmp.Or(err, it.Close())
+	}
+	return errors.Join(err, a.Close())
 }
 
 // sources returns the hosts worth copying, and whether the group has run nothing since a position.
