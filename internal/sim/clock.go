@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// These end a run whose nodes answer each other without end. They are far above what any sound run needs.
+const maxEvents, maxPendingEvents = 10_000_000, 100_000
+
 // A clock runs events in the order of their times, and those of one time in the order of their making.
 type clock struct {
 	now     time.Duration
@@ -43,7 +46,9 @@ func (w *world) runUntil(end time.Duration) {
 	var stamp [8]byte
 	for len(w.events) > 0 && w.events[0].at <= end {
 		e := heap.Pop(&w.events).(*event)
-		w.now = e.at
+		if w.now = e.at; w.made > maxEvents || len(w.events) > maxPendingEvents {
+			failf("a storm of messages: %d events so far, %d pending", w.made, len(w.events))
+		}
 		binary.BigEndian.PutUint64(stamp[:], uint64(e.at))
 		w.fingerprint.Write(stamp[:])
 		e.do()
