@@ -54,8 +54,10 @@ func (w *world) check() {
 	for _, h := range slices.Concat(w.groups...) {
 		w.checkStore(h, states[w.log.last()])
 	}
-	for _, groups := range []int{1, 3, 16} {
-		w.replayOnGroups(groups)
+	if !hasMoves(w.report.Seed) { // a move's steps make sense only for the placement that they were made for
+		for _, groups := range []int{1, 3, 16} {
+			w.replayOnGroups(groups)
+		}
 	}
 	if n := w.report.Marks["host recomputes an entry"]; n > 0 && scenarioOf(w.report.Seed) == healthy {
 		failf("a healthy network recomputed %d entries", n)
@@ -142,7 +144,7 @@ func sameReceipt(a, b *entry.Outcome) bool {
 // checkStore demands exactly the group's part of the state, and nothing foreign.
 func (w *world) checkStore(h *host, all state) {
 	want, got := maps.Clone(all), state{}
-	maps.DeleteFunc(want, func(k entry.Key, _ common.Hash) bool { return w.groupOf(k) != h.group })
+	maps.DeleteFunc(want, func(k entry.Key, _ common.Hash) bool { return w.log.placement().GroupOf(k.Address) != h.group })
 	for next := new(entry.Key); next != nil; {
 		page, err := h.store.Scan(&protocol.ScanRequest{At: w.log.last(), Start: *next})
 		must(err)

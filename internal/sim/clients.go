@@ -123,13 +123,16 @@ func (w *world) unfinished() string {
 		return "a gateway is still at work"
 	}
 	for _, s := range w.log.settled {
-		if s.Verdict == entry.Void && w.log.attempt(w.log.entries[s.Position-1].Hash, w.log.last()).Position == s.Position {
+		if e := w.log.entries[s.Position-1]; s.Verdict == entry.Void && !e.IsStep() && w.log.attempt(e.Hash, w.log.last()) == e {
 			return "a void attempt has not been retried"
 		}
 	}
 	for _, s := range w.sequencers {
 		if s.order == nil || s.order.Head().Position < w.log.last() || !s.raft.Status().Recovered {
 			return s.name + " has not caught up"
+		}
+		if s.order.Moving() {
+			return "a move has not ended"
 		}
 	}
 	for _, h := range slices.Concat(w.groups...) {

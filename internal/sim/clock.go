@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// These end a run whose nodes answer each other without end. They are far above what any sound run needs.
-const maxEvents, maxPendingEvents = 10_000_000, 100_000
+// These end a run whose nodes answer each other without end. Sound runs need under a quarter of that.
+const maxEvents, maxPendingEvents = 3_000_000, 100_000
 
 // A clock runs events in the order of their times, and those of one time in the order of their making.
 type clock struct {

@@ -35,7 +35,7 @@ func (w *world) planFaults() {
 		// As with transactions, each seed has only some kinds.
 		kinds := slices.DeleteFunc([]func(){
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup,
-			w.partition, w.isolateLeader, w.spoilWeather, w.jumpClock, w.forgetSequencer, w.forgetSequencer, w.forgetHosts,
+			w.partition, w.isolateLeader, w.spoilWeather, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -154,9 +154,32 @@ func (w *world) backUp() {
 	}
 }
 
-// forgetSequencer stays within what can be survived: only a minority lacks what it once acknowledged.
-func (w *world) forgetSequencer() {
-	victim, forgetful := pick(w, w.sequencers), 1
+// strandEntries leaves saved entries on none but a node that is cut off. The leader commits
+// them with a bare quorum; then it is isolated, and its helpers forget as many as may.
+func (w *world) strandEntries() {
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.sequencers), func(s *sequencer) bool { return s.node == leader })
+	w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	helpers, laggards := others[:len(others)/2], others[len(others)/2:]
+	w.split(func(n *node) bool {
+		return slices.ContainsFunc(laggards, func(s *sequencer) bool { return s.node == n })
+	})
+	w.schedule(w.between(20*ms, 250*ms), func() {
+		if w.now < busyTime {
+			w.mark("fault: the only holder of saved entries is cut off", leader)
+			w.split(func(n *node) bool { return n == leader })
+			for _, s := range helpers {
+				w.forget(s)
+			}
+		}
+	})
+}
+
+func (w *world) forgetSequencer() { w.forget(pick(w, w.sequencers)) }
+
+// forget stays within what can be survived: only a minority lacks what it once acknowledged.
+func (w *world) forget(victim *sequencer) {
+	forgetful := 1
 	for _, s := range w.sequencers {
 		if s.forgetful && s != victim {
 			forgetful++

@@ -56,10 +56,13 @@ func newGateway(w *world, i int) *gateway {
 }
 
 func (g *gateway) boot() {
-	*g = gateway{node: g.node, runner: dryrun.On(source{g.node}, chainID), jobs: map[common.Hash]*job{}}
+	*g = gateway{node: g.node, runner: dryrun.On(source{g}, chainID), jobs: map[common.Hash]*job{}}
 	g.runner.Clock = func() time.Duration { return g.w.now }
 	g.spawn(g.adoptOrphans)
 	g.spawn(g.serveContended)
+	if hasMoves(g.w.report.Seed) {
+		g.spawn(g.driveMoves)
+	}
 }
 
 func (g *gateway) halt() {}

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/execute"
+	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/schedule"
 	"weft.dev/weft/internal/store"
@@ -32,6 +33,7 @@ type host struct {
 
 	store        *store.Store
 	graph        *schedule.Graph // nil until the host follows the log
+	placement    *placement.Map  // right up to the mark
 	code         map[common.Hash][]byte
 	currentUntil time.Duration
 }
@@ -103,7 +105,7 @@ func (h *host) follow() {
 			}
 		}
 		h.graph.Advance(head.Position)
-		h.currentUntil = h.w.now + currentFor
+		h.placement, h.currentUntil = h.w.log.placements[head.Placements], h.w.now+currentFor
 		h.work()
 	}
 }
@@ -144,9 +146,13 @@ func (w *world) execute(t *schedule.Task, library execute.Library) *entry.Outcom
 	}
 	x := w.executors[len(w.executors)-1]
 	w.executors = w.executors[:len(w.executors)-1]
-	tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender)
-	must(err)
-	o := x.Run(t, &tx.Message, library)
+	var msg *evm.Message
+	if !t.Entry.IsStep() {
+		tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender)
+		must(err)
+		msg = &tx.Message
+	}
+	o := x.Run(t, msg, library)
 	w.executors = append(w.executors, x)
 	return o
 }
@@ -189,7 +195,7 @@ func (h *host) storeResults() {
 	tasks, through := h.graph.Prefix()
 	results := make([]protocol.Result, len(tasks))
 	for i, t := range tasks {
-		results[i] = protocol.Result{Record: protocol.Record{Position: t.Entry.Position}, Outcome: t.Outcome.Keep(h.group)}
+		results[i] = protocol.ResultOf(t.Entry, t.Outcome, h.group)
 	}
 	must(h.store.Apply(results, through))
 	h.graph.Stored(len(tasks))
@@ -211,13 +217,13 @@ func (h *host) outcome(p entry.Position) (*entry.Outcome, status) {
 	if t != nil && t.Outcome != nil {
 		return t.Outcome, answered
 	}
-	if t != nil || p > h.graph.Mark() {
+	if t != nil || p > h.stored() {
 		return nil, busy
 	}
 	result, err := h.store.Result(p)
 	must(err)
 	if result == nil {
-		return nil, silent // it was a bystander, and has forgotten
+		return nil, silent // the group had no part in it
 	}
 	h.w.mark("host tells an outcome from its disk", h, p)
 	return result.Outcome, answered
@@ -239,18 +245,15 @@ func (h *host) recompute(p entry.Position) (*entry.Outcome, status) {
 }
 
 func (h *host) witness(wants []protocol.Want) ([]entry.Witness, status) {
-	return h.versions(wants, func(want protocol.Want) schedule.Version { return h.graph.Newest(want.Key) })
+	return h.versions(wants, false)
 }
 
 // read takes each After as the exact position.
 func (h *host) read(wants []protocol.Want) ([]entry.Witness, status) {
-	return h.versions(wants, func(want protocol.Want) schedule.Version {
-		v, _ := h.graph.At(want.Key, want.After)
-		return v
-	})
+	return h.versions(wants, true)
 }
 
-func (h *host) versions(wants []protocol.Want, version func(protocol.Want) schedule.Version) (witnesses []entry.Witness, _ status) {
+func (h *host) versions(wants []protocol.Want, exact bool) (witnesses []entry.Witness, _ status) {
 	if !h.current() {
 		return nil, silent
 	}
@@ -258,10 +261,19 @@ func (h *host) versions(wants []protocol.Want, version func(protocol.Want) sched
 		if want.After > h.graph.Mark() {
 			return nil, busy
 		}
-		if _, unfinished := h.graph.At(want.Key, want.After); unfinished != 0 {
+		v, unfinished := h.graph.At(want.Key, want.After)
+		at := want.After
+		if !exact {
+			v, at = h.graph.Newest(want.Key), entry.Forever
+		}
+		// What a move brings goes only to the store.
+		if g, since := h.placement.At(want.Key.Address, at); unfinished != 0 || g == h.group && !h.graph.Passed(since) {
 			return nil, busy
 		}
-		v := version(want)
+		if g, _ := h.placement.At(want.Key.Address, v.AsOf); g != h.group {
+			h.w.mark("host is asked for a key that has moved", h)
+			return nil, silent
+		}
 		if v.Stored {
 			var err error
 			v.Value, err = h.store.Get(want.Key, v.AsOf)

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
 )
 
@@ -14,11 +15,12 @@ import (
 // a record adds it, and all that follow, in any life, must derive the same (P1).
 // It is also every relay's archive: each serves the part that it has applied.
 type ledger struct {
-	proposals [][]byte
-	batches   [][]byte
-	entries   []*entry.Entry // entries[0] is position 1
-	settled   []entry.Settlement
-	code      map[common.Hash][]byte
+	proposals  [][]byte
+	batches    [][]byte
+	entries    []*entry.Entry // entries[0] is position 1
+	settled    []entry.Settlement
+	placements []*placement.Map // after 0, 1, … switches
+	code       map[common.Hash][]byte
 }
 
 func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
@@ -42,11 +44,19 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	}
 	for _, e := range b.Entries {
 		w.mark("entry", e.Position, "nonce", e.Nonce, "of", e.Sender, "groups", e.Groups)
+		if p, ok := e.Placement(); ok {
+			w.mark("move switches", p.Range, "to", p.Group)
+			l.placements = append(l.placements, l.placement().With(p))
+		} else if len(e.Moves) > 0 && !e.IsStep() {
+			w.mark("move mirrors a transaction", e.Position)
+		}
 		if e.Previous != 0 {
 			w.mark("entry chained to the sender's previous", e.Previous)
 		}
 	}
 }
+
+func (l *ledger) placement() *placement.Map { return l.placements[len(l.placements)-1] }
 
 func (l *ledger) last() entry.Position { return entry.Position(len(l.entries)) }
 

@@ -92,6 +92,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		report: Report{Seed: seed, Marks: map[string]int{}},
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
+	w.log.placements = []*placement.Map{placement.New(w.file.Groups)}
 	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 10 * ms, 50 * ms}), pick(w, []float64{0, 1})
 	for i := range pick(w, []int{3, 3, 5}) {
 		w.sequencers = append(w.sequencers, newSequencer(w, uint64(i+1)))
@@ -116,6 +117,7 @@ func (w *world) play() {
 	}
 	w.planFaults()
 	w.clients.start(w)
+	w.planMoves()
 	w.runUntil(busyTime)
 	w.heal()
 	for w.unfinished() != "" {
@@ -142,8 +144,6 @@ func (w *world) mark(what string, details ...any) {
 		fmt.Fprintln(w.trace, append([]any{fmt.Sprintf("%10.4f %s", w.now.Seconds(), what)}, details...)...)
 	}
 }
-
-func (w *world) groupOf(k entry.Key) entry.Group { return placement.ByHash(k.Address, w.file.Groups) }
 
 func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
 

@@ -22,8 +22,9 @@ func TestSeeds(t *testing.T) {
 		"host catches up by results", "host gets an empty disk", "host gets an old disk",
 		"host has an input from another participant", "host recomputes an entry", "host tells an outcome from its disk",
 		"host voids an entry because of the sender's previous", "lease is denied", "lease is granted",
+		"move is cancelled", "move mirrors a transaction", "move switches", "host is asked for a key that has moved",
 		"sequencer gets an empty disk", "sequencer gets an old disk", "sequencer has recovered from a lost disk",
-		"sequencer restores a snapshot", "sequencer sends a snapshot",
+		"fault: the only holder of saved entries is cut off", "sequencer restores a snapshot", "sequencer sends a snapshot",
 		"submission is a duplicate", "submission is refused", "submission needs its code",
 		"submission waits for a lease", "submission waits for a silent group",
 	} {

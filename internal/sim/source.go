@@ -11,14 +11,19 @@ import (
 	"weft.dev/weft/internal/protocol"
 )
 
-// A source is the dryrun.Source of a simulated node.
-type source struct{ *node }
+// A source is the dryrun.Source of a gateway. If that does not know of a move yet, the old group seems silent.
+type source struct{ *gateway }
+
+func (s source) groupOf(k entry.Key, at entry.Position) entry.Group {
+	g, _ := s.w.log.placements[s.head.Placements].At(k.Address, at)
+	return g
+}
 
 func (s source) Witness(_ context.Context, wants []protocol.Want) ([]dryrun.Answer, error) {
-	if answers := s.gather(wants, (*host).witness); answers != nil {
+	if answers := s.gather(wants, entry.Forever, (*host).witness); answers != nil {
 		return answers, nil
 	}
-	return nil, dryrun.Blocked{Group: s.w.groupOf(wants[0].Key)}
+	return nil, dryrun.Blocked{Group: s.groupOf(wants[0].Key, entry.Forever)}
 }
 
 func (s source) Read(_ context.Context, at entry.Position, keys []entry.Key) ([]dryrun.Answer, error) {
@@ -27,18 +32,18 @@ func (s source) Read(_ context.Context, at entry.Position, keys []entry.Key) ([]
 		wants[i] = protocol.Want{Key: k, After: at}
 	}
 	for ; ; s.sleep(4 * pollEvery) {
-		if answers := s.gather(wants, (*host).read); answers != nil {
+		if answers := s.gather(wants, at, (*host).read); answers != nil {
 			return answers, nil
 		}
 	}
 }
 
 // gather asks each key's group. It returns nil if the first key's is silent.
-func (s source) gather(wants []protocol.Want, answer func(*host, []protocol.Want) ([]entry.Witness, status)) []dryrun.Answer {
+func (s source) gather(wants []protocol.Want, at entry.Position, answer func(*host, []protocol.Want) ([]entry.Witness, status)) []dryrun.Answer {
 	answers := make([]dryrun.Answer, len(wants))
 	var asked []entry.Group
 	for _, want := range wants {
-		g := s.w.groupOf(want.Key)
+		g := s.groupOf(want.Key, at)
 		if slices.Contains(asked, g) {
 			continue
 		}
@@ -46,7 +51,7 @@ func (s source) gather(wants []protocol.Want, answer func(*host, []protocol.Want
 		var share []protocol.Want
 		var indices []int
 		for i, want := range wants {
-			if s.w.groupOf(want.Key) == g {
+			if s.groupOf(want.Key, at) == g {
 				share, indices = append(share, want), append(indices, i)
 			}
 		}
@@ -62,7 +67,7 @@ func (s source) gather(wants []protocol.Want, answer func(*host, []protocol.Want
 }
 
 func (s source) Code(_ context.Context, address common.Address, hash common.Hash) ([]byte, error) {
-	g := s.w.groupOf(entry.Key{Address: address})
+	g := s.groupOf(entry.Key{Address: address}, entry.Forever)
 	code, _ := ask(s.node, s.w.groups[g], func(h *host) ([]byte, status) { return h.ownCode(hash) })
 	if code == nil {
 		code, _ = ask(s.node, s.w.sequencers, relay(0, func(protocol.Head) []byte { return s.w.log.code[hash] }))
