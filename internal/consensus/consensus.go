@@ -46,9 +46,10 @@ type Stored struct {
 }
 
 // A Write must be durable before it is passed to Saved. One that changes
-// nothing but State.Commit need not be.
+// nothing but State.Commit need not be, unless it has Sync.
 type Write struct {
 	Stored
+	Sync bool
 	then []*pb.Message
 }
 
@@ -93,15 +94,19 @@ type Node struct {
 	memory   *raft.MemoryStorage // the log, including what is not yet durable
 	members  *protocol.Membership
 	out      Output
-	handed   protocol.LogEnd // the last record given out as Committed
+	handed   protocol.LogEnd // the last record added to out
+	released protocol.LogEnd // the last that Output has returned
+	barrier  *Write          // until this is saved, Committed and Reads are held back
 	changing protocol.LogEnd // the last change proposed here
+	offers   map[uint64]offer
+	ticks    int
 	election election
 	recovery recovery
 }
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.
 func New(config Config, stored Stored) (*Node, error) {
-	n := &Node{Config: config, memory: raft.NewMemoryStorage(), members: &protocol.Membership{Voters: config.Seeds}}
+	n := &Node{Config: config, memory: raft.NewMemoryStorage(), offers: map[uint64]offer{}, members: &protocol.Membership{Voters: config.Seeds}}
 	if err := n.remember(stored); err != nil {
 		return nil, fmt.Errorf("load the Raft log: %w", err)
 	}
@@ -133,6 +138,7 @@ func New(config Config, stored Stored) (*Node, error) {
 // Tick tells the node that TickInterval has passed. A caller that has fallen
 // behind should skip ticks, not make up for them.
 func (n *Node) Tick() {
+	n.ticks++
 	n.tickRecovery()
 	if n.recovery.surveyed {
 		n.tickElection()
@@ -166,6 +172,9 @@ func (n *Node) Read(token uint64) { n.raft.ReadIndex(encodeToken(token)) }
 
 // Saved reports that a write, and each before it, is durable.
 func (n *Node) Saved(w *Write) {
+	if w == n.barrier {
+		n.barrier = nil
+	}
 	for _, m := range w.then {
 		if m.GetTo() == n.ID {
 			_ = n.raft.Step(m) // it refuses only the replies of a node that was removed
@@ -218,14 +227,18 @@ func (r Record) Metadata() *pb.SnapshotMetadata {
 func (n *Node) Output() Output {
 	n.collect()
 	out := n.out
-	n.out = Output{}
+	if n.barrier != nil {
+		n.out = Output{Committed: out.Committed, Reads: out.Reads}
+		return Output{Messages: out.Messages, Writes: out.Writes}
+	}
+	n.out, n.released = Output{}, n.handed
 	return out
 }
 
 // Leading reports whether the node leads and has given out all that earlier leaders committed.
 func (n *Node) Leading() bool {
 	s := n.raft.BasicStatus()
-	return s.RaftState == raft.StateLeader && n.handed.Term == s.GetTerm()
+	return s.RaftState == raft.StateLeader && n.released.Term == s.GetTerm()
 }
 
 // Status is a node's view of the group.

@@ -168,6 +168,21 @@ func TestReplaceEveryMember(t *testing.T) {
 	}
 }
 
+func TestRemovalOutlastsACrash(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	leader, others := w.roles()
+	end, err := leader.ProposeChange(pb.ConfChangeRemoveNode, others[0].id, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for leader.applied.Index < end.Index {
+		w.tick()
+	}
+	others[0].Node = nil
+	w.start(leader)
+	w.progress(leader)
+}
+
 // torment injects random faults. Disks forget on at most a minority at a time.
 func torment(t *testing.T, seed uint64) *world {
 	w := newWorld(t, seed, 3+int(seed%3))
@@ -227,5 +242,85 @@ func TestRandomFaults(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	if a, b := torment(t, 7), torment(t, 7); a.trace != b.trace || a.counts["forgettings"] == 0 || a.counts["reads"] == 0 {
 		t.Errorf("traces %x and %x, counts %v", a.trace, b.trace, a.counts)
+	}
+}
+
+// freeze stops a machine without a loss of memory, until the returned function is called.
+func freeze(m *machine) (thaw func()) {
+	node := m.Node
+	m.Node = nil
+	return func() { m.Node = node }
+}
+
+func TestForgetfulNodeDoesNotReviveADeposedLeader(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	deposed, others := w.roles()
+	old, thaw := others[0].disk, freeze(deposed)
+	w.progress(others...)
+	thaw()
+	others[0].disk, w.flight = old, nil
+	w.start(others[0])
+	w.isolate(others[1])
+	survey(others[0], others[1])
+	survey(others[0], deposed)
+	w.run(100) // the world fails the test if the two commit anything of their own
+	w.heal()
+	w.progress(w.machines...)
+}
+
+func TestForgottenVoteForASilentCandidate(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	leader, others := w.roles()
+	candidate, forgetful, late := others[0], others[1], others[2]
+	for range 5 {
+		w.tick()
+	}
+	old := forgetful.disk
+	w.isolate(candidate)
+	w.isolate(late)
+	candidate.Step(Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &leader.id, Term: new(leader.Status().Term)}})
+	w.flight = nil
+	w.serve(candidate)
+	w.serve(candidate)
+	requests := w.flight
+	vote := func(voter *machine) {
+		w.flight = nil
+		voter.Step(requests[slices.IndexFunc(requests, func(m Message) bool { return m.To == voter.id })])
+		w.serve(voter)
+		w.serve(voter)
+		candidate.Step(w.flight[len(w.flight)-1])
+		w.flight = nil
+	}
+	vote(forgetful)
+	thaw := freeze(candidate)
+	forgetful.disk = old
+	w.start(forgetful)
+	survey(forgetful, late)
+	thawLate := freeze(late)
+	w.progress(leader, forgetful)
+
+	// The second vote elects the candidate, which lacks what has just been committed.
+	thaw()
+	thawLate()
+	vote(late)
+	if candidate.Status().Leader != candidate.id {
+		t.Fatal("the candidate was not elected")
+	}
+	w.heal()
+	w.progress(w.machines...)
+}
+
+func TestWakingFollowerIsNotFlooded(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	leader, others := w.roles()
+	freeze(others[0])
+	w.run(10)
+	leader.Unreachable(others[0].id)
+	leader.Output()
+	for range 100 {
+		leader.Step(Message{Raft: &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &others[0].id, Term: new(leader.Status().Term)}})
+	}
+	if sent := len(leader.Output().Messages); sent != 1 {
+		t.Errorf("it got %d messages", sent)
 	}
 }

@@ -20,7 +20,7 @@ func (n *Node) collect() {
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
-				w := &Write{Stored{m.Snapshot, m.Entries, ready.HardState}, m.Responses}
+				w := &Write{Stored: Stored{m.Snapshot, m.Entries, ready.HardState}, then: m.Responses}
 				must(n.remember(w.Stored))
 				n.out.Writes = append(n.out.Writes, w)
 			case raft.LocalApplyThread:
@@ -71,6 +71,10 @@ func (n *Node) handOut() {
 		kind, data := Proposed, e.Data
 		if e.GetType() == pb.EntryConfChange {
 			kind, data = Changed, n.applyChange(e.Data)
+			// Once a change is known, a removed member may vanish. A node that forgot
+			// that it was committed would wait for that member at its next start.
+			n.barrier = &Write{Stored: Stored{State: n.raft.BasicStatus().HardState}, Sync: true}
+			n.out.Writes = append(n.out.Writes, n.barrier)
 		}
 		n.out.Committed = append(n.out.Committed, Record{n.handed, kind, data, n.members})
 	}
@@ -85,9 +89,30 @@ func (n *Node) last() protocol.LogEnd {
 }
 
 func (n *Node) send(m *pb.Message) {
-	if m.GetTo() != nobody {
+	if m.GetTo() != nobody && !n.repeats(m) {
 		n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: m.GetTo(), Raft: m})
 	}
+}
+
+// An offer is the last records that were sent to a peer.
+type offer struct {
+	after protocol.LogEnd // with the leader's term
+	tick  int
+}
+
+// repeats reports whether m offers what has only just been offered. Until a peer
+// has accepted records, the library sends up to a megabyte for each heartbeat
+// that it answers; and one that wakes from a pause answers hundreds at once.
+func (n *Node) repeats(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 {
+		return false
+	}
+	last, after := n.offers[m.GetTo()], protocol.LogEnd{Term: m.GetTerm(), Index: m.GetIndex()}
+	if last.after == after && n.ticks-last.tick < heartbeatTicks {
+		return true
+	}
+	n.offers[m.GetTo()] = offer{after, n.ticks}
+	return false
 }
 
 func encodeToken(token uint64) []byte { return binary.BigEndian.AppendUint64(nil, token) }

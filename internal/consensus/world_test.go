@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -37,6 +39,7 @@ type machine struct {
 	id      uint64
 	disk    Stored
 	unsaved []*Write
+	state   *pb.HardState // perhaps not yet on the disk
 	applied Record
 }
 
@@ -63,7 +66,7 @@ func (w *world) start(m *machine) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	m.Node, m.unsaved, m.applied = node, nil, Record{}
+	m.Node, m.unsaved, m.state, m.applied = node, nil, m.disk.State, Record{}
 }
 
 func (w *world) isolate(m *machine) {
@@ -137,8 +140,12 @@ func (w *world) deliver(message Message) {
 
 func (w *world) serve(m *machine) {
 	for len(m.unsaved) > 0 && w.rand.Float64() >= w.delay {
-		m.save(m.unsaved[0].Stored)
-		m.Saved(m.unsaved[0])
+		write := m.unsaved[0]
+		m.state = cmp.Or(write.State, m.state)
+		if write.Sync || write.Snapshot != nil || len(write.Entries) > 0 || raft.MustSync(m.state, m.disk.State, 0) {
+			m.save(Stored{write.Snapshot, write.Entries, m.state})
+		}
+		m.Saved(write)
 		m.unsaved = m.unsaved[1:]
 	}
 	out := m.Output()

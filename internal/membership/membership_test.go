@@ -255,3 +255,20 @@ func TestNextPort(t *testing.T) {
 		}
 	}
 }
+
+// A restarted sequencer must hear both others. If one's machine is gone, the log can't move it.
+func TestDeadSequencerIsMovedByHand(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
+	o.do(launch.Wipe, "sequencer-0")
+	o.do(launch.Kill, "sequencer-1")
+	o.do(launch.Start, "sequencer-1")
+	o.says("sequencer-1", "waiting to hear from [sequencer-0]")
+	addr, err := o.reserved.Next()
+	o.must(err)
+	o.File.Nodes[0].Addr = addr
+	o.File.Version++
+	o.must(o.File.Save(o.net.ClusterFile))
+	o.do(launch.Kill, "sequencer-1")
+	o.do(launch.Start, "role:sequencer")
+	o.must(o.net.WaitReady(o.ctx, launch.All))
+}

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// leaderPatience is how long a sequencer may be silent before the next is tried.
-	leaderPatience = 300 * time.Millisecond
+	// Once a sequencer has been silent this long, the others are asked whether one of them leads.
+	leaderPatience = 100 * time.Millisecond
+	seekInterval   = 15 * time.Millisecond
 	leaderPause    = 5 * time.Millisecond
 )
 
@@ -22,18 +23,13 @@ const (
 // ends. The call must be safe to repeat. doubt reports that an unanswered copy
 // of the request may have run, or may yet.
 func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *wire.Method[Request, Reply], request *Request) (reply *Reply, doubt bool, err error) {
-	for patience := leaderPatience; ; {
-		sequencers, leader := n.WithRole(cluster.Sequencer), n.leader.Load()
+	for {
+		sequencers, guess := n.WithRole(cluster.Sequencer), n.leader.Load()
 		if len(sequencers) == 0 {
 			return nil, doubt, wire.Errorf(wire.NotReady, "there is no sequencer")
 		}
-		i := max(slices.Index(sequencers, leader), 0)
-		try, cancel := context.WithTimeout(ctx, patience)
-		reply, err = method.Call(try, sequencers[i].Peer, request)
-		if try.Err() != nil {
-			patience = min(patience+patience/4, 5*time.Second) // perhaps it is only slow
-		}
-		cancel()
+		i := max(slices.Index(sequencers, guess), 0)
+		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request)
 		switch wire.CodeOf(err) {
 		case 0, wire.Invalid, wire.Denied:
 			return reply, doubt, err
@@ -41,11 +37,48 @@ func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *wire
 		default:
 			doubt = true
 		}
-		n.leader.CompareAndSwap(leader, sequencers[(i+1)%len(sequencers)])
+		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
 		select {
 		case <-time.After(leaderPause):
 		case <-ctx.Done():
 			return nil, doubt, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
+		}
+	}
+}
+
+// askWhileLeader waits for m's answer until another seems to lead. A time-out
+// would send a slow leader the request again, and wait twice for a frozen one.
+func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Member, method *wire.Method[Request, Reply], request *Request) (*Reply, error) {
+	answers := make(chan func() (*Reply, error), 1)
+	method.Go(m.Peer, request, func(reply *Reply, err error) { answers <- func() (*Reply, error) { return reply, err } })
+	timer := time.NewTimer(leaderPatience)
+	defer timer.Stop()
+	for {
+		select {
+		case answer := <-answers:
+			return answer()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+		}
+		if n.Leader() != m {
+			return nil, wire.Errorf(wire.Unreachable, "%s is silent", m.Name)
+		}
+		n.seekLeader(m)
+		timer.Reset(seekInterval)
+	}
+}
+
+// seekLeader asks each sequencer but the silent one, and makes the one that answers the guess.
+func (n *Network) seekLeader(silent *Member) {
+	for _, m := range n.WithRole(cluster.Sequencer) {
+		if m != silent && !m.sought.Swap(true) {
+			protocol.Latest.Go(m.Peer, &protocol.None{}, func(_ *protocol.Head, err error) {
+				if err == nil {
+					n.leader.Store(m)
+				}
+				m.sought.Store(false)
+			})
 		}
 	}
 }

@@ -24,6 +24,7 @@ const suspicion = time.Second
 type Member struct {
 	cluster.Node
 	Peer         *wire.Peer
+	sought       atomic.Bool  // it is being asked whether it leads
 	suspectUntil atomic.Int64 // on the clock of now
 	failing      atomic.Bool  // its last answer was an error
 }

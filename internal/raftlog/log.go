@@ -68,7 +68,7 @@ func (l *Log) path(name string) string { return l.fs.PathJoin(l.dir, name) }
 func (l *Log) Write(writes []*consensus.Write) error {
 	l.buffer = l.buffer[:0]
 	for _, w := range writes {
-		changed := w.Snapshot != nil || len(w.Entries) > 0
+		changed := w.Sync || w.Snapshot != nil || len(w.Entries) > 0
 		if w.State != nil {
 			changed = changed || w.State.GetTerm() != l.state.GetTerm() || w.State.GetVote() != l.state.GetVote()
 			l.state = w.State
