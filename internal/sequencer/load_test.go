@@ -59,7 +59,8 @@ func BenchmarkOpenLoad(b *testing.B) {
 			}
 			head = reply.Head.Position
 			for i, a := range reply.Admissions {
-				settled = append(settled, entry.Settlement{Position: a.Place.Position, Sender: request.Submissions[i].Attempt.Sender, Verdict: entry.Committed})
+				sent := &request.Submissions[i].Attempt
+				settled = append(settled, entry.Settlement{Position: a.Place.Position, Sender: sent.Sender, Nonce: sent.Nonce, Verdict: entry.Committed})
 			}
 		})
 	}
@@ -71,7 +72,9 @@ func BenchmarkOpenLoad(b *testing.B) {
 }
 
 func swap(n int, asOf entry.Position) entry.Attempt {
+	const senders = 1_000_000
 	a := attempt(n)
+	a.Sender, a.Nonce = attempt(n%senders).Sender, uint64(n/senders)
 	a.Raw = make([]byte, 250)
 	rand.Read(a.Raw[:100])
 	for i := range byte(6) {
