@@ -6,9 +6,9 @@
 # TOOLS     where to install the peers and Uniswap, once (default: a folder under $TMPDIR)
 # WEFT      the weft binary (default: built from this tree)
 # PORT      the peer's port, and the next one (default 8645)
-# BLOCK     anvil's block time in seconds (default 0.01)
+# BLOCK     anvil's block time in seconds (default 0.04)
 # DURATION  of each run (default 10s)
-# FLAGS     more flags for weft bench
+# FLAGS     more flags for weft bench (anvil is fastest with --senders 1000 --contracts 100)
 set -euo pipefail
 [ $# -ge 3 ] || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
 peer=$1 workload=$2
@@ -24,7 +24,7 @@ start_anvil() {
 	local binary=("$tools"/node_modules/@foundry-rs/anvil-*/bin/anvil)
 	chmod +x "${binary[0]}"
 	# Without --prune-history it copies its whole state for every block.
-	"${binary[0]}" --quiet --port "$port" --hardfork osaka --block-time "${BLOCK:-0.01}" --order fifo \
+	"${binary[0]}" --quiet --port "$port" --hardfork osaka --block-time "${BLOCK:-0.04}" --order fifo \
 		--base-fee 0 --gas-price 0 --gas-limit 4000000000 --prune-history &
 	flags=()
 }
@@ -55,5 +55,5 @@ for rate in "$@"; do (
 	echo -n "$peer, offered $rate, load average $(cut -d' ' -f1 /proc/loadavg): "
 	# shellcheck disable=SC2086
 	"$WEFT" bench --rpc "http://127.0.0.1:$port" --workload "$workload" --uniswap "$tools" --rate "$rate" \
-		--duration "${DURATION:-10s}" --state-checks 5000 "${flags[@]}" ${FLAGS:-} | tail -1
+		--duration "${DURATION:-10s}" --state-checks 5000 ${flags[@]+"${flags[@]}"} ${FLAGS:-} | tail -1
 ) || true; done
