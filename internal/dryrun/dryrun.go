@@ -53,6 +53,7 @@ type Runner struct {
 	source   Source
 	machines sync.Pool
 	memory   memory
+	tracker  tracker
 	code     *lru.SizeConstrainedCache[common.Hash, []byte]
 	// readCores keeps clients' calls, whose gas is free, to half the cores. The rest predict.
 	readCores *semaphore.Weighted
@@ -62,6 +63,7 @@ type Runner struct {
 func On(source Source, chainID uint64) *Runner {
 	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
 	r.readCores = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	r.tracker.progress = make(chan struct{}, 1)
 	started := time.Now()
 	r.Clock = func() time.Duration { return time.Since(started) }
 	r.machines.New = func() any { return evm.NewMachine(chainID) }
@@ -88,8 +90,23 @@ func (r *Runner) At(p entry.Position) *View {
 	return &View{runner: r, exact: true, at: p, known: map[entry.Key]entry.Witness{}}
 }
 
-// Recent returns a state made of recent witnesses, each no older than after
-// says. They need not be of one position: it serves only to predict.
+// Recent returns a state made of recent witnesses, each no older than after says.
+// They are nearly always of one position, but it serves only to predict.
 func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
-	return &View{runner: r, after: after, known: make(map[entry.Key]entry.Witness, 16)}
+	v := &View{runner: r, after: after, known: make(map[entry.Key]entry.Witness, 16)}
+	if s := r.tracker.current.Load(); s != nil && r.Clock()-s.taken < snapshotLife {
+		v.at, v.hot = s.at, s.hot
+		for _, p := range after {
+			v.Since(p)
+		}
+	}
+	return v
+}
+
+// Since makes a Recent view that has not been used yet no older than p.
+func (v *View) Since(p entry.Position) *View {
+	if v.at != 0 && p > v.at {
+		v.at, v.hot = p, nil
+	}
+	return v
 }

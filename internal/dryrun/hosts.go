@@ -118,16 +118,25 @@ func (h *Hosts) placed(ctx context.Context, fetch func(*placement.Map) ([]Answer
 
 // Witness implements Source.
 func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, error) {
-	return h.placed(ctx, func(m *placement.Map) ([]Answer, error) { return h.witness(ctx, m, wants) })
+	return h.placed(ctx, func(m *placement.Map) ([]Answer, error) {
+		shares := split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key })
+		if first := shares[0].group; h.Down(first) != nil {
+			return nil, Blocked{first}
+		}
+		return h.witness(ctx, m, wants, shares[:1], shares[1:])
+	})
 }
 
-func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.Want) ([]Answer, error) {
-	shares := split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key })
-	if first := shares[0].group; h.Down(first) != nil {
-		return nil, Blocked{first}
-	}
-	shares = append(shares[:1], slices.DeleteFunc(shares[1:], func(s *share) bool { return h.Down(s.group) != nil })...)
-	return h.gather(ctx, len(wants), shares, true, func(ctx context.Context, s *share, done chan<- *share) {
+// whatever returns the witnesses that come promptly.
+func (h *Hosts) whatever(ctx context.Context, wants []protocol.Want) []Answer {
+	m := h.network.Placement()
+	answers, _ := h.witness(ctx, m, wants, nil, split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key }))
+	return answers
+}
+
+func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.Want, needed, others []*share) ([]Answer, error) {
+	others = slices.DeleteFunc(others, func(s *share) bool { return h.Down(s.group) != nil })
+	return h.gather(ctx, len(wants), needed, others, true, func(ctx context.Context, s *share, done chan<- *share) {
 		request := &protocol.WitnessRequest{Wants: make([]protocol.Want, len(s.indices))}
 		for j, i := range s.indices {
 			request.Wants[j] = wants[i]
@@ -152,7 +161,7 @@ func (h *Hosts) Read(ctx context.Context, at entry.Position, keys []entry.Key) (
 
 func (h *Hosts) read(ctx context.Context, m *placement.Map, at entry.Position, keys []entry.Key) ([]Answer, error) {
 	shares := split(m, at, len(keys), func(i int) *entry.Key { return &keys[i] })
-	return h.gather(ctx, len(keys), shares, false, func(ctx context.Context, s *share, done chan<- *share) {
+	return h.gather(ctx, len(keys), shares[:1], shares[1:], false, func(ctx context.Context, s *share, done chan<- *share) {
 		request := &protocol.ReadRequest{At: at, Keys: make([]entry.Key, len(s.indices))}
 		for j, i := range s.indices {
 			request.Keys[j] = keys[i]
@@ -168,43 +177,48 @@ func (h *Hosts) read(ctx context.Context, m *placement.Map, at entry.Position, k
 	})
 }
 
-// gather asks for all shares. Only the first is sure to be needed: the others may
+// gather asks for shares, of which at most one is sure to be needed. The others may
 // follow from a wrong guess, so a silent group among them must hold nothing up.
-func (h *Hosts) gather(parent context.Context, keys int, shares []*share, giveUp bool, ask func(context.Context, *share, chan<- *share)) ([]Answer, error) {
+func (h *Hosts) gather(parent context.Context, keys int, needed, others []*share, giveUp bool, ask func(context.Context, *share, chan<- *share)) ([]Answer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	done := make(chan *share, len(shares))
-	for _, s := range shares {
+	open := slices.Concat(needed, others)
+	done := make(chan *share, len(open))
+	for _, s := range open {
 		ask(ctx, s, done)
 	}
 	timer := time.NewTimer(stragglers)
 	defer timer.Stop()
-	answers, first := make([]Answer, keys), shares[0]
-	for open, late := len(shares), false; open > 0 && !(late && answers[0].Found); {
+	answers := make([]Answer, keys)
+	for late := false; len(needed) > 0 || len(open) > 0 && !late; {
 		select {
 		case s := <-done:
-			open--
+			open = slices.DeleteFunc(open, func(o *share) bool { return o == s })
 			if s.err == nil && len(s.values) != len(s.indices) {
 				s.err = errors.New("a host gave the wrong number of values")
 			}
-			if s.err != nil && s == first {
-				return nil, s.err
-			} else if s.err == nil {
-				for j, i := range s.indices {
-					answers[i] = Answer{s.values[j], true}
+			if slices.Contains(needed, s) {
+				if needed = nil; s.err != nil {
+					return nil, s.err
 				}
+			}
+			for j := 0; s.err == nil && j < len(s.indices); j++ {
+				answers[s.indices[j]] = Answer{s.values[j], true}
 			}
 		case <-timer.C:
 			late = true
 			timer.Reset(stragglers)
-			if giveUp && !answers[0].Found {
-				if h.Down(first.group) != nil {
-					return nil, Blocked{first.group}
-				}
-				h.check(first.group)
+			if giveUp && len(needed) > 0 && h.Down(needed[0].group) != nil {
+				return nil, Blocked{needed[0].group}
+			}
+			for i := 0; giveUp && i < len(open); i++ {
+				h.check(open[i].group)
 			}
 		case <-parent.Done():
-			return nil, wire.Errorf(wire.NotReady, "%v: %v", Blocked{first.group}, parent.Err())
+			if len(needed) > 0 {
+				return nil, wire.Errorf(wire.NotReady, "%v: %v", Blocked{needed[0].group}, parent.Err())
+			}
+			return answers, nil
 		}
 	}
 	return answers, nil

@@ -10,23 +10,15 @@ import (
 )
 
 const (
-	// freshFor is how long a witness is used again. Any witness is safe; an old one
-	// only predicts worse, and lets in more entries for a group that has just stopped.
-	freshFor = 8 * time.Millisecond
-
 	memoryShards = 64
 	shardKeys    = 4096 // in each of two generations
 )
 
 // A recollection is what earlier runs taught about a key.
 type recollection struct {
-	likely     common.Hash // only ever a guess
-	witness    entry.Witness
-	freshUntil time.Duration
-}
-
-func (r *recollection) fresh(clock func() time.Duration) bool {
-	return r.freshUntil != 0 && clock() < r.freshUntil
+	likely  common.Hash    // only ever a guess, except for code that exists
+	asOf    entry.Position // of the newest version seen
+	fetched time.Duration  // when a prediction last had to ask for it
 }
 
 // memory keeps the keys used lately.
@@ -59,22 +51,22 @@ func (s *shard) put(k entry.Key, r recollection) {
 	s.young[k] = r
 }
 
-// witnessed remembers a version. It is fresh only if it was the newest when asked for.
-func (m *memory) witnessed(k entry.Key, w entry.Witness, newest bool, now time.Duration) {
+// witnessed remembers a version, and returns when the key was fetched before.
+func (m *memory) witnessed(k entry.Key, w entry.Witness, now time.Duration) time.Duration {
 	s := m.shard(&k)
 	s.Lock()
 	defer s.Unlock()
-	if w.AsOf < s.young[k].witness.AsOf {
-		return
+	r := s.young[k]
+	before := r.fetched
+	if w.AsOf >= r.asOf {
+		r.likely, r.asOf = w.Value, w.AsOf
 	}
-	r := recollection{likely: w.Value, witness: w}
-	if newest {
-		r.freshUntil = now + freshFor
-	}
+	r.fetched = now
 	s.put(k, r)
+	return before
 }
 
-// expect sets the guess at a key.
+// expect sets the guess at a key, which must not be code.
 func (m *memory) expect(k entry.Key, value common.Hash) {
 	s := m.shard(&k)
 	s.Lock()

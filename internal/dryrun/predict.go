@@ -152,7 +152,7 @@ func (v *View) claims(p *Prediction) entry.Claims {
 		}
 	}
 	for _, a := range p.results[0].Accesses {
-		if a.After != a.Before && a.Key.Kind != entry.Code {
+		if _, hot := v.hot[a.Key]; a.After != a.Before && a.Key.Kind != entry.Code && !hot {
 			v.runner.memory.expect(a.Key, a.After)
 		}
 	}

@@ -23,8 +23,9 @@ const (
 type View struct {
 	runner *Runner
 	exact  bool
-	at     entry.Position               // if exact
-	after  map[entry.Key]entry.Position // if not
+	at     entry.Position // if it is not exact, 0 stands for the newest of each key
+	after  map[entry.Key]entry.Position
+	hot    map[entry.Key]hotWitness
 	known  map[entry.Key]entry.Witness
 
 	// Of the round in progress:
@@ -126,10 +127,16 @@ func (v *View) value(k entry.Key) (common.Hash, bool) {
 	if i, ok := v.guessed[k]; ok {
 		return v.guesses[i].value, true
 	}
-	r, seen := v.runner.memory.get(k)
-	if w, ok := v.usable(k, &r); ok {
-		v.known[k] = w
+	if w, ok := v.hot[k]; ok {
+		w.used.Store(true)
+		v.known[k] = w.Witness
 		return w.Value, true
+	}
+	r, seen := v.runner.memory.get(k)
+	// Code never changes, so calling a contract needs no word from its group.
+	if k.Kind == entry.Code && r.likely != (common.Hash{}) && (!v.exact || v.at >= r.asOf) {
+		v.known[k] = entry.Witness{Value: r.likely, AsOf: entry.Forever}
+		return r.likely, true
 	}
 	if v.allowed--; v.allowed < 0 {
 		return common.Hash{}, false
@@ -146,14 +153,6 @@ func (v *View) value(k entry.Key) (common.Hash, bool) {
 	v.guessed[k] = len(v.guesses)
 	v.guesses = append(v.guesses, g)
 	return g.value, true
-}
-
-// usable reports whether a remembered witness saves asking.
-func (v *View) usable(k entry.Key, r *recollection) (entry.Witness, bool) {
-	if k.Kind == entry.Code && r.witness.Value != (common.Hash{}) {
-		return entry.Witness{Value: r.witness.Value, AsOf: entry.Forever}, !v.exact || v.at >= r.witness.AsOf
-	}
-	return r.witness, !v.exact && r.fresh(v.runner.Clock) && r.witness.AsOf >= v.after[k]
 }
 
 // likeness names "the nth slot of this contract that such a call has not seen
@@ -208,13 +207,16 @@ func (v *View) fetch(ctx context.Context) ([]Answer, error) {
 	}
 	wants := make([]protocol.Want, len(v.guesses))
 	for i, g := range v.guesses {
-		wants[i] = protocol.Want{Key: g.key, After: v.after[g.key]}
+		wants[i] = protocol.Want{Key: g.key, After: v.after[g.key], Near: v.at}
 	}
 	return v.runner.source.Witness(ctx, wants)
 }
 
 func (v *View) learn(g guess, w entry.Witness) {
-	v.runner.memory.witnessed(g.key, w, !v.exact, v.runner.Clock())
+	now := v.runner.Clock()
+	if before := v.runner.memory.witnessed(g.key, w, now); v.hot != nil && g.key.Kind != entry.Code && now-before < hotWithin {
+		v.runner.tracker.nominate(g.key)
+	}
 	if g.like != (entry.Key{}) && w.Value != g.value {
 		v.runner.memory.expect(g.like, w.Value)
 	}

@@ -283,7 +283,11 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 				e.advanced = make(chan struct{})
 			}
 			progress = e.advanced
-			e.hurry(missing)
+			if e.follower.busy.Load() {
+				e.expect(missing)
+			} else {
+				e.hurry(missing)
+			}
 		}
 		e.mu.Unlock()
 		if deadline == nil {

@@ -31,6 +31,7 @@ var started = time.Now()
 type follower struct {
 	current   atomic.Int64 // when the last request that reached the end was sent
 	last      atomic.Uint64
+	busy      atomic.Bool // entries keep coming
 	hurry     signal
 	overtaken signal
 
@@ -76,9 +77,10 @@ func (e *engine) followLog() error {
 		if err != nil {
 			return err
 		}
-		if streak++; !got || time.Since(sent) > busyPatience/4 {
+		if streak++; !got || time.Since(sent) > busyPatience/2 {
 			streak = 0
 		}
+		e.follower.busy.Store(streak >= busyReplies)
 	}
 }
 

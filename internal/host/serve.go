@@ -47,26 +47,26 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 		return nil, e.notReady()
 	}
 	var placed *placement.Map
+	versions := make([]schedule.Version, 0, len(request.Wants))
 	err := e.until(ctx, func() entry.Position {
 		placed = e.env.Network.Placement()
-		for _, want := range request.Wants {
+		for _, want := range request.Wants[len(versions):] {
 			if missing := e.arriving(placed, want.Key.Address, entry.Forever); missing != 0 {
 				return missing
 			}
-			if want.After != 0 {
-				if missing := e.missing(want.Key, want.After); missing != 0 {
-					return missing
-				}
+			if g, since := placed.At(want.Key.Address, entry.Forever); g != e.env.Self.Group || since >= want.Near {
+				want.Near = 0 // it has moved since, so only the newest is of use
 			}
+			v, missing := e.version(want)
+			if missing != 0 {
+				return missing
+			}
+			versions = append(versions, v)
 		}
 		return 0
 	})
 	if err != nil {
 		return nil, err
-	}
-	versions := make([]schedule.Version, len(request.Wants))
-	for i, want := range request.Wants {
-		versions[i] = e.graph.Newest(want.Key)
 	}
 	e.mu.Unlock()
 	reply := &protocol.WitnessReply{Witnesses: make([]entry.Witness, len(versions))}
@@ -112,13 +112,21 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 	return reply, nil
 }
 
-// missing returns what must arrive or finish before k is known as of p. The lock is held.
-func (e *engine) missing(k entry.Key, p entry.Position) entry.Position {
-	if p > e.graph.Mark() {
-		return p
+// version returns what is wanted, or what must arrive or finish first. The lock is held.
+func (e *engine) version(want protocol.Want) (v schedule.Version, missing entry.Position) {
+	// A busy group is about to hear of the position anyway. A quiet one would have
+	// to ask, and has probably missed nothing.
+	at := want.Near
+	if !e.follower.busy.Load() {
+		at = min(at, e.graph.Mark())
 	}
-	_, unfinished := e.graph.At(k, p)
-	return unfinished
+	if at = max(at, want.After); at > e.graph.Mark() {
+		return v, at
+	}
+	if v, missing = e.graph.At(want.Key, at); missing == 0 && want.Near == 0 {
+		v = e.graph.Newest(want.Key)
+	}
+	return v, missing
 }
 
 // arriving returns what must be stored before an address that has moved here is

@@ -13,7 +13,7 @@ import (
 // most, and then says wire.NotReady. What is older than its retention is wire.Pruned.
 // A key that the group does not host at the position in question is wire.Moved.
 var (
-	// Witness returns the newest finished version of each key.
+	// Witness returns a recent version of each key: unless told otherwise, the newest finished.
 	Witness = wire.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)
 	// Read returns keys exactly as of a position.
 	Read = wire.Define[ReadRequest, ReadReply](61, "Read", gateway, operator)
@@ -31,10 +31,13 @@ var (
 	Stock = wire.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
 
-// A Want asks for a version of a key that is no older than After.
+// A Want asks for a version of a key that is no older than After. If Near is not 0
+// it asks for the version at that position, or for the newest of a quiet group
+// that has not heard of it yet.
 type Want struct {
 	Key   entry.Key
 	After entry.Position
+	Near  entry.Position
 }
 
 // A WitnessRequest names keys of one group.

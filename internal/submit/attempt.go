@@ -98,7 +98,8 @@ func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
 		})
 		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: s.log.envs(j.voids > 0), Also: j.also}
 	}
-	return predictions, s.runner.Recent(s.unfinished()).Predict(s.ctx, predictions, runBudget)
+	view := s.runner.Recent(s.unfinished()).Since(entry.Position(s.lastRunOf(s.address).Load()))
+	return predictions, view.Predict(s.ctx, predictions, runBudget)
 }
 
 // unfinished returns what the sender's live attempts write: the next must be predicted on top of that.
@@ -212,7 +213,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	}
 	request := &part{submissions: make([]protocol.Submission, len(tickets))}
 	for i, j := range run[:len(tickets)] {
-		j.timeline.Admitted = time.Since(j.timeline.Arrived)
+		j.timeline.Admitted, tickets[i].since = time.Since(j.timeline.Arrived), time.Now()
 		request.submissions[i] = submission(j.tx, predictions[i].Claims, j.replaces)
 	}
 	if placings, err := s.submit(request); err == nil {

@@ -49,10 +49,11 @@ func (p *part) bytes() (n int) {
 
 // A logClient batches everything that a gateway tells the sequencer.
 type logClient struct {
-	ctx  context.Context
-	env  *node.Env
-	wake chan struct{}
-	news atomic.Pointer[news]
+	ctx       context.Context
+	env       *node.Env
+	wake      chan struct{}
+	news      atomic.Pointer[news]
+	usualTrip atomic.Int64
 	// heard closes with the first reply.
 	heard     chan struct{}
 	firstTime sync.Once
@@ -158,6 +159,7 @@ func (c *logClient) take() (*protocol.SubmitRequest, []*part) {
 }
 
 func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
+	sent := time.Now()
 	reply, doubt, err := network.AskLeader(c.ctx, c.env.Network, protocol.Submit, request)
 	for err != nil {
 		if c.ctx.Err() != nil {
@@ -174,6 +176,9 @@ func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
 		c.env.Network.NoteHead(&reply.Head)
 	}
 	c.mu.Unlock()
+	// One stall must not pass for the usual.
+	usual := c.roundTrip()
+	c.usualTrip.Store(int64(usual + (min(time.Since(sent), 2*usual+time.Millisecond)-usual)/16))
 	c.firstTime.Do(func() { close(c.heard) })
 	for _, p := range parts {
 		p.grants, reply.Leases = reply.Leases[:len(p.leases)], reply.Leases[len(p.leases):]
@@ -182,6 +187,9 @@ func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
 		close(p.done)
 	}
 }
+
+// roundTrip is how long the sequencer usually takes to answer.
+func (c *logClient) roundTrip() time.Duration { return time.Duration(c.usualTrip.Load()) }
 
 // gateways returns the gateways that the sequencer has heard from lately.
 func (c *logClient) gateways() []string { return c.news.Load().gateways }

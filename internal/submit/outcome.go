@@ -61,14 +61,12 @@ func (s *sender) await(j *job, place entry.Place, claims entry.Claims, t *ticket
 		outcome, err = s.recompute(&place)
 	}
 	s.gate.leave(t)
+	s.runner.Finished(place.Position)
+	s.lastRunOf(s.address).Store(uint64(place.Position))
 	s.mu.Lock()
-	// A witness fetched before this attempt may still be fresh, so the sender's
-	// next transaction needs the bound a little longer; many must not pile up.
-	if len(s.after) > 64 {
-		for i := range claims {
-			if k := claims[i].Key; s.after[k] == place.Position {
-				delete(s.after, k)
-			}
+	for i := range claims {
+		if c := &claims[i]; c.Write && s.after[c.Key] == place.Position {
+			delete(s.after, c.Key)
 		}
 	}
 	s.mu.Unlock()
@@ -101,7 +99,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, diagnoseFor)
 	defer cancel()
-	view := s.runner.Recent(nil)
+	view := s.runner.Recent(nil).Since(place.Position - 1)
 	replay := func() (result *evm.Result, err error) {
 		err = view.Do(ctx, func(m *evm.Machine, state evm.State) {
 			result = m.Run(evm.Env{Block: place.Block, Time: place.Time}, &j.tx.Message, state)
@@ -196,6 +194,8 @@ func (p *Pipeline) adoptOrphans() {
 		if err != nil {
 			continue
 		}
+		// Under overload all are this gateway's own and only slow: don't list them so often.
+		time.Sleep(time.Duration(len(reply.Entries)) * adoptEvery / 1000)
 		for _, e := range reply.Entries {
 			tx, err := decode(&protocol.Transaction{Hash: e.Hash, Sender: e.Sender, Raw: e.Raw})
 			if _, known := p.byHash.Load(e.Hash); known || err != nil {

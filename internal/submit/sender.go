@@ -1,10 +1,12 @@
 package submit
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,6 +52,10 @@ func (s *sender) add(j *job) {
 	i := sort.Search(len(s.jobs), func(i int) bool { return s.jobs[i].tx.Nonce > j.tx.Nonce })
 	s.jobs = slices.Insert(s.jobs, i, j)
 	s.nudge()
+}
+
+func (p *Pipeline) lastRunOf(sender common.Address) *atomic.Uint64 {
+	return &p.lastRun[binary.BigEndian.Uint16(sender[1:])]
 }
 
 func (s *sender) nudge() {

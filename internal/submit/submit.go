@@ -60,8 +60,11 @@ type Pipeline struct {
 	catchUp chan struct{}
 
 	jobs, jobBytes atomic.Int64
-	byHash         sync.Map // common.Hash to *job
-	shards         [256]struct {
+	// lastRun bounds where each sender's last attempt ran, so that its next is not
+	// predicted on older state. Senders share cells, which does no harm.
+	lastRun [1 << 16]atomic.Uint64
+	byHash  sync.Map // common.Hash to *job
+	shards  [256]struct {
 		sync.Mutex
 		senders map[common.Address]*sender
 	}
@@ -77,7 +80,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 		p.shards[i].senders = map[common.Address]*sender{}
 	}
 	p.log = newLogClient(ctx, env)
-	p.gate = newGate(func() int { return len(p.log.gateways()) })
+	p.gate = newGate(p.log.roundTrip)
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
 	protocol.HandOver.Handle(env.Server, p.homes.takeOver)
@@ -87,6 +90,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	go p.homes.watch()
 	go p.lane.run()
 	go p.adoptOrphans()
+	go runner.Track(ctx)
 	return p
 }
 
