@@ -85,6 +85,9 @@ func (r *Runner) Code(ctx context.Context, address common.Address, hash common.H
 	return code, err
 }
 
+// CodeAtHand returns code if that needs no fetch.
+func (r *Runner) CodeAtHand(hash common.Hash) ([]byte, bool) { return r.code.Get(hash) }
+
 // At returns the state as of a saved position.
 func (r *Runner) At(p entry.Position) *View {
 	return &View{runner: r, exact: true, at: p, known: map[entry.Key]entry.Witness{}}

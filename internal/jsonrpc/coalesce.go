@@ -11,6 +11,9 @@ import (
 // backlogBytes is how much may wait for a client before writers wait too.
 const backlogBytes = 1 << 20
 
+// pace is the least time between two writes to a client.
+const pace = time.Millisecond
+
 // coalescing hands whoever hijacks it a coalescer.
 type coalescing struct{ http.ResponseWriter }
 
@@ -26,7 +29,7 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 }
 
 // A coalescer is a connection on which everything written during one system
-// call leaves in the next, so that the cost of a reply falls as load rises.
+// call, or just after it, leaves in the next, so that the cost of a reply falls as load rises.
 type coalescer struct {
 	net.Conn
 	mu      sync.Mutex
@@ -94,5 +97,6 @@ func (c *coalescer) drain() {
 		if _, err := c.Conn.Write(leaving); err != nil {
 			return
 		}
+		time.Sleep(pace)
 	}
 }

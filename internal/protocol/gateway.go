@@ -48,11 +48,12 @@ type Candidate struct {
 	Transaction Transaction
 	Replaces    entry.Position // its void attempt, if any
 	Voids       int            // how many of its attempts were mispredicted
-	Shape       uint64         // a digest of the keys that it seemed to need, predicted alone
+	Alone       []uint64       // digests of the claims that it seemed to need, predicted alone
 }
 
 // A PlaceRequest holds consecutive nonces of one sender.
 type PlaceRequest struct {
+	Key        entry.Key // the leased key that they come for
 	Candidates []Candidate
 	After      []Want // keys that the sender's earlier attempts write
 }
@@ -60,6 +61,7 @@ type PlaceRequest struct {
 // A PlaceReply answers the first of the candidates, or none.
 type PlaceReply struct {
 	Placings []Placing
+	Ended    bool // the gateway does not hold that lease
 	Doubt    bool // a submission went unanswered, and may yet be applied
 }
 

@@ -478,14 +478,15 @@ func (z *ActivityRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
 		return
 	}
+	o = msgp.AppendBool(o, z.Exact)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
@@ -511,8 +512,8 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -527,6 +528,11 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Place.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
+		return
+	}
+	z.Exact, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exact")
 		return
 	}
 	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
@@ -589,7 +595,7 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Admission) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Holder) + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Holder) + msgp.ArrayHeaderSize
 	for za0003 := range z.Keys {
 		s += z.Keys[za0003].Msgsize()
 	}
@@ -957,7 +963,10 @@ func (z *Candidate) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendInt(o, z.Voids)
-	o = msgp.AppendUint64(o, z.Shape)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Alone)))
+	for za0001 := range z.Alone {
+		o = msgp.AppendUint64(o, z.Alone[za0001])
+	}
 	return
 }
 
@@ -992,10 +1001,27 @@ func (z *Candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Voids")
 		return
 	}
-	z.Shape, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Shape")
+		err = msgp.WrapError(err, "Alone")
 		return
+	}
+	if zb0003 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Alone) >= int(zb0003) {
+		z.Alone = (z.Alone)[:zb0003]
+	} else {
+		z.Alone = make([]uint64, zb0003)
+	}
+	for za0001 := range z.Alone {
+		z.Alone[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Alone", za0001)
+			return
+		}
 	}
 	o = bts
 	return
@@ -1003,7 +1029,7 @@ func (z *Candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Candidate) Msgsize() (s int) {
-	s = 1 + z.Transaction.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size
+	s = 1 + z.Transaction.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Alone) * (msgp.Uint64Size))
 	return
 }
 
@@ -4468,8 +4494,8 @@ func (z OutcomesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placings)))
 	for za0001 := range z.Placings {
 		// array header, size 2
@@ -4485,6 +4511,7 @@ func (z *PlaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Ended)
 	o = msgp.AppendBool(o, z.Doubt)
 	return
 }
@@ -4497,8 +4524,8 @@ func (z *PlaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -4538,6 +4565,11 @@ func (z *PlaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Ended, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended")
+		return
+	}
 	z.Doubt, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Doubt")
@@ -4553,15 +4585,20 @@ func (z *PlaceReply) Msgsize() (s int) {
 	for za0001 := range z.Placings {
 		s += 1 + z.Placings[za0001].Claims.Msgsize() + z.Placings[za0001].Admission.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PlaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
 	for za0001 := range z.Candidates {
 		o, err = z.Candidates[za0001].MarshalMsg(o)
@@ -4593,8 +4630,13 @@ func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
 		return
 	}
 	var zb0002 uint32
@@ -4675,7 +4717,7 @@ func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlaceRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
+	s = 1 + z.Key.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Candidates {
 		s += z.Candidates[za0001].Msgsize()
 	}

@@ -89,6 +89,7 @@ const (
 type Admission struct {
 	Status  Status
 	Place   entry.Place   // Placed, Duplicate
+	Exact   bool          // Placed: every witness is exact, so the attempt alone decides the outcome
 	Next    uint64        // NonceUsed, NonceGap: the first nonce without a live attempt
 	Missing []common.Hash // UnknownCode
 	Holder  string        // Leased

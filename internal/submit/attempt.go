@@ -45,11 +45,11 @@ func (s *sender) attempt(run []*job) {
 	}
 	// A transaction that is counted on in a lane and then does not run upsets all that
 	// follow it there. So a gap is probed directly, and earlier attempts must end first.
-	switch holder := s.lane.holder(run, predictions); {
+	switch holder, key := s.lane.holder(run, predictions); {
 	case holder == "" || s.knowNext && run[0].tx.Nonce > s.next:
 		s.direct(run, predictions)
 	case s.first() == run[0]:
-		s.throughLane(holder, run[:len(predictions)], predictions)
+		s.throughLane(holder, key, run[:len(predictions)], predictions)
 	default:
 		s.awaitEarlier()
 	}
@@ -72,7 +72,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 		unfunded := p.Claims != nil && errors.Is(p.Result.Err, evm.ErrInsufficientFunds) && !j.funded && !j.doubt && !j.saved.Load()
 		switch {
 		case p.Claims != nil && !unfunded:
-			j.timeline.Predicted = time.Since(j.timeline.Arrived)
+			j.cost, j.timeline.Predicted = p.Cost, time.Since(j.timeline.Arrived)
 			continue
 		case i > 0:
 		case unfunded:
@@ -256,12 +256,12 @@ func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 }
 
 // throughLane has a lease holder make the attempts.
-func (s *sender) throughLane(holder string, run []*job, predictions []*dryrun.Prediction) {
-	request := &protocol.PlaceRequest{}
+func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictions []*dryrun.Prediction) {
+	request := &protocol.PlaceRequest{Key: key}
 	for i, j := range run {
 		j.timeline.Admitted, j.timeline.Leased = time.Since(j.timeline.Arrived), true
 		request.Candidates = append(request.Candidates, protocol.Candidate{
-			Transaction: j.transaction(), Replaces: j.replaces, Voids: j.voids, Shape: shape(predictions[i].Result),
+			Transaction: j.transaction(), Replaces: j.replaces, Voids: j.voids, Alone: digests(predictions[i].Claims),
 		})
 	}
 	for k, p := range s.unfinished() {
@@ -274,8 +274,11 @@ func (s *sender) throughLane(holder string, run []*job, predictions []*dryrun.Pr
 			j.doubt = true
 		}
 	}
+	if reply.Ended && holder != s.env.Self.Name {
+		s.lane.note("", []entry.Key{key})
+	}
 	if len(reply.Placings) == 0 {
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(5 * time.Millisecond)
 	}
 	s.admitted(run, reply.Placings, nil, reply.Doubt)
 }

@@ -26,6 +26,7 @@ type job struct {
 	also     entry.Claims   // what earlier attempts needed
 	steering []entry.Key    // keys to lease before the next attempt
 	leased   []entry.Key    // keys that its attempts depend on, and that someone may have leased
+	cost     time.Duration  // of one run
 	timeline Timeline
 
 	saved  atomic.Bool

@@ -3,6 +3,7 @@ package submit
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,17 +59,25 @@ func newLane(p *Pipeline) *lane {
 	return &lane{Pipeline: p, requests: make(chan *laneRequest, maxLaneQueued), leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{}}
 }
 
-// shape is a digest of the keys that a run used, and how.
-func shape(r *evm.Result) (digest uint64) {
-	for i := range r.Accesses {
-		a := &r.Accesses[i]
-		h := xxhash.Sum64(a.Key.Address[:])*31 ^ xxhash.Sum64(a.Key.Slot[:]) + uint64(a.Key.Kind)
-		if a.After != a.Before {
-			h *= 3
+// digests sums up each claim's key, and whether it is written, in sorted order.
+func digests(claims entry.Claims) []uint64 {
+	sums := make([]uint64, len(claims))
+	for i := range claims {
+		c := &claims[i]
+		if sums[i] = (xxhash.Sum64(c.Address[:])*31 ^ xxhash.Sum64(c.Slot[:]) + uint64(c.Kind)) << 1; c.Write {
+			sums[i] |= 1
 		}
-		digest += h
 	}
-	return digest
+	slices.Sort(sums)
+	return sums
+}
+
+// within reports whether claims with the digests allow all that the needed ones do.
+func within(allowed []uint64, needed entry.Claims) bool {
+	return !slices.ContainsFunc(digests(needed), func(sum uint64) bool {
+		i, found := slices.BinarySearch(allowed, sum)
+		return !found && (i == len(allowed) || allowed[i] != sum|1)
+	})
 }
 
 // acquire asks for a lease on keys, or learns who has one.
@@ -119,12 +128,21 @@ func (l *lane) note(holder string, keys []entry.Key) {
 	}
 }
 
-// holder returns the gateway that has leased a key of the predicted jobs, or nothing.
-func (l *lane) holder(run []*job, predictions []*dryrun.Prediction) string {
+// wanted reports whether a request still has a lease here to come for. When one
+// ends, those who queued for it are better off going their own ways.
+func (l *lane) wanted(r *laneRequest) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	known := l.leases[r.Key]
+	return known != nil && known.holder == l.env.Self.Name
+}
+
+// holder returns a key of the predicted jobs that is leased and who holds it, or nothing.
+func (l *lane) holder(run []*job, predictions []*dryrun.Prediction) (string, entry.Key) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if len(l.leases) == 0 {
-		return ""
+		return "", entry.Key{}
 	}
 	now := time.Now()
 	holderOf := func(k entry.Key) string {
@@ -136,18 +154,18 @@ func (l *lane) holder(run []*job, predictions []*dryrun.Prediction) string {
 	for i, p := range predictions {
 		for _, k := range run[i].leased {
 			if holder := holderOf(k); holder != "" {
-				return holder
+				return holder, k
 			}
 		}
 		for j := range p.Claims {
 			if c := &p.Claims[j]; c.Write {
 				if holder := holderOf(c.Key); holder != "" {
-					return holder
+					return holder, c.Key
 				}
 			}
 		}
 	}
-	return ""
+	return "", entry.Key{}
 }
 
 // place sends a run to a holder's lane.
@@ -195,6 +213,13 @@ func (l *lane) run() {
 		for len(batch) < maxLaneBatch && len(l.requests) > 0 {
 			batch = append(batch, <-l.requests)
 		}
+		batch = slices.DeleteFunc(batch, func(r *laneRequest) bool {
+			wanted := l.wanted(r)
+			if !wanted {
+				r.reply(&protocol.PlaceReply{Ended: true}, nil)
+			}
+			return !wanted
+		})
 		if len(batch) > 0 {
 			batch = l.serve(batch)
 		}
@@ -304,7 +329,7 @@ func (l *lane) review(served []*laneRequest) (requests []protocol.LeaseRequest) 
 		for i := range p.Claims {
 			if known := l.leases[p.Claims[i].Key]; known != nil && known.holder == l.env.Self.Name {
 				used[p.Claims[i].Key] = known
-				if known.used++; candidate.Voids > 0 || candidate.Shape != shape(p.Result) {
+				if known.used++; candidate.Voids > 1 || !within(candidate.Alone, dryrun.ClaimsOf(p.Result)) {
 					known.needed++
 				}
 			}

@@ -21,8 +21,8 @@ const (
 	heartbeatEvery   = 100 * time.Millisecond
 	// settleWithin is how long a verdict waits for a submission to travel with.
 	settleWithin = 5 * time.Millisecond
-	// tickHorizon is how long before a new second a transaction may land after it.
-	tickHorizon = 40 * time.Millisecond
+	// tickHorizon is how long, besides trips to the sequencer, a transaction may take to land.
+	tickHorizon = 30 * time.Millisecond
 )
 
 // A part is one caller's share of a request to the sequencer.
@@ -201,7 +201,11 @@ func (c *logClient) envs(wary bool) []evm.Env {
 	n := c.news.Load()
 	nowMs := n.wallMs + time.Since(n.at).Milliseconds()
 	now := evm.Env{Block: n.head.Block + uint64(nowMs/100-n.wallMs/100), Time: max(n.head.Time, uint64(nowMs/1000))}
-	soon := evm.Env{Block: now.Block + 1, Time: max(now.Time, uint64((nowMs+tickHorizon.Milliseconds())/1000))}
+	horizon := tickHorizon + 3*c.roundTrip()
+	if wary {
+		horizon = time.Second
+	}
+	soon := evm.Env{Block: now.Block + 1, Time: max(now.Time, uint64((nowMs+horizon.Milliseconds())/1000))}
 	if wary || soon.Time != now.Time {
 		return []evm.Env{now, soon}
 	}

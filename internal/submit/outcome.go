@@ -3,7 +3,6 @@ package submit
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,8 +10,10 @@ import (
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/execute"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/schedule"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -22,7 +23,9 @@ const (
 	diagnoseFor = time.Second
 	// maxSuspects bounds the runs that look for the inputs which led an attempt astray.
 	maxSuspects = 24
-	maxAlso     = 2048
+	// Only a light entry is answered ahead of its hosts: waiting for them is what keeps a sender from outrunning them.
+	lightRun = 500 * time.Microsecond
+	maxAlso  = 2048
 
 	orphanAge    = 600 * time.Millisecond
 	adoptEvery   = 200 * time.Millisecond
@@ -55,13 +58,21 @@ func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome)
 }
 
 // await follows a placed attempt to its end. claims is nil if they are not known here.
-func (s *sender) await(j *job, place entry.Place, claims entry.Claims, t *ticket) {
-	outcome, err := s.outcome(&place)
+func (s *sender) await(j *job, a protocol.Admission, claims entry.Claims, t *ticket) {
+	place := a.Place
+	var outcome *entry.Outcome
+	var err error
+	if a.Exact {
+		outcome = s.runExact(j, place, claims)
+	}
+	if outcome == nil {
+		outcome, err = s.outcome(&place)
+		s.runner.Finished(place.Position)
+	}
 	if wire.CodeOf(err) == wire.Pruned && j.adopted { // no gateway ran for a long time
 		outcome, err = s.recompute(&place)
 	}
 	s.gate.leave(t)
-	s.runner.Finished(place.Position)
 	s.lastRunOf(s.address).Store(uint64(place.Position))
 	s.mu.Lock()
 	for i := range claims {
@@ -89,6 +100,22 @@ func (s *sender) await(j *job, place entry.Place, claims entry.Claims, t *ticket
 	j.placed = false
 	s.mu.Unlock()
 	s.nudge()
+}
+
+// runExact computes the outcome of an entry that needs no input but its own
+// witnesses, as its participants are about to. That saves the wait for them.
+// It returns nil if the entry is heavy, or its code is not at hand.
+func (s *sender) runExact(j *job, place entry.Place, claims entry.Claims) *entry.Outcome {
+	if j.cost > lightRun {
+		return nil
+	}
+	t := &schedule.Task{Entry: &entry.Entry{Place: place, Attempt: entry.Attempt{Claims: claims}}, Inputs: make([]common.Hash, len(claims))}
+	for i := range claims {
+		t.Inputs[i] = claims[i].Value
+	}
+	x := s.executors.Get().(*execute.Executor)
+	defer s.executors.Put(x)
+	return x.Run(t, &j.tx.Message, s.runner.CodeAtHand)
 }
 
 // diagnose replays a void attempt on the inputs that it really got, to learn what
@@ -128,7 +155,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 		return
 	}
 	needed := dryrun.ClaimsOf(truth)
-	if covers(claims, needed) && len(void.Changes) == len(claims) {
+	if within(digests(claims), needed) && len(void.Changes) == len(claims) {
 		return // it was void only because the sender's previous attempt was
 	}
 	j.voids++
@@ -147,7 +174,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 			continue
 		}
 		view.Assume(c.Key, c.Value)
-		if other, err := replay(); err == nil && shape(other) != shape(truth) {
+		if other, err := replay(); err == nil && !within(digests(dryrun.ClaimsOf(other)), needed) {
 			steering = append(steering, c.Key)
 		}
 		view.Assume(c.Key, actual[c.Key])
@@ -155,11 +182,6 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 	if j.steering = steering; steering == nil || j.voids > 5 {
 		j.steering = all
 	}
-}
-
-func covers(claims, needed entry.Claims) bool {
-	widened := dryrun.Union(slices.Clone(claims), needed)
-	return slices.EqualFunc(claims, widened, func(a, b entry.Claim) bool { return a.Write == b.Write })
 }
 
 // findOriginal answers a transaction whose nonce is used: by itself, or by another.
@@ -180,7 +202,7 @@ func (s *sender) findOriginal(j *job, next uint64) {
 		}
 		place := found.Entries[len(found.Entries)-1].Place
 		j.saved.Store(true)
-		s.await(j, place, nil, nil)
+		s.await(j, protocol.Admission{Place: place}, nil, nil)
 		return
 	}
 }

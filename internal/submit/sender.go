@@ -193,7 +193,7 @@ func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *tic
 		}
 	}
 	s.mu.Unlock()
-	go s.await(j, a.Place, claims, t)
+	go s.await(j, a, claims, t)
 }
 
 // gap waits for a missing nonce, asking the sequencer ever more rarely whether it

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/execute"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/protocol"
 )
@@ -44,12 +45,13 @@ type Result struct {
 
 // A Pipeline is one gateway's transactions in progress.
 type Pipeline struct {
-	ctx     context.Context
-	env     *node.Env
-	runner  *dryrun.Runner
-	hosts   *dryrun.Hosts
-	metrics *metrics
-	stats   stats
+	ctx       context.Context
+	env       *node.Env
+	runner    *dryrun.Runner
+	hosts     *dryrun.Hosts
+	metrics   *metrics
+	executors sync.Pool
+	stats     stats
 
 	log   *logClient
 	homes *homes
@@ -79,6 +81,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	for i := range p.shards {
 		p.shards[i].senders = map[common.Address]*sender{}
 	}
+	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	p.log = newLogClient(ctx, env)
 	p.gate = newGate(p.log.roundTrip)
 	p.metrics = newMetrics(env.Metrics, p)
@@ -165,7 +168,7 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt bool, orphan *entry.Entry) (*job, e
 	if orphan != nil {
 		j.placed, j.adopted = true, true
 		j.saved.Store(true)
-		go s.await(j, orphan.Place, orphan.Claims, nil)
+		go s.await(j, protocol.Admission{Place: orphan.Place}, orphan.Claims, nil)
 	}
 	s.add(j)
 	return j, nil

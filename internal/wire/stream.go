@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -24,6 +26,11 @@ const (
 	logMethod       = 255 // its body names the log of the calls that follow
 	noReply         = 0   // the id of a call that nobody waits for
 )
+
+// Pace is the least time between two writes to a connection. A quiet one pays
+// nothing for it. On a busy one a message waits half of it, and shares its packet,
+// its system calls and its wake-ups, which cost far more than its bytes.
+var Pace = func() time.Duration { d, _ := time.ParseDuration(os.Getenv("WEFT_PACE")); return d }()
 
 // Traffic counts the bytes of this process's frames.
 var Traffic struct{ Sent, Received atomic.Uint64 }
@@ -94,6 +101,7 @@ func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
 		if cap(frames) > keepBufferBytes {
 			frames = nil
 		}
+		time.Sleep(Pace)
 	}
 }
 
