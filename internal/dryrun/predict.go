@@ -118,12 +118,13 @@ func (v *View) run(p *Prediction, state *inOrder) {
 	}
 }
 
-// cost keeps a run that lost its core from looking heavy: no code takes that long for its gas.
+// cost keeps a run that lost its core from looking heavy. Ordinary code takes half
+// a nanosecond a gas, and little gas cannot take long whatever the code.
 func cost(took time.Duration, gas uint64) time.Duration {
-	if gas < 1_000_000 {
-		return min(took, time.Duration(gas)*time.Nanosecond)
+	if gas < 400_000 {
+		return min(took, time.Duration(gas/2))
 	}
-	return took
+	return min(took, time.Duration(gas*20))
 }
 
 // blame sets aside the transaction that made the round's first guess: all before

@@ -17,7 +17,7 @@ const (
 	foreverFlag = 0x20
 
 	minClaimBytes = 3
-	maxClaimBytes = 1 + 20 + 3 + 2*33 + 2*10
+	maxClaimBytes = 1 + 20 + 2*3 + 2*33 + 2*10
 )
 
 // MaxClaims bounds an attempt's claims. The gas limit runs out first.
@@ -67,6 +67,9 @@ func (cs Claims) MarshalMsg(b []byte) ([]byte, error) {
 			b = binary.AppendUvarint(b, uint64(c.AsOf))
 		}
 		b = binary.AppendUvarint(b, uint64(c.Writer))
+		if c.Writer != 0 {
+			b = binary.AppendUvarint(b, uint64(c.Lead))
+		}
 	}
 	binary.BigEndian.PutUint32(b[start-4:], uint32(len(b)-start))
 	return b, nil
@@ -104,7 +107,9 @@ func (cs *Claims) UnmarshalMsg(b []byte) ([]byte, error) {
 		if flags&foreverFlag == 0 {
 			c.AsOf = Position(r.uvarint())
 		}
-		c.Writer = Position(r.uvarint())
+		if c.Writer = Position(r.uvarint()); c.Writer != 0 {
+			c.Lead = Group(r.uvarint())
+		}
 		r.failed = r.failed || c.Kind > Logs
 	}
 	if r.failed || len(r.b) > 0 {

@@ -67,6 +67,7 @@ type Claim struct {
 	// The sequencer stamps the rest.
 	Group  Group    // the key's host
 	Writer Position // the last entry that claimed to write the key; 0 if the witness is exact
+	Lead   Group    // with a Writer: its participant that is likeliest to finish first
 }
 
 // Claims lists each key at most once.

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,8 +100,14 @@ func (e *engine) change(f func()) {
 	f()
 	ready, needs := e.graph.Ready(nil), e.graph.Needs()
 	e.mu.Unlock()
-	for _, need := range needs {
-		e.ask(need)
+	slices.SortFunc(needs, func(a, b schedule.Need) int { return cmp.Compare(a.Position, b.Position) })
+	for len(needs) > 0 { // one answer usually meets all the needs for a position
+		n := 1
+		for n < len(needs) && needs[n].Position == needs[0].Position {
+			n++
+		}
+		e.ask(needs[0].Lead, needs[:n])
+		needs = needs[n:]
 	}
 	for _, t := range ready {
 		go e.execute(t)

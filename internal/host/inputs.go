@@ -81,54 +81,64 @@ func (e *engine) silent(g entry.Group) bool {
 	return silent
 }
 
-// ask gets an input from the group that keeps it. The request leaves when the
-// entry arrives, so the answer is usually sent the moment that it exists.
-func (e *engine) ask(need schedule.Need) {
-	if e.rescuer.knownSilent(need.Group) {
-		go e.rescue(need)
+// ask gets inputs from one position of a group. The request leaves when the entry
+// arrives, so the answer is usually sent the moment that it exists.
+//
+// The first to be asked is the writer's lead: the key's own group may be waiting
+// for that one itself, and two hops on a hot chain are one too many.
+func (e *engine) ask(g entry.Group, needs []schedule.Need) {
+	var once sync.Once
+	otherwise := func() {
+		once.Do(func() {
+			for i, need := range needs {
+				if !e.lacking(need) {
+					continue
+				}
+				if need.Group == g {
+					go e.rescue(need)
+				} else {
+					e.ask(need.Group, needs[i:i+1])
+				}
+			}
+		})
+	}
+	if e.rescuer.knownSilent(g) {
+		otherwise()
 		return
 	}
 	e.metrics.asked.Inc()
 	ctx, cancel := context.WithCancel(e.ctx)
 	doubt := time.AfterFunc(doubtAfter, func() {
 		defer cancel()
-		for !e.silent(need.Group) {
+		for !e.silent(g) {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(doubtAfter):
 			}
 		}
-		e.rescue(need)
+		otherwise()
 	})
-	request := &protocol.AwaitRequest{Position: need.Position, State: true}
-	network.Go(ctx, e.env.Network.Hosts(need.Group), protocol.Await, request, network.Patience, func(outcome *entry.Outcome, err error) {
+	request := &protocol.AwaitRequest{Position: needs[0].Position, State: true}
+	network.Go(ctx, e.env.Network.Hosts(g), protocol.Await, request, network.Patience, func(outcome *entry.Outcome, err error) {
 		doubt.Stop()
 		cancel()
-		if err != nil || !e.learn(need, outcome) {
-			go e.rescue(need)
+		if err == nil {
+			e.change(func() { e.graph.Learn(outcome) })
 		}
+		otherwise()
 	})
 }
 
-// learn reports whether the outcome has met the need.
-func (e *engine) learn(need schedule.Need, outcome *entry.Outcome) (met bool) {
-	e.change(func() {
-		e.graph.Learn(outcome)
-		met = !e.graph.Lacks(need)
-	})
-	return met
+func (e *engine) lacking(need schedule.Need) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.graph.Lacks(need)
 }
 
 // rescue does without a group: it asks the entry's other participants, and
 // failing that runs the entry itself.
 func (e *engine) rescue(need schedule.Need) {
-	e.mu.Lock()
-	lacking := e.graph.Lacks(need)
-	e.mu.Unlock()
-	if !lacking {
-		return
-	}
 	en := e.fetchEntry(need.Since, need.Position)
 	if en == nil {
 		return
@@ -140,11 +150,13 @@ func (e *engine) rescue(need schedule.Need) {
 		ctx, cancel := context.WithTimeout(e.ctx, 2*doubtAfter)
 		defer cancel()
 		request := &protocol.AwaitRequest{Position: need.Position, State: true}
-		if outcome, err := network.Ask(ctx, e.env.Network.Participants(others), protocol.Await, request, network.Patience); err == nil && e.learn(need, outcome) {
-			return
+		if outcome, err := network.Ask(ctx, e.env.Network.Participants(others), protocol.Await, request, network.Patience); err == nil {
+			e.change(func() { e.graph.Learn(outcome) })
 		}
 	}
-	e.recompute(en)
+	if e.lacking(need) {
+		e.recompute(en)
+	}
 }
 
 func (e *engine) recompute(en *entry.Entry) {

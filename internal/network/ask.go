@@ -12,6 +12,9 @@ import (
 // Patience is the usual wait for one node before the next is asked as well.
 const Patience = 15 * time.Millisecond
 
+// maxDelays bounds how long a member that is alive but slow can hold a call up.
+const maxDelays = 3
+
 // longestPause bounds the wait between rounds when every member fails.
 const longestPause = 100 * time.Millisecond
 
@@ -48,6 +51,8 @@ type question[Request, Reply any] struct {
 	timer   *time.Timer
 	open    uint64 // asked, with no answer yet
 	failed  uint64 // in this round
+	last    int    // who was asked last
+	delays  int    // how often its patience has been renewed
 	pause   time.Duration
 	pruned  error
 	failure error
@@ -67,6 +72,14 @@ func (q *question[Request, Reply]) advance() {
 		q.finish(nil, err)
 		return
 	}
+	// A member that answers other calls is probably waiting, as the next would, for
+	// the same entry. Asking that one too would add load just when there is too much.
+	if q.open&(1<<q.last) != 0 && q.delays < maxDelays && q.members[q.last].Peer.HeardWithin(q.patience) {
+		q.delays++
+		q.wakeAfter(q.patience)
+		q.mu.Unlock()
+		return
+	}
 	i := q.pick()
 	if i < 0 {
 		if q.pruned != nil && (q.open == 0 || q.pause >= longestPause) {
@@ -79,7 +92,7 @@ func (q *question[Request, Reply]) advance() {
 		return
 	}
 	earlier := q.open
-	q.open |= 1 << i
+	q.open, q.last, q.delays = q.open|1<<i, i, 0
 	q.wakeAfter(q.patience)
 	q.mu.Unlock()
 	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, reply, err) })

@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/entry"
@@ -15,9 +16,14 @@ const silence = 50 * time.Millisecond
 // Silent reports whether none of the members is of any use now: each has failed
 // lately or does not answer a ping. It may take a moment. Being wrong costs only work.
 func Silent(members []*Member) bool {
+	failing := func(m *Member) bool { return m.Suspect() && m.failing.Load() }
+	heard := func(m *Member) bool { return !failing(m) && m.Peer.HeardWithin(silence/2) }
+	if slices.ContainsFunc(members, heard) {
+		return false
+	}
 	alive := make(chan bool, len(members))
 	for _, m := range members {
-		if m.Suspect() && m.failing.Load() {
+		if failing(m) {
 			alive <- false
 		} else {
 			m.Peer.Ping(func(err error) { alive <- err == nil })
@@ -32,7 +38,7 @@ func Silent(members []*Member) bool {
 				return false
 			}
 		case <-timeout.C:
-			return len(alive) == 0 || !<-alive // this process may be the slow one
+			return !slices.ContainsFunc(members, heard)
 		}
 	}
 	return true

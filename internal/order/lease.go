@@ -50,7 +50,7 @@ func (m *Machine) lease(gateway string, request protocol.LeaseRequest) protocol.
 			m.leases[k] = next
 		}
 		if next.Holder == gateway {
-			reply.Writers = append(reply.Writers, m.writers.last(k))
+			reply.Writers = append(reply.Writers, m.writers.last(k).position)
 		}
 	}
 	return reply

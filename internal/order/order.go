@@ -46,7 +46,7 @@ type Machine struct {
 func New(file *cluster.File) *Machine {
 	m := &Machine{
 		placement: placement.New(file.Groups),
-		writers:   window{young: map[entry.Key]entry.Position{}},
+		writers:   window{young: map[entry.Key]writer{}},
 		senders:   senders{pending: map[common.Address][]*attempt{}},
 		leases:    map[entry.Key]lease{},
 		code:      map[common.Hash]struct{}{},
@@ -200,7 +200,6 @@ func (m *Machine) checkWitnesses(claims entry.Claims) protocol.Admission {
 
 // stamp gives each claim its group and writer, and the entry its participants.
 func (m *Machine) stamp(e *entry.Entry) {
-	// The group that hosts the latest input will have it first, so it leads.
 	var latest *entry.Claim
 	for i := range e.Claims {
 		c := &e.Claims[i]
@@ -209,14 +208,11 @@ func (m *Machine) stamp(e *entry.Entry) {
 		} else {
 			c.Group = m.placement.GroupOf(c.Address)
 		}
-		c.Writer = 0
+		c.Writer, c.Lead = 0, 0
 		if c.AsOf != entry.Forever {
-			if writer := m.writers.last(c.Key); writer > c.AsOf {
-				c.Writer = writer
+			if w := m.writers.last(c.Key); w.position > c.AsOf {
+				c.Writer, c.Lead = w.position, w.lead
 			}
-		}
-		if c.Write {
-			m.writers.young[c.Key] = e.Position
 		}
 		if (c.Write || c.Kind == entry.Logs) && !e.Involves(c.Group) {
 			e.Groups = append(e.Groups, c.Group)
@@ -231,8 +227,17 @@ func (m *Machine) stamp(e *entry.Entry) {
 	case e.Groups == nil:
 		e.Groups = []entry.Group{latest.Group}
 	default:
-		if i := slices.Index(e.Groups, latest.Group); i > 0 {
-			e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]
+		// Whoever has the latest input first will finish first, and so leads: the group
+		// that led its writer, which thus keeps a whole chain, or else the key's host.
+		i := slices.Index(e.Groups, latest.Lead)
+		if i < 0 || latest.Writer == 0 {
+			i = max(slices.Index(e.Groups, latest.Group), 0)
+		}
+		e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]
+	}
+	for i := range e.Claims {
+		if e.Claims[i].Write {
+			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0]}
 		}
 	}
 }

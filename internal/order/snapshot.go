@@ -17,6 +17,7 @@ import (
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
+//msgp:replace entry.Group with:uint16
 //msgp:replace entry.Verdict with:uint8
 
 // An image is a machine whose window has just turned, as it is stored.
@@ -37,6 +38,7 @@ type image struct {
 type writerImage struct {
 	Key      entry.Key
 	Position entry.Position
+	Lead     entry.Group
 }
 
 type nonceImage struct {
@@ -79,8 +81,8 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	writers, shards := m.writers.old, m.senders.nonces.freeze()
 	return func() []byte {
 		im := *im
-		for k, p := range writers {
-			im.Writers = append(im.Writers, writerImage{k, p})
+		for k, w := range writers {
+			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead})
 		}
 		for _, shard := range shards {
 			for sender, nonce := range shard {
@@ -101,9 +103,9 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m := New(file)
 	m.head, m.wallMs, m.clockMs = im.Head, im.WallMs, im.ClockMs
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
-	m.writers.old = make(map[entry.Key]entry.Position, len(im.Writers))
+	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
 	for _, w := range im.Writers {
-		m.writers.old[w.Key] = w.Position
+		m.writers.old[w.Key] = writer{w.Position, w.Lead}
 	}
 	for _, n := range im.Nonces {
 		m.senders.nonces.set(n.Sender, n.Nonce)

@@ -110,14 +110,15 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
 	for za0001 := range z.Writers {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Writers[za0001].Key.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Writers", za0001, "Key")
 			return
 		}
 		o = msgp.AppendUint64(o, uint64(z.Writers[za0001].Position))
+		o = msgp.AppendUint16(o, uint16(z.Writers[za0001].Lead))
 	}
 	// string "Nonces"
 	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
@@ -249,8 +250,8 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Writers", za0001)
 					return
 				}
-				if zb0004 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+				if zb0004 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 					return
 				}
 				bts, err = z.Writers[za0001].Key.UnmarshalMsg(bts)
@@ -267,28 +268,37 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					z.Writers[za0001].Position = entry.Position(zb0005)
 				}
+				{
+					var zb0006 uint16
+					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Writers", za0001, "Lead")
+						return
+					}
+					z.Writers[za0001].Lead = entry.Group(zb0006)
+				}
 			}
 		case "Nonces":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			if cap(z.Nonces) >= int(zb0006) {
-				z.Nonces = (z.Nonces)[:zb0006]
+			if cap(z.Nonces) >= int(zb0007) {
+				z.Nonces = (z.Nonces)[:zb0007]
 			} else {
-				z.Nonces = make([]nonceImage, zb0006)
+				z.Nonces = make([]nonceImage, zb0007)
 			}
 			for za0002 := range z.Nonces {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", za0002)
 					return
 				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 					return
 				}
 				bts, err = msgp.ReadExactBytes(bts, (z.Nonces[za0002].Sender)[:])
@@ -303,16 +313,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Pending":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0008) {
-				z.Pending = (z.Pending)[:zb0008]
+			if cap(z.Pending) >= int(zb0009) {
+				z.Pending = (z.Pending)[:zb0009]
 			} else {
-				z.Pending = make([]attemptImage, zb0008)
+				z.Pending = make([]attemptImage, zb0009)
 			}
 			for za0004 := range z.Pending {
 				bts, err = z.Pending[za0004].UnmarshalMsg(bts)
@@ -322,16 +332,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Leases":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leases")
 				return
 			}
-			if cap(z.Leases) >= int(zb0009) {
-				z.Leases = (z.Leases)[:zb0009]
+			if cap(z.Leases) >= int(zb0010) {
+				z.Leases = (z.Leases)[:zb0010]
 			} else {
-				z.Leases = make([]leaseImage, zb0009)
+				z.Leases = make([]leaseImage, zb0010)
 			}
 			for za0005 := range z.Leases {
 				bts, err = z.Leases[za0005].UnmarshalMsg(bts)
@@ -341,16 +351,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Code":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
-			if cap(z.Code) >= int(zb0010) {
-				z.Code = (z.Code)[:zb0010]
+			if cap(z.Code) >= int(zb0011) {
+				z.Code = (z.Code)[:zb0011]
 			} else {
-				z.Code = make([]common.Hash, zb0010)
+				z.Code = make([]common.Hash, zb0011)
 			}
 			for za0006 := range z.Code {
 				bts, err = msgp.ReadExactBytes(bts, (z.Code[za0006])[:])
@@ -360,20 +370,20 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Gateways":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]int64, zb0011)
+				z.Gateways = make(map[string]int64, zb0012)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0011 > 0 {
+			for zb0012 > 0 {
 				var za0009 int64
-				zb0011--
+				zb0012--
 				var za0008 string
 				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
@@ -388,16 +398,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Gateways[za0008] = za0009
 			}
 		case "Placements":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0012) {
-				z.Placements = (z.Placements)[:zb0012]
+			if cap(z.Placements) >= int(zb0013) {
+				z.Placements = (z.Placements)[:zb0013]
 			} else {
-				z.Placements = make([]entry.Placement, zb0012)
+				z.Placements = make([]entry.Placement, zb0013)
 			}
 			for za0010 := range z.Placements {
 				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
@@ -407,16 +417,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0013) {
-				z.Moves = (z.Moves)[:zb0013]
+			if cap(z.Moves) >= int(zb0014) {
+				z.Moves = (z.Moves)[:zb0014]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0013)
+				z.Moves = make([]protocol.MoveState, zb0014)
 			}
 			for za0011 := range z.Moves {
 				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
@@ -441,7 +451,7 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *image) Msgsize() (s int) {
 	s = 1 + 5 + z.Head.Msgsize() + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Writers {
-		s += 1 + z.Writers[za0001].Key.Msgsize() + msgp.Uint64Size
+		s += 1 + z.Writers[za0001].Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size
 	}
 	s += 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (14 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.Pending {
@@ -572,14 +582,15 @@ func (z *nonceImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint16(o, uint16(z.Lead))
 	return
 }
 
@@ -591,8 +602,8 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -609,12 +620,21 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Position = entry.Position(zb0002)
 	}
+	{
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lead")
+			return
+		}
+		z.Lead = entry.Group(zb0003)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writerImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size
 	return
 }

@@ -38,6 +38,7 @@ func (t *Task) Awaited() bool { return len(t.slot.waiters) > 0 }
 type Need struct {
 	Position entry.Position
 	Group    entry.Group // a participant that keeps the wanted part
+	Lead     entry.Group // the participant that is likeliest to have it first, if it still has all
 	// Since is before Position. If it is far before, a task that is itself being
 	// recomputed has the need, and may well need more of the entries in between.
 	Since entry.Position
@@ -167,13 +168,13 @@ func (g *Graph) start(t *Task) {
 		case c.Writer == 0:
 			t.Inputs[i] = c.Value
 		case t.Depth == 0:
-			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Writer - 1})
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead, c.Writer - 1})
 		case !g.fromPublished(t, i):
-			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.AsOf})
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead, c.AsOf})
 		}
 	}
 	if e.Previous != 0 && !g.anchored[e.Position] {
-		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.Previous - 1})
+		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup, e.Previous - 1})
 	}
 	if t.missing == 0 {
 		g.ready = append(g.ready, t)

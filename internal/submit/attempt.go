@@ -19,7 +19,7 @@ import (
 
 const (
 	// A prediction that has waited this long at the gate is made again.
-	predictionLife = 25 * time.Millisecond
+	predictionLife = 60 * time.Millisecond
 	// late is how long a transaction may have waited before it counts as backlog.
 	late = 500 * time.Millisecond
 	// After a heavy run a sender rests for a multiple of its cost: gas is free, so
@@ -61,7 +61,14 @@ func (s *sender) attempt(run []*job) {
 // predict returns claims for as many of the run's first jobs as can go now. If
 // that is none, it has dealt with the reason.
 func (s *sender) predict(run []*job) []*dryrun.Prediction {
+	backlog := time.Since(run[0].timeline.Arrived) > late
+	if backlog {
+		s.catchUp <- struct{}{}
+	}
 	predictions, err := s.dryRun(run)
+	if backlog {
+		<-s.catchUp
+	}
 	if err != nil {
 		s.env.Log.Warn("a dry run failed", "tx", run[0].tx.Hash, "err", err)
 		time.Sleep(100 * time.Millisecond)
@@ -86,10 +93,6 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 }
 
 func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
-	if time.Since(run[0].timeline.Arrived) > late {
-		s.catchUp <- struct{}{}
-		defer func() { <-s.catchUp }()
-	}
 	predictions := make([]*dryrun.Prediction, len(run))
 	for i, j := range run {
 		// What an earlier attempt needed of a group that is down now is no reason to wait.
@@ -191,7 +194,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 		case <-s.ctx.Done():
 			return
 		}
-		if time.Since(since) > predictionLife {
+		if envs := predictions[0].Envs; time.Since(since) > predictionLife || s.log.second() > envs[len(envs)-1].Time {
 			var err error
 			// Not through predict, which might wait for a group with the ticket in hand.
 			if predictions, err = s.dryRun(run[:len(predictions)]); err != nil || predictions[0].Claims == nil {
@@ -213,7 +216,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	}
 	request := &part{submissions: make([]protocol.Submission, len(tickets))}
 	for i, j := range run[:len(tickets)] {
-		j.timeline.Admitted, tickets[i].since = time.Since(j.timeline.Arrived), time.Now()
+		j.timeline.Admitted = time.Since(j.timeline.Arrived)
 		request.submissions[i] = submission(j.tx, predictions[i].Claims, j.replaces)
 	}
 	if placings, err := s.submit(request); err == nil {

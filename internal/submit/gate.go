@@ -9,18 +9,13 @@ import (
 	"weft.dev/weft/internal/entry"
 )
 
-// A key's budget is how much unfinished work one gateway may put in the log for it.
-// That must outlast the trip there and back, or a busy pool would idle; whatever it
-// allows beyond that is a queue, and delays all who share the key. So the budget
-// follows the delay, as a TCP window does: it needs no model of the hosts' speed
-// or of the other gateways.
-const (
-	wantedQueue  = 20 * time.Millisecond
-	firstBudget  = 15 * time.Millisecond
-	leastBudget  = time.Millisecond
-	mostBudget   = 150 * time.Millisecond
-	budgetGrowth = 400 * time.Microsecond // each round trip
-)
+// keyBudget is how much unfinished work one gateway may put in the log for a key.
+// All gateways' budgets together must outlast the way through the log to the hosts
+// and back, a few trips to the sequencer, or a busy pool would idle. Whatever they
+// allow beyond that is a queue, and delays all who share the key.
+func keyBudget(roundTrip time.Duration, gateways int) time.Duration {
+	return (5*min(roundTrip, 30*time.Millisecond) + 25*time.Millisecond) / time.Duration(max(gateways, 1))
+}
 
 // A gate keeps transactions outside the log, where they hold nothing, while a key
 // that they claim is congested.
@@ -29,11 +24,10 @@ const (
 // take turns. So a swap that only shares a fee account with an overloaded pool
 // does not wait behind the pool's own.
 type gate struct {
-	roundTrip func() time.Duration // to the sequencer
-	seed      maphash.Seed
+	budget func() time.Duration
+	seed   maphash.Seed
 
 	mu      sync.Mutex
-	budget  time.Duration
 	work    map[uint64]time.Duration // by the hash of a key
 	lines   []*line
 	waiting int
@@ -48,12 +42,11 @@ type line struct {
 type ticket struct {
 	reads, writes []uint64
 	cost          time.Duration
-	since         time.Time     // when it went to the log
 	admitted      chan struct{} // nil if it did not have to wait
 }
 
-func newGate(roundTrip func() time.Duration) *gate {
-	return &gate{roundTrip: roundTrip, budget: firstBudget, seed: maphash.MakeSeed(), work: map[uint64]time.Duration{}}
+func newGate(budget func() time.Duration) *gate {
+	return &gate{budget: budget, seed: maphash.MakeSeed(), work: map[uint64]time.Duration{}}
 }
 
 func (g *gate) ticket(claims entry.Claims, cost time.Duration) *ticket {
@@ -88,7 +81,7 @@ func (g *gate) congested(t *ticket, limit time.Duration) (digest uint64) {
 func (g *gate) enter(t *ticket) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	budget := g.budget
+	budget := g.budget()
 	if g.congested(t, budget) == 0 {
 		g.hold(t)
 		return true
@@ -111,7 +104,7 @@ func (g *gate) follow(t *ticket) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// A sender that has waited its turn may bring a few more along.
-	if g.congested(t, g.budget*5/4) != 0 {
+	if g.congested(t, g.budget()*5/4) != 0 {
 		return false
 	}
 	g.hold(t)
@@ -131,13 +124,12 @@ func (g *gate) leave(t *ticket) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.adapt(t)
 	for _, k := range t.writes {
 		if g.work[k] -= t.cost; g.work[k] <= 0 {
 			delete(g.work, k)
 		}
 	}
-	budget := g.budget
+	budget := g.budget()
 	for i := 0; i < len(g.lines); {
 		l := g.lines[i]
 		next := l.tickets[0]
@@ -152,19 +144,6 @@ func (g *gate) leave(t *ticket) {
 		if l.tickets = l.tickets[1:]; len(l.tickets) > 0 {
 			g.lines = append(g.lines, l)
 		}
-	}
-}
-
-// adapt learns from a ticket that has run on a key which is near its budget.
-func (g *gate) adapt(t *ticket) {
-	if t.since.IsZero() || t.cost > mostBudget/30 || g.congested(t, g.budget/2) == 0 {
-		return
-	}
-	// Delivery and the outcome take about as many hops as ordering does.
-	if time.Since(t.since) > 2*g.roundTrip()+wantedQueue {
-		g.budget = max(g.budget-t.cost/8, leastBudget)
-	} else {
-		g.budget = min(g.budget+budgetGrowth*t.cost/g.budget, mostBudget)
 	}
 }
 

@@ -194,6 +194,12 @@ func (c *logClient) roundTrip() time.Duration { return time.Duration(c.usualTrip
 // gateways returns the gateways that the sequencer has heard from lately.
 func (c *logClient) gateways() []string { return c.news.Load().gateways }
 
+// second returns the time of the block that a submission made now will land in at the latest.
+func (c *logClient) second() uint64 {
+	envs := c.envs(false)
+	return envs[len(envs)-1].Time
+}
+
 // envs returns the block that a submission made now will probably land in. Near
 // the end of a second, or for one that has been wrong before, it adds the next:
 // many contracts touch other slots when the time has changed.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -76,14 +77,14 @@ type Pipeline struct {
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
-		catchUp: make(chan struct{}, 48),
+		catchUp: make(chan struct{}, 128),
 	}
 	for i := range p.shards {
 		p.shards[i].senders = map[common.Address]*sender{}
 	}
 	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	p.log = newLogClient(ctx, env)
-	p.gate = newGate(p.log.roundTrip)
+	p.gate = newGate(func() time.Duration { return keyBudget(p.log.roundTrip(), len(p.log.gateways())) })
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
 	protocol.HandOver.Handle(env.Server, p.homes.takeOver)

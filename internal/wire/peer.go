@@ -16,6 +16,8 @@ import (
 const (
 	dialTimeout = 2 * time.Second
 	redialAfter = 50 * time.Millisecond
+	// connectGrace keeps a handshake from passing for silence, which would only cause more handshakes.
+	connectGrace = 60 * time.Millisecond
 	// A connection with open calls is pinged when quiet for one interval and
 	// dropped after several: TCP alone takes minutes to get over a partition.
 	pingInterval   = time.Second
@@ -31,6 +33,8 @@ type Peer struct {
 	Log  *atomic.Uint64 // the caller's, if it has one: see Server.Log. Set it before the first call
 	addr string
 	tls  *tls.Config
+
+	heardAt atomic.Int64 // on the clock of uptime; ahead of it while a connection is being made
 
 	mu       sync.Mutex
 	link     *link
@@ -70,6 +74,13 @@ func (p *Peer) Close() {
 	}
 }
 
+var started = time.Now().Add(-time.Hour)
+
+func uptime() time.Duration { return time.Since(started) }
+
+// HeardWithin reports whether the peer has answered anything lately, or has hardly had the chance.
+func (p *Peer) HeardWithin(d time.Duration) bool { return uptime()-time.Duration(p.heardAt.Load()) < d }
+
 // Ping calls done when the peer has answered a call that costs it nothing.
 func (p *Peer) Ping(done func(error)) {
 	p.call(pingMethod, text(""), func(_ []byte, err error) { done(err) })
@@ -90,6 +101,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	if p.link == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		p.link = &link{out: newOutbox(), open: map[uint64]func([]byte, error){}, cancel: cancel}
+		p.heardAt.Store(int64(uptime() + connectGrace))
 		go p.run(ctx, p.link)
 	}
 	l := p.link
@@ -117,6 +129,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 // run owns a link from its dial to the failure of its last open call.
 func (p *Peer) run(ctx context.Context, l *link) {
 	err := p.converse(ctx, l)
+	p.heardAt.Store(0)
 	l.cancel()
 	p.mu.Lock()
 	if p.link == l {
@@ -161,6 +174,7 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 	go l.out.drain(conn, ctx.Done())
 	go p.watch(ctx, l)
 	return readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {
+		p.heardAt.Store(int64(uptime()))
 		p.mu.Lock()
 		done := l.open[id]
 		delete(l.open, id)
