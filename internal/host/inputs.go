@@ -23,6 +23,8 @@ const (
 
 // A rescuer holds what recomputation needs between one input and the next.
 type rescuer struct {
+	fetching sync.Mutex
+
 	mu       sync.Mutex
 	verdicts map[entry.Group]*verdict
 	entries  map[entry.Position]*entry.Entry
@@ -168,6 +170,10 @@ func (e *engine) recompute(en *entry.Entry) {
 // those after since along, so that a chain does not cost a round trip for each link.
 func (e *engine) fetchEntry(since, p entry.Position) *entry.Entry {
 	r := &e.rescuer
+	if since < p-1 { // one range at a time: the next is usually within it
+		r.fetching.Lock()
+		defer r.fetching.Unlock()
+	}
 	r.mu.Lock()
 	en := r.entries[p]
 	r.mu.Unlock()
@@ -176,7 +182,7 @@ func (e *engine) fetchEntry(since, p entry.Position) *entry.Entry {
 		for q := p; q > since && p-q < lookBack; q-- {
 			request.Positions = append(request.Positions, q)
 		}
-		reply, err := network.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, network.Patience)
+		reply, err := network.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, 4*network.Patience)
 		if err != nil || len(reply.Entries) == 0 {
 			if since == p-1 && e.ctx.Err() == nil {
 				e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)

@@ -91,11 +91,11 @@ func (q *question[Request, Reply]) advance() {
 		q.mu.Unlock()
 		return
 	}
-	earlier := q.open
+	earlier, sent := q.open, now()
 	q.open, q.last, q.delays = q.open|1<<i, i, 0
 	q.wakeAfter(q.patience)
 	q.mu.Unlock()
-	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, reply, err) })
+	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, sent, reply, err) })
 }
 
 func (q *question[Request, Reply]) pick() int {
@@ -112,7 +112,7 @@ func (q *question[Request, Reply]) pick() int {
 	return suspect
 }
 
-func (q *question[Request, Reply]) answered(i int, earlier uint64, reply *Reply, err error) {
+func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, reply *Reply, err error) {
 	q.mu.Lock()
 	if q.done == nil {
 		q.mu.Unlock()
@@ -135,7 +135,8 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, reply *Reply,
 		q.pruned = err
 	default:
 		q.members[i].blame()
-		q.members[i].failing.Store(true)
+		// One that took long to say so has been waiting for something, as any other would.
+		q.members[i].failing.Store(wire.CodeOf(err) != wire.NotReady || now()-sent < int64(suspicion/2))
 	}
 	q.failed, q.failure = q.failed|1<<i, err
 	q.mu.Unlock()

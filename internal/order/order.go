@@ -150,13 +150,16 @@ func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) pro
 	if denial.Status == 0 && s.Leased && l.spoils(a.Claims) {
 		denial.Status = protocol.Spoiled
 	}
+	if denial.Status == 0 && s.SpacingMs > 0 && m.wouldStall(a.Claims, previous, int64(s.SpacingMs)) {
+		denial.Status = protocol.TooSoon
+	}
 	if denial.Status != 0 {
 		return denial
 	}
 
 	e := m.place(a)
 	if previous != nil {
-		e.Previous, e.PreviousGroup = previous.Position, previous.Groups[0]
+		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
 		e.Anchor = m.senders.pending[a.Sender][0].Entry.Position
 	}
 	m.stamp(e)
@@ -200,7 +203,9 @@ func (m *Machine) checkWitnesses(claims entry.Claims) protocol.Admission {
 
 // stamp gives each claim its group and writer, and the entry its participants.
 func (m *Machine) stamp(e *entry.Entry) {
-	var latest *entry.Claim
+	var main *entry.Claim // the input that the entry is likeliest to wait for: the busiest, or else the latest
+	var mainHeat uint16
+	heats := make([]uint16, 0, 32)
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		if i > 0 && c.Address == e.Claims[i-1].Address {
@@ -208,36 +213,42 @@ func (m *Machine) stamp(e *entry.Entry) {
 		} else {
 			c.Group = m.placement.GroupOf(c.Address)
 		}
-		c.Writer, c.Lead = 0, 0
+		var w writer
 		if c.AsOf != entry.Forever {
-			if w := m.writers.last(c.Key); w.position > c.AsOf {
-				c.Writer, c.Lead = w.position, w.lead
-			}
+			w = m.writers.last(c.Key)
+		}
+		if c.Writer, c.Lead = 0, 0; w.position > c.AsOf {
+			c.Writer, c.Lead = w.position, w.lead
 		}
 		if (c.Write || c.Kind == entry.Logs) && !e.Involves(c.Group) {
 			e.Groups = append(e.Groups, c.Group)
 		}
-		if latest == nil || c.Writer > latest.Writer {
-			latest = c
+		heat := w.heatAt(m.clockMs)
+		heats = append(heats, heat)
+		if heat < busyHeat || c.Writer == 0 {
+			heat = 0
+		}
+		if main == nil || heat > mainHeat || heat == mainHeat && c.Writer > main.Writer {
+			main, mainHeat = c, heat
 		}
 	}
 	switch {
-	case latest == nil: // it touches nothing, but someone must keep its receipt
+	case main == nil: // it touches nothing, but someone must keep its receipt
 		e.Groups = []entry.Group{m.placement.GroupOf(e.Sender)}
 	case e.Groups == nil:
-		e.Groups = []entry.Group{latest.Group}
+		e.Groups = []entry.Group{main.Group}
 	default:
-		// Whoever has the latest input first will finish first, and so leads: the group
-		// that led its writer, which thus keeps a whole chain, or else the key's host.
-		i := slices.Index(e.Groups, latest.Lead)
-		if i < 0 || latest.Writer == 0 {
-			i = max(slices.Index(e.Groups, latest.Group), 0)
+		// Whoever has that input first will finish first, and so leads: the group that
+		// led its writer, which thus keeps a whole chain, or else the key's host.
+		i := slices.Index(e.Groups, main.Lead)
+		if i < 0 || main.Writer == 0 {
+			i = max(slices.Index(e.Groups, main.Group), 0)
 		}
 		e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]
 	}
 	for i := range e.Claims {
 		if e.Claims[i].Write {
-			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0]}
+			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0], min(heats[i], 1<<15) + 1, m.clockMs}
 		}
 	}
 }

@@ -36,7 +36,7 @@ type senders struct {
 }
 
 // turn says why a may not have a position now, or else what it must be chained to.
-func (s *senders) turn(a *entry.Attempt) (previous *entry.Entry, denial protocol.Admission) {
+func (s *senders) turn(a *entry.Attempt) (previous *attempt, denial protocol.Admission) {
 	first, pending := s.nonces.get(a.Sender), s.pending[a.Sender]
 	live := len(pending)
 	for live > 0 && pending[live-1].Verdict == entry.Void {
@@ -53,7 +53,7 @@ func (s *senders) turn(a *entry.Attempt) (previous *entry.Entry, denial protocol
 	case a.Nonce > next || live >= maxPending:
 		return nil, protocol.Admission{Status: protocol.NonceGap, Next: next}
 	case live > 0 && pending[live-1].Verdict == 0:
-		return pending[live-1].Entry, protocol.Admission{}
+		return pending[live-1], protocol.Admission{}
 	}
 	return nil, protocol.Admission{}
 }

@@ -39,6 +39,8 @@ type writerImage struct {
 	Key      entry.Key
 	Position entry.Position
 	Lead     entry.Group
+	Heat     uint16
+	AtMs     int64
 }
 
 type nonceImage struct {
@@ -82,7 +84,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	return func() []byte {
 		im := *im
 		for k, w := range writers {
-			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead})
+			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
 		}
 		for _, shard := range shards {
 			for sender, nonce := range shard {
@@ -105,7 +107,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
 	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
 	for _, w := range im.Writers {
-		m.writers.old[w.Key] = writer{w.Position, w.Lead}
+		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.AtMs}
 	}
 	for _, n := range im.Nonces {
 		m.senders.nonces.set(n.Sender, n.Nonce)

@@ -110,15 +110,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
 	for za0001 := range z.Writers {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Writers[za0001].Key.MarshalMsg(o)
+		o, err = z.Writers[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0001, "Key")
+			err = msgp.WrapError(err, "Writers", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, uint64(z.Writers[za0001].Position))
-		o = msgp.AppendUint16(o, uint16(z.Writers[za0001].Lead))
 	}
 	// string "Nonces"
 	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
@@ -244,61 +240,33 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Writers = make([]writerImage, zb0003)
 			}
 			for za0001 := range z.Writers {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Writers[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Writers", za0001)
 					return
 				}
-				if zb0004 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-					return
-				}
-				bts, err = z.Writers[za0001].Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0001, "Key")
-					return
-				}
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Writers", za0001, "Position")
-						return
-					}
-					z.Writers[za0001].Position = entry.Position(zb0005)
-				}
-				{
-					var zb0006 uint16
-					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Writers", za0001, "Lead")
-						return
-					}
-					z.Writers[za0001].Lead = entry.Group(zb0006)
-				}
 			}
 		case "Nonces":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			if cap(z.Nonces) >= int(zb0007) {
-				z.Nonces = (z.Nonces)[:zb0007]
+			if cap(z.Nonces) >= int(zb0004) {
+				z.Nonces = (z.Nonces)[:zb0004]
 			} else {
-				z.Nonces = make([]nonceImage, zb0007)
+				z.Nonces = make([]nonceImage, zb0004)
 			}
 			for za0002 := range z.Nonces {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", za0002)
 					return
 				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+				if zb0005 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 					return
 				}
 				bts, err = msgp.ReadExactBytes(bts, (z.Nonces[za0002].Sender)[:])
@@ -313,16 +281,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Pending":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0009) {
-				z.Pending = (z.Pending)[:zb0009]
+			if cap(z.Pending) >= int(zb0006) {
+				z.Pending = (z.Pending)[:zb0006]
 			} else {
-				z.Pending = make([]attemptImage, zb0009)
+				z.Pending = make([]attemptImage, zb0006)
 			}
 			for za0004 := range z.Pending {
 				bts, err = z.Pending[za0004].UnmarshalMsg(bts)
@@ -332,16 +300,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Leases":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leases")
 				return
 			}
-			if cap(z.Leases) >= int(zb0010) {
-				z.Leases = (z.Leases)[:zb0010]
+			if cap(z.Leases) >= int(zb0007) {
+				z.Leases = (z.Leases)[:zb0007]
 			} else {
-				z.Leases = make([]leaseImage, zb0010)
+				z.Leases = make([]leaseImage, zb0007)
 			}
 			for za0005 := range z.Leases {
 				bts, err = z.Leases[za0005].UnmarshalMsg(bts)
@@ -351,16 +319,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Code":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
-			if cap(z.Code) >= int(zb0011) {
-				z.Code = (z.Code)[:zb0011]
+			if cap(z.Code) >= int(zb0008) {
+				z.Code = (z.Code)[:zb0008]
 			} else {
-				z.Code = make([]common.Hash, zb0011)
+				z.Code = make([]common.Hash, zb0008)
 			}
 			for za0006 := range z.Code {
 				bts, err = msgp.ReadExactBytes(bts, (z.Code[za0006])[:])
@@ -370,20 +338,20 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Gateways":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]int64, zb0012)
+				z.Gateways = make(map[string]int64, zb0009)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0012 > 0 {
+			for zb0009 > 0 {
 				var za0009 int64
-				zb0012--
+				zb0009--
 				var za0008 string
 				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
@@ -398,16 +366,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Gateways[za0008] = za0009
 			}
 		case "Placements":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0013) {
-				z.Placements = (z.Placements)[:zb0013]
+			if cap(z.Placements) >= int(zb0010) {
+				z.Placements = (z.Placements)[:zb0010]
 			} else {
-				z.Placements = make([]entry.Placement, zb0013)
+				z.Placements = make([]entry.Placement, zb0010)
 			}
 			for za0010 := range z.Placements {
 				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
@@ -417,16 +385,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0014) {
-				z.Moves = (z.Moves)[:zb0014]
+			if cap(z.Moves) >= int(zb0011) {
+				z.Moves = (z.Moves)[:zb0011]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0014)
+				z.Moves = make([]protocol.MoveState, zb0011)
 			}
 			for za0011 := range z.Moves {
 				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
@@ -451,7 +419,7 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *image) Msgsize() (s int) {
 	s = 1 + 5 + z.Head.Msgsize() + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Writers {
-		s += 1 + z.Writers[za0001].Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size
+		s += z.Writers[za0001].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (14 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.Pending {
@@ -582,8 +550,8 @@ func (z *nonceImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -591,6 +559,8 @@ func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint16(o, uint16(z.Lead))
+	o = msgp.AppendUint16(o, z.Heat)
+	o = msgp.AppendInt64(o, z.AtMs)
 	return
 }
 
@@ -602,8 +572,8 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -629,12 +599,22 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Lead = entry.Group(zb0003)
 	}
+	z.Heat, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Heat")
+		return
+	}
+	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AtMs")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writerImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Int64Size
 	return
 }

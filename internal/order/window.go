@@ -11,6 +11,8 @@ const (
 type writer struct {
 	position entry.Position
 	lead     entry.Group // its first participant
+	heat     uint16      // the key's, just after it
+	atMs     int64
 }
 
 // A window remembers the last writer of every key written after its floor. It

@@ -7080,8 +7080,8 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -7089,6 +7089,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendBool(o, z.Leased)
+	o = msgp.AppendUint8(o, z.SpacingMs)
 	return
 }
 
@@ -7100,8 +7101,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -7123,13 +7124,18 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Leased")
 		return
 	}
+	z.SpacingMs, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SpacingMs")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -7400,15 +7406,11 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
 	for za0004 := range z.Submissions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Submissions[za0004].Attempt.MarshalMsg(o)
+		o, err = z.Submissions[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0004, "Attempt")
+			err = msgp.WrapError(err, "Submissions", za0004)
 			return
 		}
-		o = msgp.AppendUint64(o, uint64(z.Submissions[za0004].Replaces))
-		o = msgp.AppendBool(o, z.Submissions[za0004].Leased)
 	}
 	if z.Move == nil {
 		o = msgp.AppendNil(o)
@@ -7537,33 +7539,9 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Submissions = make([]Submission, zb0006)
 	}
 	for za0004 := range z.Submissions {
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Submissions[za0004].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Submissions", za0004)
-			return
-		}
-		if zb0007 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0007}
-			return
-		}
-		bts, err = z.Submissions[za0004].Attempt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0004, "Attempt")
-			return
-		}
-		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Submissions", za0004, "Replaces")
-				return
-			}
-			z.Submissions[za0004].Replaces = entry.Position(zb0008)
-		}
-		z.Submissions[za0004].Leased, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0004, "Leased")
 			return
 		}
 	}
@@ -7603,7 +7581,7 @@ func (z *SubmitRequest) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Submissions {
-		s += 1 + z.Submissions[za0004].Attempt.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+		s += z.Submissions[za0004].Msgsize()
 	}
 	if z.Move == nil {
 		s += msgp.NilSize

@@ -42,9 +42,10 @@ type SubmitRequest struct {
 
 // A Submission asks for a position.
 type Submission struct {
-	Attempt  entry.Attempt
-	Replaces entry.Position // the void attempt that this one retries, or 0
-	Leased   bool           // predicted in order by a lease holder, so its leases do not stop it
+	Attempt   entry.Attempt
+	Replaces  entry.Position // the void attempt that this one retries, or 0
+	Leased    bool           // predicted in order by a lease holder, so its leases do not stop it
+	SpacingMs uint8          // how long an outcome takes to reach another group; 0 rules out TooSoon
 }
 
 // A LeaseRequest takes, renews or, with no time, ends a lease on keys.
@@ -82,6 +83,7 @@ const (
 	Stale                         // a witness is older than the sequencer's memory
 	UnknownCode                   // send the code of Missing along
 	Leased                        // it writes a key that Holder has leased
+	TooSoon                       // it would make a busy key wait for another group: send it again
 	Spoiled                       // it was predicted on top of a submission that was turned down
 )
 

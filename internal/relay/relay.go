@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"golang.org/x/sync/semaphore"
+
 	"weft.dev/weft/internal/archive"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/node"
@@ -24,6 +26,7 @@ import (
 
 // A Relay is a running relay.
 type Relay struct {
+	lookups    *semaphore.Weighted
 	env        *node.Env
 	standalone bool
 	recent     *recent
@@ -63,7 +66,7 @@ func (r *Relay) Wait() error {
 }
 
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
-	r := &Relay{env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
+	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
 	damage, err := r.open()
 	if err != nil {
 		return nil, err

@@ -75,6 +75,11 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 	if err := r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Position >= last }, false); err != nil {
 		return nil, err
 	}
+	// Many hosts may start to recompute at once. The log's followers come first.
+	if err := r.lookups.Acquire(ctx, 1); err != nil {
+		return nil, wire.Errorf(wire.NotReady, "the relay is busy")
+	}
+	defer r.lookups.Release(1)
 	var spared entry.Position
 	_ = r.withArchive(func(a *archive.Archive) error { // memory serves without one
 		spared = a.Spared()

@@ -218,13 +218,15 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	for i, j := range run[:len(tickets)] {
 		j.timeline.Admitted = time.Since(j.timeline.Arrived)
 		request.submissions[i] = submission(j.tx, predictions[i].Claims, j.replaces)
+		request.submissions[i].SpacingMs = s.log.spacingMs()
 	}
 	if placings, err := s.submit(request); err == nil {
 		s.admitted(run, placings, tickets, request.doubt)
 	}
 }
 
-// submit sends submissions, and once more with whatever code the log turned out to lack.
+// submit sends submissions, and again at once those that came too soon or whose
+// code the log lacked, with all that followed them.
 func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 	if err := p.log.send(request); err != nil {
 		return nil, err
@@ -233,19 +235,25 @@ func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 	again, missing := &part{}, map[common.Hash]bool{}
 	var indices []int
 	for i, a := range request.admissions {
-		claims := request.submissions[i].Attempt.Claims
-		placings[i] = protocol.Placing{Claims: claims, Admission: a}
+		s := request.submissions[i]
+		placings[i] = protocol.Placing{Claims: s.Attempt.Claims, Admission: a}
 		for _, hash := range a.Missing {
-			k := slices.IndexFunc(claims, func(c entry.Claim) bool { return c.Kind == entry.Code && c.Value == hash })
-			if code, err := p.runner.Code(p.ctx, claims[k].Address, hash); err == nil && !missing[hash] {
+			k := slices.IndexFunc(s.Attempt.Claims, func(c entry.Claim) bool { return c.Kind == entry.Code && c.Value == hash })
+			if code, err := p.runner.Code(p.ctx, s.Attempt.Claims[k].Address, hash); err == nil && !missing[hash] {
 				again.code, missing[hash] = append(again.code, code), true
 			}
 		}
-		if a.Status == protocol.UnknownCode || a.Status == protocol.NonceGap && again.code != nil {
-			again.submissions, indices = append(again.submissions, request.submissions[i]), append(indices, i)
+		switch {
+		case a.Status == protocol.TooSoon:
+			s.SpacingMs = 0 // the round trip was its wait
+		case a.Status == protocol.UnknownCode && again.code != nil:
+		case (a.Status == protocol.NonceGap || a.Status == protocol.Spoiled) && indices != nil:
+		default:
+			continue
 		}
+		again.submissions, indices = append(again.submissions, s), append(indices, i)
 	}
-	if again.code == nil {
+	if indices == nil {
 		return placings, nil
 	}
 	if err := p.log.send(again); err != nil {

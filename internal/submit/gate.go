@@ -14,7 +14,7 @@ import (
 // and back, a few trips to the sequencer, or a busy pool would idle. Whatever they
 // allow beyond that is a queue, and delays all who share the key.
 func keyBudget(roundTrip time.Duration, gateways int) time.Duration {
-	return (5*min(roundTrip, 30*time.Millisecond) + 25*time.Millisecond) / time.Duration(max(gateways, 1))
+	return (5*min(roundTrip, 15*time.Millisecond) + 25*time.Millisecond) / time.Duration(max(gateways, 1))
 }
 
 // A gate keeps transactions outside the log, where they hold nothing, while a key

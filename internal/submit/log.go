@@ -191,6 +191,9 @@ func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
 // roundTrip is how long the sequencer usually takes to answer.
 func (c *logClient) roundTrip() time.Duration { return time.Duration(c.usualTrip.Load()) }
 
+// spacingMs is about how long two hops take: the sequencer's answer takes four, and a sync.
+func (c *logClient) spacingMs() uint8 { return uint8(min(c.roundTrip().Milliseconds()/2+1, 10)) }
+
 // gateways returns the gateways that the sequencer has heard from lately.
 func (c *logClient) gateways() []string { return c.news.Load().gateways }
 

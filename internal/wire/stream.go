@@ -30,7 +30,13 @@ const (
 // Pace is the least time between two writes to a connection. A quiet one pays
 // nothing for it. On a busy one a message waits half of it, and shares its packet,
 // its system calls and its wake-ups, which cost far more than its bytes.
-var Pace = func() time.Duration { d, _ := time.ParseDuration(os.Getenv("WEFT_PACE")); return d }()
+var Pace = func() time.Duration {
+	d, err := time.ParseDuration(os.Getenv("WEFT_PACE"))
+	if err != nil {
+		return time.Millisecond / 2
+	}
+	return d
+}()
 
 // Traffic counts the bytes of this process's frames.
 var Traffic struct{ Sent, Received atomic.Uint64 }
