@@ -99,9 +99,11 @@ func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
 	v := &View{runner: r, after: after, known: make(map[entry.Key]entry.Witness, 16)}
 	if s := r.tracker.current.Load(); s != nil && r.Clock()-s.taken < snapshotLife {
 		v.at, v.hot = s.at, s.hot
-		for _, p := range after {
-			v.Since(p)
-		}
+	} else if s != nil && r.Clock()-s.taken < 4*snapshotLife { // slow, perhaps, and not idle
+		v.at = entry.Position(r.tracker.finished.Load())
+	}
+	for _, p := range after {
+		v.Since(p)
 	}
 	return v
 }

@@ -73,7 +73,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	e := &engine{
 		host: h, store: s,
 		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
-		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), placed: stored == 0},
+		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
 		unstored: make(signal, 1),
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: map[entry.Position][]watcher{},

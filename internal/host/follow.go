@@ -19,6 +19,9 @@ const (
 	busyPatience = 40 * time.Millisecond
 	busyReplies  = 20
 
+	standbyAfter = 100 * time.Millisecond
+	standbyEvery = 25 * time.Millisecond
+
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
@@ -34,6 +37,8 @@ type follower struct {
 	busy      atomic.Bool // entries keep coming
 	hurry     signal
 	overtaken signal
+	called    signal
+	calledAt  atomic.Int64
 
 	// The engine's lock guards these.
 	wanted  entry.Position
@@ -81,6 +86,27 @@ func (e *engine) followLog() error {
 			streak = 0
 		}
 		e.follower.busy.Store(streak >= busyReplies)
+		if e.current() && e.standingBy() {
+			select {
+			case <-time.After(standbyEvery):
+			case <-e.follower.called:
+			}
+		}
+	}
+}
+
+// standingBy reports whether nobody is waiting for this host. It then takes its
+// entries in large batches, whose inputs other groups already have: the same work
+// for a fraction of the messages and wake-ups.
+func (e *engine) standingBy() bool {
+	hosts := e.env.Network.Hosts(e.env.Self.Group)
+	return len(hosts) > 0 && hosts[0].Name != e.env.Self.Name && time.Since(started)-time.Duration(e.follower.calledAt.Load()) > standbyAfter
+}
+
+// called notes that somebody is waiting for this host.
+func (e *engine) called() {
+	if now := int64(time.Since(started)); now-e.follower.calledAt.Swap(now) > int64(standbyAfter) {
+		e.follower.called.raise()
 	}
 }
 

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,7 +74,9 @@ type peer struct {
 func (p peer) usable() bool { return !p.Disputed && !p.differs }
 
 func (r *replica) others() []*network.Member {
-	return r.env.Network.Others(r.env.Network.Hosts(r.env.Self.Group))
+	peers := r.env.Network.Others(r.env.Network.Hosts(r.env.Self.Group))
+	slices.Reverse(peers) // those that stand by have more to spare
+	return peers
 }
 
 // survey returns the peers that answer soon, in random order, so that a bad one is not tried first for ever.

@@ -46,6 +46,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 	if !e.current() {
 		return nil, e.notReady()
 	}
+	e.called()
 	var placed *placement.Map
 	versions := make([]schedule.Version, 0, len(request.Wants))
 	err := e.until(ctx, func() entry.Position {
@@ -158,6 +159,7 @@ func (e *engine) valueOf(placed *placement.Map, k entry.Key, v schedule.Version)
 // await is on the way of every receipt and every input, so it takes no goroutine
 // unless the outcome has to come from the disk or the log.
 func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
+	e.called()
 	p := request.Position
 	tell := func(whole *entry.Outcome) {
 		if whole == nil {

@@ -88,9 +88,13 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 			d.groups[node.Group] = append(d.groups[node.Group], m)
 		}
 	}
-	rank, zone := d.rankOf(n.self)
+	var zone string
+	if self := d.byName[n.self]; self != nil {
+		zone = self.Zone
+	}
+	// Everyone in a zone asks the same host of a group, so that the others can stand by.
 	for g, hosts := range d.groups {
-		d.groups[g] = prefer(hosts, rank, zone)
+		d.groups[g] = prefer(hosts, 0, zone)
 	}
 	spread := int(xxhash.Sum64String(n.self) >> 33)
 	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
@@ -104,18 +108,6 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 
 // SetLog names the log that this node follows, so that those who follow another refuse its calls.
 func (n *Network) SetLog(log uint64) { n.log.Store(log) }
-
-// rankOf returns a node's number among its like, and its zone.
-func (d *directory) rankOf(name string) (int, string) {
-	m := d.byName[name]
-	switch {
-	case m == nil:
-		return 0, ""
-	case m.Role == cluster.Host:
-		return slices.Index(d.groups[m.Group], m), m.Zone
-	}
-	return slices.Index(d.roles[m.Role], m), m.Zone
-}
 
 // prefer puts the members of a zone first, and starts each part at a different
 // member for each rank, so that callers spread out but each stays with one.

@@ -124,6 +124,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 	if claims == nil {
 		return
 	}
+	informed := j.also != nil || j.timeline.Leased
 	ctx, cancel := context.WithTimeout(s.ctx, diagnoseFor)
 	defer cancel()
 	view := s.runner.Recent(nil).Since(place.Position - 1)
@@ -155,8 +156,8 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 		return
 	}
 	needed := dryrun.ClaimsOf(truth)
-	if within(digests(claims), needed) && len(void.Changes) == len(claims) {
-		return // it was void only because the sender's previous attempt was
+	if within(digests(claims), needed) {
+		return // it was void only because the sender's previous attempt was, as far as is known
 	}
 	j.voids++
 	if j.also = dryrun.Union(dryrun.Union(nil, claims), needed); len(j.also) > maxAlso {
@@ -164,7 +165,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 	}
 	// Most contracts have a few paths, and the union of two attempts covers them.
 	// One that goes somewhere new each time needs its inputs to hold still.
-	if j.voids < 2 {
+	if j.voids < 2 || !informed {
 		return
 	}
 	var steering, all []entry.Key
