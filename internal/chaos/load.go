@@ -162,6 +162,11 @@ func (l *load) run(ctx context.Context, faults func() []record.Fault) (*record.R
 
 	l.record.Faults = faults()
 	l.stop()
+	if ctx.Err() != nil {
+		l.clients.Wait()
+		l.record.Calls = l.calls
+		return &l.record, ctx.Err()
+	}
 	defer time.AfterFunc(patience, cancel).Stop()
 	l.clients.Go(l.proveProgress)
 	l.clients.Wait()

@@ -34,7 +34,7 @@ type Prediction struct {
 }
 
 // Predict finds the claims that the transactions need if they run in this order
-// with nothing in between, until their costs add up to the budget.
+// with nothing in between, until their costs add up to the budget or their rounds are too many.
 func (v *View) Predict(ctx context.Context, batch []*Prediction, budget time.Duration) error {
 	for round := 0; ; round++ {
 		v.startRound()
@@ -57,6 +57,9 @@ func (v *View) Predict(ctx context.Context, batch []*Prediction, budget time.Dur
 			return err
 		} else if right && whole {
 			break
+		} else if round >= guessingRounds {
+			// Each round costs the whole batch, and may gain only one key of one transaction.
+			batch = batch[:max(v.confirmed(batch), 1)]
 		}
 	}
 	for _, p := range batch {
@@ -65,6 +68,22 @@ func (v *View) Predict(ctx context.Context, batch []*Prediction, budget time.Dur
 		}
 	}
 	return nil
+}
+
+// confirmed counts the batch's first transactions whose runs in the last round stand.
+func (v *View) confirmed(batch []*Prediction) int {
+	right := 0
+	for ; right < len(v.guesses); right++ {
+		if w, ok := v.known[v.guesses[right].key]; !ok || w.Value != v.guesses[right].value {
+			break
+		}
+	}
+	for i, p := range batch {
+		if !p.skipped && (p.guesses > right || slices.ContainsFunc(p.results, func(r *evm.Result) bool { return r.Aborted })) {
+			return i
+		}
+	}
+	return len(batch)
 }
 
 // runBatch is one round. It reports whether every run went to its end.

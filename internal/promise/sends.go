@@ -231,13 +231,13 @@ func (c *checker) checkSends() {
 			c.expect(P4, !duplicate || strings.Contains(send.Error, "try again later"), "%v: a duplicate of %v got %q", send, t, send.Error)
 		}
 		c.expect(P4, accepted || t.receipt == nil, "%v ran, though it had only been refused: %q", t, t.sends[0].Error)
-		if saved {
+		if saved && c.Healed != 0 {
 			c.expect(P1, t.receipt != nil, "%v was said to be saved, but never ran", t)
 		}
-		if insisted && t.msg != nil {
+		if insisted && t.msg != nil && c.Healed != 0 {
 			c.expect(P5, used[nonce{t.msg.From, t.msg.Nonce}] != nil, "%v never ran, though the network had healed: %q", t, t.sends[len(t.sends)-1].Error)
 		}
 		progress = progress || t.first > c.Healed && t.receipt != nil
 	}
-	c.expect(P5, progress, "nothing new ran after the network had healed")
+	c.expect(P5, progress && c.Healed != 0, "the record does not end with a network that has healed and runs something new")
 }

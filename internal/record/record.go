@@ -39,7 +39,7 @@ type Record struct {
 	// Funded is what the record's accounts had been given before it began.
 	Funded types.GenesisAlloc `json:"funded"`
 	Faults []Fault            `json:"faults"`
-	// Healed is when the faults were over. What is sent after that must finish.
+	// Healed is when the faults were over. What is sent after that must finish. It is zero if the run was cut short.
 	Healed Time    `json:"healed"`
 	Calls  []*Call `json:"-"` // in the order in which they ended
 }

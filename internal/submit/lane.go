@@ -23,9 +23,10 @@ const (
 	leaseLeastNeed = 4
 	leaseRest      = 150 * time.Millisecond
 
-	laneBudget    = 10 * time.Millisecond
-	maxLaneBatch  = 1024
-	maxLaneQueued = 1 << 16
+	laneBudget     = 10 * time.Millisecond
+	leastLaneBatch = 16
+	maxLaneBatch   = 1024
+	maxLaneQueued  = 1 << 16
 )
 
 // A lane serves the keys that this gateway has leased. All transactions that write
@@ -182,6 +183,7 @@ func (l *lane) run() {
 	sweep := time.NewTicker(time.Second)
 	defer sweep.Stop()
 	var batch []*laneRequest
+	limit := maxLaneBatch
 	for l.ctx.Err() == nil {
 		if len(batch) == 0 {
 			select {
@@ -192,11 +194,16 @@ func (l *lane) run() {
 				l.sweep()
 			}
 		}
-		for len(batch) < maxLaneBatch && len(l.requests) > 0 {
+		for len(batch) < limit && len(l.requests) > 0 {
 			batch = append(batch, <-l.requests)
 		}
-		if len(batch) > 0 {
-			batch = l.serve(batch)
+		if n := min(len(batch), limit); n > 0 {
+			rest := l.serve(batch[:n])
+			// What is left over was predicted in vain. A backlog must not make that most of the work.
+			if done := n - len(rest); done < n || n == limit {
+				limit = min(max(2*done, leastLaneBatch), maxLaneBatch)
+			}
+			batch = append(rest, batch[n:]...)
 		}
 	}
 }
