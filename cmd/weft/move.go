@@ -96,7 +96,7 @@ func describeMove(move *protocol.MoveState) string {
 
 // watchMove prints the move's progress every second until it has ended.
 func watchMove(ctx context.Context, w io.Writer, n *network.Network, request *protocol.MoveRequest) error {
-	for printed := (time.Time{}); ; time.Sleep(50 * time.Millisecond) {
+	for printed, shown := (time.Time{}), ""; ; time.Sleep(50 * time.Millisecond) {
 		move, err := mover.Find(ctx, n, request.Range)
 		if err != nil {
 			return fmt.Errorf("the move goes on unwatched: %w", err)
@@ -104,8 +104,12 @@ func watchMove(ctx context.Context, w io.Writer, n *network.Network, request *pr
 		if move == nil {
 			break
 		}
-		if time.Since(printed) >= time.Second {
-			fmt.Fprintln(w, describeMove(move))
+		switch now := describeMove(move); {
+		case now != shown && time.Since(printed) >= time.Second:
+			fmt.Fprintln(w, now)
+			printed, shown = time.Now(), now
+		case time.Since(printed) >= 10*time.Second:
+			fmt.Fprintf(w, "no progress: see weft status for groups %d and %d\n", move.Groups[move.Scanned], move.To)
 			printed = time.Now()
 		}
 	}

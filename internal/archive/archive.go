@@ -57,9 +57,10 @@ type Archive struct {
 // A layout says what is where. Its slices and maps are replaced, never changed.
 type layout struct {
 	Eras []era // oldest first; the last is being written
-	// Restart says for some groups after which position their entries are kept although their era is gone.
-	Restart map[entry.Group]entry.Position
-	// Spared is the last position that may have been spared for one of them.
+	// Dropped has each group's last entry that was pruned. It can follow the log from there,
+	// however long ago that is: a new group, from the genesis.
+	Dropped map[entry.Group]entry.Position
+	// Spared is the last position that may have been spared from pruning.
 	Spared entry.Position
 }
 

@@ -59,6 +59,9 @@ func (k key) lastPosition() entry.Position {
 	return entry.Position(binary.BigEndian.Uint64(k[len(k)-8:]))
 }
 
+// member parses a key of the groups table.
+func (k key) member() entry.Group { return entry.Group(binary.BigEndian.Uint16(k[prefixBytes:])) }
+
 // attempt parses a key of the senders table.
 func (k key) attempt() (sender common.Address, nonce uint64, p entry.Position) {
 	return common.Address(k[prefixBytes:]), binary.BigEndian.Uint64(k[prefixBytes+common.AddressLength:]), k.lastPosition()

@@ -83,7 +83,7 @@ func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 
 // Follow returns a page of a group's entries after a position, and the position that the page covers.
 func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry, mark entry.Position, err error) {
-	if start := v.start(g); after < start {
+	if start := v.Dropped[g]; after < start {
 		return nil, 0, pruned("position", after+1, start+1)
 	}
 	size := 0
@@ -100,26 +100,28 @@ func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry,
 	return page, max(after, v.Head.Position), v.failure
 }
 
-// start returns the position after which the archive has all of a group's entries.
-func (v *View) start(g entry.Group) entry.Position {
-	if p, ok := v.Restart[g]; ok {
-		return p
-	}
-	return v.Eras[0].First - 1
-}
-
 // positions yields those of a group's entries after a position.
 func (v *View) positions(g entry.Group, after entry.Position) iter.Seq[entry.Position] {
 	return func(yield func(entry.Position) bool) {
 		for _, in := range v.Eras[max(v.eraOf(after+1), 0):] {
 			for _, steps := range v.ascend(in.table(groups).group(g).position(after+1), prefixBytes+2) {
-				for p := entry.Position(0); len(steps) > 0; {
-					var step uint64
-					steps = unpack(steps, &step)
-					if p += entry.Position(step); p > after && !yield(p) {
+				for p := range walk(steps) {
+					if p > after && !yield(p) {
 						return
 					}
 				}
+			}
+		}
+	}
+}
+
+// walk yields the positions in a value of the groups table.
+func walk(steps []byte) iter.Seq[entry.Position] {
+	return func(yield func(entry.Position) bool) {
+		for p, step := entry.Position(0), uint64(0); len(steps) > 0; {
+			steps = unpack(steps, &step)
+			if p += entry.Position(step); !yield(p) {
+				return
 			}
 		}
 	}

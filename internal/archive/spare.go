@@ -2,6 +2,7 @@ package archive
 
 import (
 	"container/heap"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,13 +29,10 @@ func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (lay
 	if i := v.find(func(e era) bool { return e.Time > max(heir.Time, settledAt)+reachSeconds }); i+1 < len(v.Eras) {
 		last = v.Eras[i+1].First - 1
 	}
-	kept := layout{Restart: map[entry.Group]entry.Position{}}
+	kept := layout{Dropped: v.dropped(durable)}
 	c := &closure{roots: map[entry.Position]bool{}, published: map[entry.Key][]entry.Witness{}}
 	for i, after := range durable {
 		g := entry.Group(i)
-		if after = max(after, v.start(g)); after < heir.First-1 {
-			kept.Restart[g] = after
-		}
 		for p := range v.positions(g, after) {
 			if p > last {
 				break
@@ -54,6 +52,21 @@ func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (lay
 		kept.Spared = c.todo[0]
 	}
 	return kept, v.copyClosure(c, heir)
+}
+
+// dropped returns what Dropped will be without the oldest era.
+func (v *View) dropped(durable []entry.Position) map[entry.Group]entry.Position {
+	dropped := map[entry.Group]entry.Position{}
+	maps.Copy(dropped, v.Dropped)
+	for k, steps := range v.ascend(v.Eras[0].table(groups), prefixBytes) {
+		g := k.member()
+		for p := range walk(steps) {
+			if int(g) >= len(durable) || p <= durable[g] {
+				dropped[g] = max(dropped[g], p)
+			}
+		}
+	}
+	return dropped
 }
 
 // copyClosure commits as it goes: nobody looks at the copies until their era is the oldest.

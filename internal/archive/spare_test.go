@@ -98,8 +98,9 @@ func stopAndRestart(t *testing.T, senders, percentKept int) {
 		if old := countOld(v); old == 0 || old > len(log.Entries)*percentKept/100 {
 			t.Fatalf("%d of %d entries outlive the retention", old, len(log.Entries))
 		}
-		_, _, err := v.Follow(dead, durable-1)
-		equal(t, "before the durable position", wire.CodeOf(err), wire.Pruned)
+		_, _, err := v.Follow(dead, log.Select(0, func(e *entry.Entry) bool { return e.Involves(dead) && e.Position > durable-50 })[0].Position-1)
+		equal(t, "an entry before the durable position", wire.CodeOf(err), wire.Pruned)
+		equal(t, "a group that is added now", len(follow(t, v, groups, 0)), 0)
 		_, _, err = v.Follow(dead+1, durable)
 		equal(t, "a live group's old entries", wire.CodeOf(err), wire.Pruned)
 		return nil
