@@ -24,10 +24,9 @@ var planted = []struct {
 	edits  []edit
 }{
 	{"the log is acknowledged before it is synced", promise.P1, "blackout", []edit{
-		{"raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<19 { return nil }; return l.file.SyncData()"}}},
+		{"raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"}}},
 	{"nobody adopts a dead gateway's void attempts", promise.P1, "gateway-void", []edit{
-		{"order/senders.go", "return (a.Verdict == 0 || a.Verdict == entry.Void) &&", "return a.Verdict == 0 &&"},
-		{"submit/outcome.go", "s.metrics.voids.Inc()", "if s.metrics.voids.Inc(); claims == nil && j.timeline.Attempts == 0 { s.finish(j, Result{Saved: true}, context.Canceled); return }"}}},
+		{"submit/submit.go", "go p.adoptOrphans()", ""}}},
 	{"a witness that is slightly out of date is believed", promise.P2, "pause", []edit{
 		{"order/order.go", "writer > c.AsOf {", "writer > c.AsOf+2 || writer > c.AsOf && c.Kind != entry.Storage {"}}},
 	{"latest is a little old", promise.P3, "pause", []edit{
@@ -37,7 +36,7 @@ var planted = []struct {
 	{"a range of logs lacks its first position", promise.P3, "pause", []edit{
 		{"ethapi/logs.go", "return span.First, span.Last, nil", "return span.First + 1, span.Last, nil"}}},
 	{"the last nonce may be used again", promise.P4, "pause", []edit{
-		{"order/senders.go", "	case a.Nonce < first,", "	case a.Nonce > 3 && a.Nonce+1 == first && len(pending) == 0:\n	case a.Nonce < first,"}}},
+		{"order/senders.go", "	case a.Nonce < first,", "	case a.Nonce > 0 && a.Nonce+1 == first && len(pending) == 0:\n	case a.Nonce < first,"}}},
 	{"a time-out is a refusal", promise.P4, "pause", []edit{
 		{"ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", promise.P5, "lone-entry", []edit{

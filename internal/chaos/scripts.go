@@ -146,7 +146,7 @@ func (s *stage) staleHost(r *rand.Rand) {
 	hosts := s.group(r.IntN(len(s.knots)))
 	i := r.IntN(len(hosts))
 	stale, peers := hosts[i], slices.Delete(slices.Clone(hosts), i, i+1)
-	defer s.note(&record.Fault{Forgot: true}, "%s comes back with an old disk, away from the log and its paused peers", stale)()
+	defer s.note(&record.Fault{Forgot: true}, "%s comes back with an old disk, away from the log and its peers", stale)()
 	s.terminate(stale)
 	s.do(launch.Start, stale)
 	s.copyDisk(stale)
@@ -157,12 +157,13 @@ func (s *stage) staleHost(r *rand.Rand) {
 		s.rollBack(stale)
 	}
 	mend := s.board.part([]string{stale}, slices.Concat(s.role(cluster.Sequencer), s.role(cluster.Relay)))
-	s.do(launch.Pause, peers...)
+	s.do(pick(r, []launch.Action{launch.Kill, launch.Kill, launch.Pause}), peers...)
 	s.do(launch.Start, stale)
-	s.sleep(between(r, 500, 1000))
+	s.sleep(between(r, 1000, 1800))
 	mend()
 	s.sleep(between(r, 200, 700))
 	s.do(launch.Resume, peers...)
+	s.do(launch.Start, peers...)
 }
 
 // ambush starts a storm of mints, and ends the first gateway whose metric rises.
