@@ -79,10 +79,13 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	defer s.fail(nil)
 
 	r := rand.New(rand.NewPCG(config.Seed, 2))
+	shape := cluster.Shape{Sequencers: 3, Relays: r.IntN(3) / 2, Gateways: 2, Groups: 3 + r.IntN(3)/2, Replicas: 3}
+	if config.Seed%7 == 0 {
+		shape.Sequencers, shape.Gateways = 5, 3
+	}
 	s.Network, err = devnet.Launch(devnet.Config{
-		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash,
-		Shape: cluster.Shape{Sequencers: 3, Relays: r.IntN(3) / 2, Gateways: 2, Groups: 3 + r.IntN(3)/2, Replicas: 3},
-		Env:   []string{fault.Variable + "=" + board.listener.Addr().String(), "GOMAXPROCS=2"},
+		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape,
+		Env: []string{fault.Variable + "=" + board.listener.Addr().String(), "GOMAXPROCS=2"},
 	})
 	if err != nil {
 		return nil, err

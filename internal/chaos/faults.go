@@ -28,6 +28,7 @@ type mishap struct {
 var mishaps = map[string]mishap{
 	"kill":       {do: (*stage).kill},
 	"pause":      {do: (*stage).pause},
+	"slow":       {do: (*stage).slow},
 	"isolate":    {do: (*stage).isolate},
 	"power-loss": {do: (*stage).losePower},
 	"full-disk":  {do: (*stage).fillDisk},
@@ -131,6 +132,17 @@ func (s *stage) pause(r *rand.Rand, names []string) {
 	s.do(launch.Pause, names...)
 	s.while(r)
 	s.do(launch.Resume, names...)
+}
+
+// slow lets nodes run for a tenth of the time.
+func (s *stage) slow(r *rand.Rand, names []string) {
+	defer s.note(&record.Fault{}, "%v ten times slower", names)()
+	for range 10 + r.IntN(20) {
+		s.do(launch.Pause, names...)
+		s.sleep(45 * time.Millisecond)
+		s.do(launch.Resume, names...)
+		s.sleep(5 * time.Millisecond)
+	}
 }
 
 func (s *stage) isolate(r *rand.Rand, names []string) { s.separate(r, names, s.except(names...)) }

@@ -36,6 +36,13 @@ const (
 // Workloads are those that seeds take in turn.
 var Workloads = []string{"steady", "hot-pool", "dynamic"}
 
+// attacks are on top of the workload, by the seed's last digit.
+var attacks = map[uint64]workload.Attack{
+	3: {Kind: "scatter", Rate: 5, At: time.Second, For: 3 * time.Second},
+	6: {Kind: "burn", Rate: 2, At: time.Second, For: 3 * time.Second},
+	9: {Kind: "overload", Rate: 1000, At: time.Second, For: time.Second},
+}
+
 // A Load says what clients do: a workload, with a fixed share of harder calls beside it.
 type Load struct {
 	Seed     uint64
@@ -67,7 +74,7 @@ func newLoad(ctx context.Context, config Load, urls []string) (*load, error) {
 	}
 	plan, err := workload.NewPlan(workload.Config{
 		Workload: config.Workload, Seed: config.Seed, Rate: config.Rate, Duration: 24 * time.Hour,
-		Senders: max(int(10*config.Rate), 100), Contracts: 100,
+		Senders: max(int(10*config.Rate), 100), Contracts: 100, Attack: attacks[config.Seed%10],
 	})
 	if err != nil {
 		return nil, err

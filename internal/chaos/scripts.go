@@ -77,7 +77,7 @@ func (s *stage) outage(r *rand.Rand) {
 
 // takeDown calls down once the group is.
 func (s *stage) takeDown(r *rand.Rand, g int, down func()) {
-	hosts, how := s.group(g), pick(r, []string{"paused", "killed", "cut off"})
+	hosts, how := s.group(g), pick(r, []string{"paused", "killed", "cut off", "cut off from the log"})
 	switch how {
 	case "paused":
 		s.do(launch.Pause, hosts...)
@@ -85,8 +85,10 @@ func (s *stage) takeDown(r *rand.Rand, g int, down func()) {
 	case "killed":
 		s.do(launch.Kill, hosts...)
 		defer s.do(launch.Start, hosts...)
-	default:
+	case "cut off":
 		defer s.board.part(hosts, s.except(hosts...))()
+	default: // it still answers everybody else
+		defer s.board.part(hosts, s.relays())()
 	}
 	f := &record.Fault{Outage: &record.Outage{Group: g}}
 	defer s.note(f, "group %d is %s", g, how)()
@@ -106,7 +108,7 @@ func (s *stage) loneEntry(r *rand.Rand) {
 	lone, other := s.knots[g], s.knots[(g+1)%len(s.knots)]
 	later := func(tx *workload.Tx) { s.spawn(func() { s.insist(s.load.ctx, s.any(), s.sign(tx)) }) }
 	defer s.note(&record.Fault{}, "group %d hears nothing more of the log", g)()
-	defer s.board.cut(slices.Concat(s.role(cluster.Sequencer), s.role(cluster.Relay)), s.group(g))()
+	defer s.board.cut(s.relays(), s.group(g))()
 	later(s.stir(lone))
 	s.sleep(30 * time.Millisecond)
 	later(s.hop(noStep, other, lone))
@@ -114,29 +116,33 @@ func (s *stage) loneEntry(r *rand.Rand) {
 	s.takeDown(r, g, func() { later(s.stir(other)) })
 }
 
-// forget has a sequencer forget entries that it acknowledged, while their only other
-// holder is cut off. It and the third make a quorum that lacks them, and must wait.
+// forget has half the followers forget entries that they acknowledged, while the only other
+// holder, the leader, is cut off. With the other half they make a quorum that lacks them, and must wait.
 func (s *stage) forget(r *rand.Rand) {
 	s.calm()
 	leader := s.leader()
 	followers := slices.DeleteFunc(s.role(cluster.Sequencer), func(name string) bool { return name == leader })
-	i := r.IntN(2)
-	forgetful, behind := followers[i], followers[1-i]
-	s.copyDisk(forgetful)
+	r.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	forgetful, behind := followers[:len(followers)/2], followers[len(followers)/2:]
+	for _, name := range forgetful {
+		s.copyDisk(name)
+	}
 
-	end := s.note(&record.Fault{}, "%s is cut off while %s and %s save entries", behind, leader, forgetful)
-	mend := s.board.part([]string{behind}, s.except(behind))
+	end := s.note(&record.Fault{}, "%v are cut off while %s and %v save entries", behind, leader, forgetful)
+	mend := s.board.part(behind, s.except(behind...))
 	s.commit(0, 5)
 	defer s.board.part([]string{leader}, s.except(leader))()
-	if r.IntN(2) == 0 {
-		s.do(launch.Wipe, forgetful)
-	} else {
-		s.rollBack(forgetful)
+	for _, name := range forgetful {
+		if r.IntN(2) == 0 {
+			s.do(launch.Wipe, name)
+		} else {
+			s.rollBack(name)
+		}
 	}
 	end()
-	defer s.note(&record.Fault{Forgot: true, Stall: true}, "%s has forgotten them and %s is cut off", forgetful, leader)()
+	defer s.note(&record.Fault{Forgot: true, Stall: true}, "%v have forgotten them and %s is cut off", forgetful, leader)()
 	mend()
-	s.do(launch.Start, forgetful)
+	s.do(launch.Start, forgetful...)
 	s.sleep(stallFor)
 }
 
@@ -156,7 +162,7 @@ func (s *stage) staleHost(r *rand.Rand) {
 	} else {
 		s.rollBack(stale)
 	}
-	mend := s.board.part([]string{stale}, slices.Concat(s.role(cluster.Sequencer), s.role(cluster.Relay)))
+	mend := s.board.part([]string{stale}, s.relays())
 	s.do(pick(r, []launch.Action{launch.Kill, launch.Kill, launch.Pause}), peers...)
 	s.do(launch.Start, stale)
 	s.sleep(between(r, 1000, 1800))

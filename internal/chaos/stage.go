@@ -92,6 +92,11 @@ func (s *stage) role(role cluster.Role) []string {
 	return s.names(func(n cluster.Node) bool { return n.Role == role })
 }
 
+// relays returns all who serve the log.
+func (s *stage) relays() []string {
+	return append(s.role(cluster.Sequencer), s.role(cluster.Relay)...)
+}
+
 func (s *stage) group(g int) []string {
 	return s.names(func(n cluster.Node) bool { return n.Role == cluster.Host && int(n.Group) == g })
 }
