@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 	rec, failure := s.run(s.ctx, func() []record.Fault {
-		for range config.Rounds {
+		for i := 0; i < config.Rounds && s.ctx.Err() == nil; i++ {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
 			s.sleep(between(own, 100, 500))
 			s.round(own, config.Faults)

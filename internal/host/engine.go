@@ -90,7 +90,7 @@ func (e *engine) run() error {
 	e.loops.Go(e.fetchMarks)
 	e.loops.Go(e.storeResults)
 	e.loops.Go(e.forget)
-	defer e.dismissWatchers(0)
+	defer e.dismissWatchers(func(entry.Position, time.Time) bool { return true })
 	return e.loops.Wait()
 }
 
@@ -238,15 +238,15 @@ func (e *engine) forget() error {
 		e.graph.Forget()
 		e.mu.Unlock()
 		e.rescuer.forget()
-		e.dismissWatchers(maxWait)
+		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
 }
 
-func (e *engine) dismissWatchers(age time.Duration) {
+func (e *engine) dismissWatchers(dismiss func(awaited entry.Position, since time.Time) bool) {
 	var dismissed []watcher
 	e.mu.Lock()
 	for p, watchers := range e.watchers {
-		if time.Since(watchers[0].since) >= age {
+		if dismiss(p, watchers[0].since) {
 			dismissed = append(dismissed, watchers...)
 			delete(e.watchers, p)
 		}

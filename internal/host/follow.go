@@ -24,6 +24,8 @@ const (
 
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
+	// deafAfter is how long all relays may take over a position that is known to be saved.
+	deafAfter = 150 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
 	maxBacklog = 50_000
 )
@@ -35,6 +37,7 @@ type follower struct {
 	current   atomic.Int64 // when the last request that reached the end was sent
 	last      atomic.Uint64
 	busy      atomic.Bool // entries keep coming
+	deaf      atomic.Bool // no relay answers
 	hurry     signal
 	overtaken signal
 	called    signal
@@ -50,19 +53,22 @@ type follower struct {
 // current reports whether the engine is near enough to the log's end to give witnesses.
 func (e *engine) current() bool {
 	at := e.follower.current.Load()
-	return at != 0 && time.Since(started)-time.Duration(at) < currentFor
+	return at != 0 && !e.follower.deaf.Load() && time.Since(started)-time.Duration(at) < currentFor
 }
 
 // followLog keeps one request for the group's next entries open at a relay.
 func (e *engine) followLog() error {
-	for streak := 0; ; {
+	for streak, ready := 0, false; ; {
 		request, patience := e.followRequest(), idlePatience
 		if streak >= busyReplies {
 			patience = busyPatience
 		}
-		if !e.current() {
+		was := ready
+		if ready = e.current(); !ready {
 			e.env.SetNotReady("catching up with the log")
 			request.Need, patience = request.After, 4*busyPatience // answered at once
+		} else if !was {
+			e.env.SetReady()
 		}
 		ctx, cancel := context.WithCancel(e.ctx)
 		sent, done := time.Now(), make(chan func() (bool, error), 1)
@@ -126,6 +132,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	if err != nil {
 		return false, err
 	}
+	e.follower.deaf.Store(false)
 	e.env.Network.LearnPlacements(reply.Placements)
 	for entries := reply.Entries; len(entries) > 0; {
 		// A few at a time, so that the first runs while the rest are decoded.
@@ -151,11 +158,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	e.metrics.mark.Set(float64(reply.Mark))
 	e.follower.last.Store(uint64(reply.Last))
 	if reply.Mark >= reply.Last {
-		was := e.current()
 		e.follower.current.Store(int64(sent.Sub(started)))
-		if !was && e.current() {
-			e.env.SetReady()
-		}
 	}
 	return got, nil
 }
@@ -205,7 +208,9 @@ func (e *engine) fetchMarks() error {
 		}
 		ctx, cancel := context.WithTimeout(e.ctx, maxWait)
 		sent := time.Now()
+		deafness := time.AfterFunc(deafAfter, func() { e.turnDeaf(request.Need) })
 		reply, err := network.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, network.Patience/2)
+		deafness.Stop()
 		cancel()
 		got, err := e.receive(sent, reply, err)
 		if wire.CodeOf(err) == wire.Pruned {
@@ -215,4 +220,17 @@ func (e *engine) fetchMarks() error {
 			e.follower.overtaken.raise()
 		}
 	}
+}
+
+// turnDeaf sends away all who wait for entries that have not come, if p is one of
+// those. A host that answers pings but can't hear the log must count as silent,
+// or other groups would wait for it instead of recomputing.
+func (e *engine) turnDeaf(p entry.Position) {
+	e.mu.Lock()
+	mark := e.graph.Mark()
+	if mark < p {
+		e.follower.deaf.Store(true)
+	}
+	e.mu.Unlock()
+	e.dismissWatchers(func(awaited entry.Position, _ time.Time) bool { return mark < p && awaited > mark })
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
@@ -36,6 +38,7 @@ const (
 type lane struct {
 	*Pipeline
 	requests chan *laneRequest
+	placed   lru.BasicLRU[common.Hash, entry.Place] // lately; only run uses it
 
 	mu     sync.RWMutex
 	leases map[entry.Key]*lease         // this gateway's, and others' that it has heard of
@@ -57,7 +60,10 @@ type laneRequest struct {
 }
 
 func newLane(p *Pipeline) *lane {
-	return &lane{Pipeline: p, requests: make(chan *laneRequest, maxLaneQueued), leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{}}
+	return &lane{
+		Pipeline: p, requests: make(chan *laneRequest, maxLaneQueued), placed: lru.NewBasicLRU[common.Hash, entry.Place](maxLaneQueued),
+		leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{},
+	}
 }
 
 // digests sums up each claim's key, and whether it is written, in sorted order.
@@ -220,7 +226,7 @@ func (l *lane) run() {
 			if !wanted {
 				r.reply(&protocol.PlaceReply{Ended: true}, nil)
 			}
-			return !wanted
+			return !wanted || l.answerRepeats(r)
 		})
 		if n := min(len(batch), limit); n > 0 {
 			rest := l.serve(batch[:n])
@@ -231,6 +237,23 @@ func (l *lane) run() {
 			batch = append(rest, batch[n:]...)
 		}
 	}
+}
+
+// answerRepeats answers a request that begins with transactions which this lane has placed
+// already. Several gateways may be sending the same ones, and each would spoil a batch.
+func (l *lane) answerRepeats(r *laneRequest) bool {
+	var placings []protocol.Placing
+	for i := range r.Candidates {
+		place, ok := l.placed.Peek(r.Candidates[i].Transaction.Hash)
+		if !ok || place.Position <= r.Candidates[i].Replaces {
+			break
+		}
+		placings = append(placings, protocol.Placing{Admission: protocol.Admission{Status: protocol.Duplicate, Place: place}})
+	}
+	if placings != nil {
+		r.reply(&protocol.PlaceReply{Placings: placings}, nil)
+	}
+	return placings != nil
 }
 
 func (l *lane) sweep() {
@@ -280,8 +303,11 @@ func (l *lane) serve(batch []*laneRequest) (rest []*laneRequest) {
 	}
 	l.metrics.leased.Add(float64(len(placings)))
 	l.remember(after, placings)
-	for _, p := range placings {
-		if p.Admission.Status == protocol.Leased { // this lane has lost keys, or gained some
+	for i, p := range placings {
+		switch p.Admission.Status {
+		case protocol.Placed:
+			l.placed.Add(request.submissions[i].Attempt.Hash, p.Admission.Place)
+		case protocol.Leased: // this lane has lost keys, or gained some
 			l.note(p.Admission.Holder, p.Admission.Keys)
 		}
 	}
