@@ -99,8 +99,6 @@ func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
 	v := &View{runner: r, after: after, known: make(map[entry.Key]entry.Witness, 16)}
 	if s := r.tracker.current.Load(); s != nil && r.Clock()-s.taken < snapshotLife {
 		v.at, v.hot = s.at, s.hot
-	} else if s != nil && r.Clock()-s.taken < 4*snapshotLife { // slow, perhaps, and not idle
-		v.at = entry.Position(r.tracker.finished.Load())
 	}
 	for _, p := range after {
 		v.Since(p)
@@ -108,10 +106,17 @@ func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
 	return v
 }
 
-// Since makes a Recent view that has not been used yet no older than p.
+// Since makes a Recent view that has not been used yet no older than p. That
+// leaves out the hot keys: others will have changed them again in any case.
 func (v *View) Since(p entry.Position) *View {
-	if v.at != 0 && p > v.at {
-		v.at, v.hot = p, nil
+	if v.at != 0 {
+		v.at = max(v.at, p)
 	}
+	return v
+}
+
+// Leased is for a holder of leases, to whom the hot keys matter most.
+func (v *View) Leased() *View {
+	v.hot = nil
 	return v
 }

@@ -127,9 +127,11 @@ func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, e
 	})
 }
 
-// whatever returns the witnesses that come promptly.
+// whatever returns the witnesses of the groups that are not down, unless they take very long.
 func (h *Hosts) whatever(ctx context.Context, wants []protocol.Want) []Answer {
 	m := h.network.Placement()
+	ctx, cancel := context.WithTimeout(ctx, snapshotLife/2)
+	defer cancel()
 	answers, _ := h.witness(ctx, m, wants, nil, split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key }))
 	return answers
 }
@@ -190,6 +192,7 @@ func (h *Hosts) gather(parent context.Context, keys int, needed, others []*share
 	timer := time.NewTimer(stragglers)
 	defer timer.Stop()
 	answers := make([]Answer, keys)
+	thorough := len(needed) == 0
 	for late := false; len(needed) > 0 || len(open) > 0 && !late; {
 		select {
 		case s := <-done:
@@ -206,7 +209,7 @@ func (h *Hosts) gather(parent context.Context, keys int, needed, others []*share
 				answers[s.indices[j]] = Answer{s.values[j], true}
 			}
 		case <-timer.C:
-			late = true
+			late = !thorough || !slices.ContainsFunc(open, func(s *share) bool { return h.Down(s.group) == nil })
 			timer.Reset(stragglers)
 			if giveUp && len(needed) > 0 && h.Down(needed[0].group) != nil {
 				return nil, Blocked{needed[0].group}

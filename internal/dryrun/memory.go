@@ -18,6 +18,7 @@ const (
 type recollection struct {
 	likely  common.Hash    // only ever a guess, except for code that exists
 	asOf    entry.Position // of the newest version seen
+	sender  uint32         // for whom
 	fetched time.Duration  // when a prediction last had to ask for it
 }
 
@@ -51,19 +52,19 @@ func (s *shard) put(k entry.Key, r recollection) {
 	s.young[k] = r
 }
 
-// witnessed remembers a version, and returns when the key was fetched before.
-func (m *memory) witnessed(k entry.Key, w entry.Witness, now time.Duration) time.Duration {
+// witnessed remembers a version, and reports whether the key is hot.
+func (m *memory) witnessed(k entry.Key, w entry.Witness, sender uint32, now time.Duration) (hot bool) {
 	s := m.shard(&k)
 	s.Lock()
 	defer s.Unlock()
 	r := s.young[k]
-	before := r.fetched
+	hot = r.sender != sender && now-r.fetched < hotWithin
 	if w.AsOf >= r.asOf {
 		r.likely, r.asOf = w.Value, w.AsOf
 	}
-	r.fetched = now
+	r.sender, r.fetched = sender, now
 	s.put(k, r)
-	return before
+	return hot
 }
 
 // expect sets the guess at a key, which must not be code.

@@ -2,6 +2,7 @@ package dryrun
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -36,6 +37,9 @@ type Prediction struct {
 // Predict finds the claims that the transactions need if they run in this order
 // with nothing in between, until their costs add up to the budget or their rounds are too many.
 func (v *View) Predict(ctx context.Context, batch []*Prediction, budget time.Duration) error {
+	if len(batch) > 0 {
+		v.sender = binary.BigEndian.Uint32(batch[0].Message.From[:])
+	}
 	for round := 0; ; round++ {
 		v.startRound()
 		state := &inOrder{base: guessing{v}}

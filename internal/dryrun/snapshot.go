@@ -13,8 +13,8 @@ import (
 const (
 	// snapshotLag lets the slower groups reach a position before it is read.
 	snapshotLag  = 6 * time.Millisecond
-	snapshotLife = 100 * time.Millisecond
-	// A key that is fetched twice within hotWithin is hot, until it is unused for as long.
+	snapshotLife = 400 * time.Millisecond
+	// A key that is fetched for two senders within hotWithin is hot, until it is unused for as long.
 	hotWithin  = 30 * time.Millisecond
 	maxHotKeys = 1024
 )
@@ -95,6 +95,7 @@ func (r *Runner) Track(ctx context.Context) {
 			wants = append(wants, protocol.Want{Key: k, Near: next.at})
 		}
 
+		// If a busy group is behind, the old snapshot serves until it has got here.
 		next.hot = make(map[entry.Key]hotWitness, len(wants))
 		used := make([]atomic.Bool, len(wants))
 		for i, a := range r.source.(*Hosts).whatever(ctx, wants) {

@@ -25,6 +25,7 @@ type View struct {
 	exact  bool
 	at     entry.Position // if it is not exact, 0 stands for the newest of each key
 	after  map[entry.Key]entry.Position
+	sender uint32 // tells senders apart, near enough
 	hot    map[entry.Key]hotWitness
 	known  map[entry.Key]entry.Witness
 
@@ -213,8 +214,7 @@ func (v *View) fetch(ctx context.Context) ([]Answer, error) {
 }
 
 func (v *View) learn(g guess, w entry.Witness) {
-	now := v.runner.Clock()
-	if before := v.runner.memory.witnessed(g.key, w, now); v.hot != nil && g.key.Kind != entry.Code && now-before < hotWithin {
+	if v.runner.memory.witnessed(g.key, w, v.sender, v.runner.Clock()) && v.hot != nil && g.key.Kind != entry.Code {
 		v.runner.tracker.nominate(g.key)
 	}
 	if g.like != (entry.Key{}) && w.Value != g.value {

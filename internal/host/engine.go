@@ -30,6 +30,7 @@ const (
 	forgetEvery = 500 * time.Millisecond
 	// maxWait bounds how long a caller is kept waiting for a position.
 	maxWait        = time.Second
+	linksPerWake   = 8
 	codeCacheBytes = 64 << 20
 )
 
@@ -129,7 +130,8 @@ func (e *engine) execute(t *schedule.Task) {
 	x := e.executors.Get().(*execute.Executor)
 	defer e.executors.Put(x)
 	var ready []*schedule.Task
-	for library := e.library; t != nil; {
+	var chores []chore
+	for library, links := e.library, 0; t != nil; {
 		outcome := x.Run(t, t.Data.(*evm.Message), library)
 		if outcome == nil {
 			return // the engine has stopped
@@ -144,14 +146,15 @@ func (e *engine) execute(t *schedule.Task) {
 			e.metrics.recomputeDepth.Observe(float64(t.Depth))
 		}
 
-		e.mu.Lock()
+		e.lockEagerly()
 		e.graph.Finish(t, outcome)
 		ready = e.graph.Ready(ready[:0])
 		watchers := e.watchers[outcome.Position]
 		delete(e.watchers, outcome.Position)
 		t = nil
+		chains := 0
 		for _, r := range ready {
-			if t == nil || r.Awaited() && !t.Awaited() {
+			if chains += min(r.Waiters(), 1); t == nil || r.Waiters() > t.Waiters() {
 				t = r
 			}
 		}
@@ -159,14 +162,54 @@ func (e *engine) execute(t *schedule.Task) {
 
 		for _, r := range ready {
 			if r != t {
-				go e.execute(r)
+				chores = append(chores, chore{task: r})
 			}
 		}
 		for _, w := range watchers {
-			w.tell(outcome)
+			chores = append(chores, chore{tell: w.tell, outcome: outcome})
 		}
-		e.unstored.raise()
+		// Waking another thread takes as long as half a swap, so a chain does it once for several links.
+		if links++; t == nil {
+			e.do(chores)
+		} else if links%linksPerWake == 0 || chains > 1 || heavy(t) {
+			go e.do(chores)
+			chores = nil
+		}
 	}
+}
+
+// A chore is what a finished task leaves to do: start another, or tell a watcher.
+type chore struct {
+	task    *schedule.Task
+	tell    func(*entry.Outcome)
+	outcome *entry.Outcome
+}
+
+func (e *engine) do(chores []chore) {
+	for _, c := range chores {
+		if c.task != nil {
+			go e.execute(c.task)
+		} else {
+			c.tell(c.outcome)
+		}
+	}
+	e.unstored.raise()
+}
+
+func heavy(t *schedule.Task) bool {
+	msg := t.Data.(*evm.Message)
+	return msg != nil && msg.Gas > 2_000_000
+}
+
+// lockEagerly spins for the lock before it sleeps. Nobody holds it for long, and
+// a chain that sleeps has lost a few links by the time that it runs again.
+func (e *engine) lockEagerly() {
+	for range 20_000 {
+		if e.mu.TryLock() {
+			return
+		}
+	}
+	e.mu.Lock()
 }
 
 // library finds code that an entry's witness names. The log has all of it.
@@ -211,9 +254,9 @@ func (e *engine) storeResults() error {
 		}
 		e.sample(tasks)
 		// In small steps, because the lock is on the hot chain's way.
-		for left := len(tasks); left > 0; left -= 64 {
+		for left := len(tasks); left > 0; left -= 16 {
 			e.mu.Lock()
-			e.graph.Stored(min(left, 64))
+			e.graph.Stored(min(left, 16))
 			e.mu.Unlock()
 		}
 		e.mu.Lock()

@@ -31,8 +31,8 @@ type Task struct {
 	missing int
 }
 
-// Awaited reports whether another task waits for this one.
-func (t *Task) Awaited() bool { return len(t.slot.waiters) > 0 }
+// Waiters is how many inputs of other tasks wait for this one.
+func (t *Task) Waiters() int { return len(t.slot.waiters) }
 
 // A Need is an outcome that this host will not produce by itself.
 type Need struct {

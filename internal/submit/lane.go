@@ -279,7 +279,7 @@ func (l *lane) serve(batch []*laneRequest) (rest []*laneRequest) {
 		}
 		predictions = append(predictions, r.predictions...)
 	}
-	failed := l.runner.Recent(after).Predict(l.ctx, predictions, laneBudget) != nil
+	failed := l.runner.Recent(after).Leased().Predict(l.ctx, predictions, laneBudget) != nil
 
 	request := &part{}
 	var served []*laneRequest
