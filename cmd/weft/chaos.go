@@ -23,6 +23,7 @@ func loadFlags(cmd *cobra.Command, load *chaos.Load) {
 	cmd.Flags().Uint64Var(&load.Seed, "seed", 1, "decides the transactions and the faults")
 	cmd.Flags().StringVar(&load.Workload, "workload", "", fmt.Sprintf("one of weft bench's (default: %s in turn)", strings.Join(chaos.Workloads, ", ")))
 	cmd.Flags().Float64Var(&load.Rate, "rate", 200, "the workload's transactions a second; probes add about 50")
+	cmd.Flags().DurationVar(&load.Retention, "retention", 0, "the network's, if that is to be shorter than the run; at least 10s")
 }
 
 func chaosCommand() *cobra.Command {
@@ -123,6 +124,9 @@ func repeatCommand(c chaos.Config) string {
 	command := fmt.Sprintf("weft chaos --seed %d --rounds %d --rate %g", c.Seed, c.Rounds, c.Rate)
 	if c.Workload != "" {
 		command += " --workload " + c.Workload
+	}
+	if c.Retention != 0 {
+		command += fmt.Sprint(" --retention ", c.Retention)
 	}
 	if c.Faults != nil {
 		command += " --faults " + strings.Join(c.Faults, ",")

@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		shape.Sequencers, shape.Gateways = 5, 3
 	}
 	s.Network, err = devnet.Launch(devnet.Config{
-		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape,
+		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape, Retention: config.Retention,
 		Env: []string{fault.Variable + "=" + board.listener.Addr().String(), "GOMAXPROCS=2"},
 	})
 	if err != nil {
@@ -112,7 +112,7 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 		s.awaitReady()
 		return s.faults
 	})
-	if failure == nil {
+	if failure == nil && config.Retention == 0 { // the audit needs the whole log
 		failure = s.audit()
 	}
 	if cause := context.Cause(s.ctx); cause != nil {

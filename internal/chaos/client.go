@@ -35,12 +35,37 @@ type client struct {
 
 	mu    sync.Mutex
 	calls []*record.Call
-	// sent has every transaction, and whether it must get a receipt.
-	sent map[common.Hash]bool
+	sent  map[common.Hash]status
+}
+
+// A status is the most that has been heard of a transaction.
+type status uint8
+
+const (
+	unknown status = iota // or refused
+	saved
+	confirmed
+)
+
+func (c *client) learn(hash common.Hash, s status) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sent[hash] = max(c.sent[hash], s)
+}
+
+func (c *client) hashes(statuses ...status) (hashes []common.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for hash, s := range c.sent {
+		if slices.Contains(statuses, s) {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
 }
 
 func dial(ctx context.Context, urls []string) (*client, error) {
-	c := &client{sent: map[common.Hash]bool{}}
+	c := &client{sent: map[common.Hash]status{}}
 	for _, url := range urls {
 		gateway, err := pipe.Dial(ctx, []string{url}, 1)
 		if err != nil {
@@ -115,11 +140,16 @@ func (c *client) CallContext(ctx context.Context, result any, method string, arg
 // send submits a transaction once, and lets the gateway wait that long for its receipt.
 func (c *client) send(ctx context.Context, gateway int, raw hexutil.Bytes, wait time.Duration) *record.Call {
 	call := c.call(ctx, gateway, wait+sendWait/4, "eth_sendRawTransactionSync", raw, wait.Milliseconds())
-	hash := crypto.Keccak256Hash(raw)
+	heard := unknown
+	if call.Found() {
+		heard = confirmed
+	} else if strings.Contains(call.Error, "is saved") {
+		heard = saved
+	}
+	c.learn(crypto.Keccak256Hash(raw), heard)
 	position, _ := hexutil.DecodeUint64(gjson.GetBytes(call.Result, "position").Str) // zero if there is none
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sent[hash] = c.sent[hash] || call.Found() || strings.Contains(call.Error, "is saved")
 	c.position.Store(max(c.position.Load(), position))
 	return call
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
 	"math/rand/v2"
 	"sync"
@@ -28,9 +27,10 @@ import (
 
 const (
 	// patience is how long a healthy network may take over the setup, or over all that is left after the faults.
-	patience    = time.Minute
-	maxInFlight = 50_000
-	valuesRead  = 300 // of the final state
+	patience      = time.Minute
+	maxInFlight   = 50_000
+	blockInterval = 100 * time.Millisecond
+	valuesRead    = 300 // of the final state
 )
 
 // Workloads are those that seeds take in turn.
@@ -48,6 +48,8 @@ type Load struct {
 	Seed     uint64
 	Workload string // by default, the seed's turn of Workloads
 	Rate     float64
+	// Retention is the network's, if it is shorter than the run.
+	Retention time.Duration
 }
 
 // A load is the clients of one run.
@@ -83,7 +85,7 @@ func newLoad(ctx context.Context, config Load, urls []string) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &load{client: c, plan: plan}
+	l := &load{client: c, plan: plan, record: record.Record{Retention: config.Retention}}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := l.setUp(ctx); err != nil {
@@ -114,7 +116,7 @@ func (l *load) setUp(ctx context.Context) error {
 	if err := l.fund(ctx); err != nil {
 		return err
 	}
-	l.calls, l.sent = nil, map[common.Hash]bool{} // the record begins here
+	l.calls, l.sent = nil, map[common.Hash]status{} // the record begins here
 	for _, stage := range append(l.plan.Setup, l.deployKnots()) {
 		var sends errgroup.Group
 		for _, tx := range stage {
@@ -166,6 +168,9 @@ func (l *load) run(ctx context.Context, faults func() []record.Fault) (*record.R
 	l.clients.Go(l.offer)
 	l.startProbes()
 	l.startReaders()
+	if l.record.Retention > 0 {
+		l.clients.Go(l.collect)
+	}
 
 	l.record.Faults = faults()
 	l.stop()
@@ -220,6 +225,13 @@ func (l *load) offer() {
 	}
 }
 
+// collect keeps asking about the transactions that have no receipt, before the network can forget them.
+func (l *load) collect() {
+	for pipe.Sleep(l.active, time.Second) {
+		_ = l.fetchReceipts(l.active, l.hashes(unknown, saved)) // it fails only when the load ends
+	}
+}
+
 // proveProgress has each gateway run something new in every group.
 func (l *load) proveProgress() {
 	// A client that will not insist may have been about to send.
@@ -234,15 +246,21 @@ func (l *load) proveProgress() {
 
 // sweep asks for every receipt, block and log, for the replicas' digests, and for some of the state.
 func (l *load) sweep(ctx context.Context) error {
-	saved := maps.Clone(l.sent)
-	maps.DeleteFunc(saved, func(_ common.Hash, saved bool) bool { return !saved })
-	if err := l.fetchReceipts(ctx, saved); err != nil {
+	if err := l.fetchReceipts(ctx, l.hashes(confirmed)); err != nil {
 		return err
 	}
+	for end := time.Now().Add(patience / 4); len(l.hashes(saved)) > 0 && time.Now().Before(end); pipe.Sleep(ctx, askAgain) {
+		if err := l.fetchReceipts(ctx, l.hashes(saved)); err != nil {
+			return err
+		}
+	}
+	// What has no receipt after this position is not before it.
 	var block, position hexutil.Uint64
-	maps.DeleteFunc(l.sent, func(_ common.Hash, saved bool) bool { return saved })
-	if err := errors.Join(l.CallContext(ctx, &position, "weft_position"), l.fetchReceipts(ctx, l.sent), l.CallContext(ctx, &block, "eth_blockNumber")); err != nil {
+	if err := errors.Join(l.CallContext(ctx, &position, "weft_position"), l.fetchReceipts(ctx, l.hashes(unknown, saved)), l.CallContext(ctx, &block, "eth_blockNumber")); err != nil {
 		return err
+	}
+	if kept := hexutil.Uint64(l.record.Retention / (2 * blockInterval)); kept > 0 && block > kept {
+		l.firstBlock = max(l.firstBlock, block-kept)
 	}
 	if err := errors.Join(l.fetchBlocks(ctx, uint64(block)), l.fetchDigests(ctx, position)); err != nil {
 		return err
@@ -257,17 +275,15 @@ func (l *load) sweep(ctx context.Context) error {
 	return err
 }
 
-// fetchReceipts asks once for each, and waits a while for those that were said to be saved.
-func (l *load) fetchReceipts(ctx context.Context, hashes map[common.Hash]bool) error {
-	soon, cancel := context.WithTimeout(ctx, patience/4)
-	defer cancel()
+func (l *load) fetchReceipts(ctx context.Context, hashes []common.Hash) error {
 	var asks errgroup.Group
 	asks.SetLimit(64)
-	for hash, saved := range hashes {
-		asks.Go(func() (err error) {
+	for _, hash := range hashes {
+		asks.Go(func() error {
 			var found *struct{}
-			for again := true; again; again = err == nil && saved && found == nil && pipe.Sleep(soon, askAgain) {
-				err = l.CallContext(ctx, &found, "eth_getTransactionReceipt", hash)
+			err := l.CallContext(ctx, &found, "eth_getTransactionReceipt", hash)
+			if found != nil {
+				l.learn(hash, confirmed)
 			}
 			return err
 		})

@@ -45,6 +45,14 @@ func lastBefore(s []sighting, t record.Time) uint64 {
 // floor is the highest position that any client had heard of before t.
 func (c *clock) floor(t record.Time) uint64 { return lastBefore(c.positions, t) }
 
+// forgettable is the highest position that the network may have pruned by t.
+func (c *checker) forgettable(t record.Time) uint64 {
+	if c.Retention == 0 {
+		return 0
+	}
+	return c.clock.ceiling(t.Add(-c.Retention))
+}
+
 // block is the highest block that any client had heard of before t.
 func (c *clock) block(t record.Time) uint64 { return lastBefore(c.blocks, t) }
 

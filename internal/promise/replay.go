@@ -84,7 +84,9 @@ func (c *checker) reads() (reads []*read, err error) {
 			if uint64(tag.Position) <= r.first && strings.Contains(call.Error, "beyond the end") {
 				c.expectOf(call, P3, false, "%s", call.Error)
 			}
-			r.first, r.last = uint64(tag.Position), uint64(tag.Position)
+			if r.first, r.last = uint64(tag.Position), uint64(tag.Position); r.got == "" && r.last <= c.forgettable(call.End) {
+				continue
+			}
 		}
 		reads = append(reads, r)
 	}

@@ -178,7 +178,7 @@ func (c *checker) checkReceipts() {
 			}
 		}
 		for _, miss := range t.misses {
-			c.expectOf(miss, P1, c.clock.floor(miss.Start) < position, "no receipt, though its position %d had been reached", position)
+			c.expectOf(miss, P1, c.clock.floor(miss.Start) < position || position <= c.forgettable(miss.End), "no receipt, though its position %d had been reached", position)
 		}
 		floor := c.clock.floor(t.first)
 		c.expectOf(first, P1, t.receipt.TransactionHash == t.hash && position > floor && position <= c.clock.ceiling(first.End),
