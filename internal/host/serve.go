@@ -58,7 +58,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 			if g, since := placed.At(want.Key.Address, entry.Forever); g != e.env.Self.Group || since >= want.Near {
 				want.Near = 0 // it has moved since, so only the newest is of use
 			}
-			v, missing := e.version(want)
+			v, missing := e.version(placed, want)
 			if missing != 0 {
 				return missing
 			}
@@ -92,7 +92,7 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 			if missing := e.arriving(placed, k.Address, request.At); missing != 0 {
 				return missing
 			}
-			v, unfinished := e.graph.At(k, request.At)
+			v, unfinished := e.graph.Answer(placed, k, request.At, false)
 			if unfinished != 0 {
 				return unfinished
 			}
@@ -114,20 +114,14 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 }
 
 // version returns what is wanted, or what must arrive or finish first. The lock is held.
-func (e *engine) version(want protocol.Want) (v schedule.Version, missing entry.Position) {
+func (e *engine) version(placed *placement.Map, want protocol.Want) (v schedule.Version, missing entry.Position) {
 	// A busy group is about to hear of the position anyway. A quiet one would have
 	// to ask, and has probably missed nothing.
 	at := want.Near
 	if !e.follower.busy.Load() {
 		at = min(at, e.graph.Mark())
 	}
-	if at = max(at, want.After); at > e.graph.Mark() {
-		return v, at
-	}
-	if v, missing = e.graph.At(want.Key, at); missing == 0 && want.Near == 0 {
-		v = e.graph.Newest(want.Key)
-	}
-	return v, missing
+	return e.graph.Answer(placed, want.Key, max(at, want.After), want.Near == 0)
 }
 
 // arriving returns what must be stored before an address that has moved here is

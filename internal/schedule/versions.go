@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/placement"
 )
 
 // A Version answers a question about one of the group's keys.
@@ -41,6 +42,28 @@ func (g *Graph) At(k entry.Key, p entry.Position) (v Version, unfinished entry.P
 		return Version{}, last.Entry.Position
 	}
 	return Version{Value: last.Outcome.Find(&k).After, AsOf: p}, 0
+}
+
+// Answer returns what a host may tell of a key: its version at p or, if newest, one no older.
+// Otherwise it returns the position that has to arrive, finish or be stored first.
+func (g *Graph) Answer(placed *placement.Map, k entry.Key, p entry.Position, newest bool) (v Version, missing entry.Position) {
+	if p > g.mark {
+		return Version{}, p
+	}
+	if v, missing = g.At(k, p); missing != 0 {
+		return Version{}, missing
+	}
+	if newest {
+		v = g.Newest(k)
+	}
+	// What a move brings goes only to the store. The move that counts is the
+	// last before the version, even if the key has left again since.
+	if len(placed.Placements()) > 0 {
+		if group, since := placed.At(k.Address, v.AsOf); group == g.group && !g.Passed(since) {
+			return Version{}, since
+		}
+	}
+	return v, 0
 }
 
 // Backlog is how many of the group's entries are not yet stored.

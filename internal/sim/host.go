@@ -258,16 +258,8 @@ func (h *host) versions(wants []protocol.Want, exact bool) (witnesses []entry.Wi
 		return nil, silent
 	}
 	for _, want := range wants {
-		if want.After > h.graph.Mark() {
-			return nil, busy
-		}
-		v, unfinished := h.graph.At(want.Key, want.After)
-		at := want.After
-		if !exact {
-			v, at = h.graph.Newest(want.Key), entry.Forever
-		}
-		// What a move brings goes only to the store.
-		if g, since := h.placement.At(want.Key.Address, at); unfinished != 0 || g == h.group && !h.graph.Passed(since) {
+		v, missing := h.graph.Answer(h.placement, want.Key, want.After, !exact)
+		if missing != 0 {
 			return nil, busy
 		}
 		if g, _ := h.placement.At(want.Key.Address, v.AsOf); g != h.group {
