@@ -280,12 +280,18 @@ func (l *load) fetchReceipts(ctx context.Context, hashes []common.Hash) error {
 	asks.SetLimit(64)
 	for _, hash := range hashes {
 		asks.Go(func() error {
-			var found *struct{}
-			err := l.CallContext(ctx, &found, "eth_getTransactionReceipt", hash)
-			if found != nil {
-				l.learn(hash, confirmed)
+			for {
+				call := l.read(ctx, "eth_getTransactionReceipt", hash)
+				if call.Found() {
+					l.learn(hash, confirmed)
+				}
+				if call.Error == "" || call.Pruned() {
+					return nil
+				}
+				if !pipe.Sleep(ctx, askAgain) {
+					return fmt.Errorf("%v: %s", call, call.Error)
+				}
 			}
-			return err
 		})
 	}
 	return asks.Wait()

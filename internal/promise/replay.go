@@ -81,12 +81,14 @@ func (c *checker) reads() (reads []*read, err error) {
 		r.first, r.last = c.clock.floor(call.Start), c.clock.ceiling(call.End)
 		var tag struct{ Position hexutil.Uint64 }
 		if json.Unmarshal(at, &tag) == nil {
-			if uint64(tag.Position) <= r.first && strings.Contains(call.Error, "beyond the end") {
-				c.expectOf(call, P3, false, "%s", call.Error)
-			}
-			if r.first, r.last = uint64(tag.Position), uint64(tag.Position); r.got == "" && r.last <= c.forgettable(call.End) {
+			position := uint64(tag.Position)
+			if r.got == "" && position <= c.forgettable(call.End) {
 				continue
 			}
+			if call.Pruned() || position <= r.first && strings.Contains(call.Error, "beyond the end") {
+				c.expectOf(call, P3, false, "%s", call.Error)
+			}
+			r.first, r.last = position, position
 		}
 		reads = append(reads, r)
 	}

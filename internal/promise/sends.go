@@ -147,7 +147,7 @@ func (c *checker) note(call *record.Call) (err error) {
 	var number hexutil.Uint64
 	var hash common.Hash
 	switch {
-	case call.Error != "":
+	case call.Error != "" && !(call.Pruned() && call.Method == "eth_getTransactionReceipt"):
 	case call.Method == "weft_position":
 		err = decode(call, &number)
 		c.clock.positions = append(c.clock.positions, sighting{call.End, uint64(number)})

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -69,6 +70,9 @@ const (
 func (c *Call) Refused() bool {
 	return c.Code == codeRefused || c.Code == codeNonceGap || c.Code == codeTryLater
 }
+
+// Pruned reports whether the call was told that its answer is forgotten.
+func (c *Call) Pruned() bool { return strings.Contains(c.Error, "pruned") }
 
 // Found reports whether the call has a result other than null.
 func (c *Call) Found() bool { return c.Error == "" && string(c.Result) != "null" }
