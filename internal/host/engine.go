@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/execute"
@@ -111,7 +112,7 @@ func (e *engine) change(f func()) {
 		needs = needs[n:]
 	}
 	for _, t := range ready {
-		go e.execute(t)
+		crew.Go(func() { e.execute(t) })
 	}
 }
 
@@ -188,7 +189,7 @@ type chore struct {
 func (e *engine) do(chores []chore) {
 	for _, c := range chores {
 		if c.task != nil {
-			go e.execute(c.task)
+			crew.Go(func() { e.execute(c.task) })
 		} else {
 			c.tell(c.outcome)
 		}

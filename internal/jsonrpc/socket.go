@@ -13,6 +13,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/gorilla/websocket"
+
+	"weft.dev/weft/internal/crew"
 )
 
 // pingInterval keeps proxies from dropping a quiet connection, and finds a dead one.
@@ -58,10 +60,10 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			}
 			return
 		}
-		go func() {
+		crew.Go(func() {
 			defer s.release(request)
 			(&exchange{Server: s, from: from, socket: k}).answer(ctx, request, deliver)
-		}()
+		})
 	}
 }
 

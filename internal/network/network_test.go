@@ -119,12 +119,12 @@ func TestOutcomeOfADeadGroupIsRecomputed(t *testing.T) {
 	}
 }
 
-func TestHostsPreferTheirZoneAndSpreadOut(t *testing.T) {
+func TestAZoneAgreesOnWhichHostToAsk(t *testing.T) {
 	file := &cluster.File{Groups: 2}
 	for i, zone := range []string{"a", "a", "b", "a", "b", "a"} {
 		file.Nodes = append(file.Nodes, cluster.Node{Name: fmt.Sprint(i), Role: cluster.Host, Group: entry.Group(i / 3), Zone: zone})
 	}
-	for self, want := range map[string][]string{"0": {"3", "5", "4"}, "1": {"5", "3", "4"}, "2": {"4", "3", "5"}} {
+	for self, want := range map[string][]string{"0": {"3", "5", "4"}, "1": {"3", "5", "4"}, "2": {"4", "3", "5"}} {
 		var got []string
 		for _, m := range New(file, self, wiretest.NewAuthority(t).Config(self, cluster.Host)).Hosts(1) {
 			got = append(got, m.Name)

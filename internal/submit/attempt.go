@@ -20,8 +20,7 @@ import (
 const (
 	// A prediction that has waited this long at the gate is made again.
 	predictionLife = 60 * time.Millisecond
-	// late is how long a transaction may have waited before it counts as backlog.
-	late = 500 * time.Millisecond
+	lateAfter      = 250 * time.Millisecond
 	// After a heavy run a sender rests for a multiple of its cost: gas is free, so
 	// nothing else would keep one sender from taking all of a key's time.
 	heavyRest = 4
@@ -35,6 +34,10 @@ func (s *sender) attempt(run []*job) {
 		s.lane.acquire(first.steering, first.voids > 3)
 		first.leased, first.steering = first.steering, nil
 	}
+	whole := run
+	if s.queued { // the rest would have to be predicted again after the wait
+		run = run[:1]
+	}
 	predictions := s.predict(run)
 	if len(predictions) == 0 {
 		return
@@ -47,7 +50,7 @@ func (s *sender) attempt(run []*job) {
 	// follow it there. So a gap is probed directly, and earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
 	case holder == "" || s.knowNext && run[0].tx.Nonce > s.next:
-		s.direct(run, predictions)
+		s.direct(whole, predictions)
 	case s.first() == run[0]:
 		s.throughLane(holder, key, run[:len(predictions)], predictions)
 	default:
@@ -61,12 +64,11 @@ func (s *sender) attempt(run []*job) {
 // predict returns claims for as many of the run's first jobs as can go now. If
 // that is none, it has dealt with the reason.
 func (s *sender) predict(run []*job) []*dryrun.Prediction {
-	backlog := time.Since(run[0].timeline.Arrived) > late
-	if backlog {
+	if s.late {
 		s.catchUp <- struct{}{}
 	}
 	predictions, err := s.dryRun(run)
-	if backlog {
+	if s.late {
 		<-s.catchUp
 	}
 	if err != nil {
@@ -118,6 +120,7 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 	if back == nil || s.turnsOutUsed(j) {
 		return
 	}
+	s.late, s.queued, s.runLength = true, true, 2
 	defer s.stats.stopWaiting(g)
 	if s.stats.startWaiting(g) > maxGroupJobs && !j.saved.Load() {
 		s.refuse(j, &Refusal{Message: fmt.Sprintf("group %d is down and too many transactions wait for it: try again later", g), Retry: true})
@@ -183,21 +186,22 @@ func (s *sender) checkFunds(j *job) {
 // direct submits predictions as they are, once the gate lets them through.
 func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	first := s.gate.ticket(predictions[0].Claims, predictions[0].Cost+entryCost)
-	if !s.gate.enter(first) {
+	if !s.gate.enter(first, s.late) {
 		s.refuse(run[0], &Refusal{Message: "a contract that this transaction uses is overloaded: try again later", Retry: true})
 		return
 	}
-	if first.admitted != nil {
+	if s.queued = first.admitted != nil; s.queued {
 		since := time.Now()
 		select {
 		case <-first.admitted:
 		case <-s.ctx.Done():
 			return
 		}
+		s.late = s.late || time.Since(since) > lateAfter
 		if envs := predictions[0].Envs; time.Since(since) > predictionLife || s.log.second() > envs[len(envs)-1].Time {
 			var err error
 			// Not through predict, which might wait for a group with the ticket in hand.
-			if predictions, err = s.dryRun(run[:len(predictions)]); err != nil || predictions[0].Claims == nil {
+			if predictions, err = s.dryRun(run); err != nil || predictions[0].Claims == nil {
 				s.gate.leave(first)
 				return
 			}
@@ -221,7 +225,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 		request.submissions[i].SpacingMs = s.log.spacingMs()
 	}
 	if placings, err := s.submit(request); err == nil {
-		s.admitted(run, placings, tickets, request.doubt)
+		s.admitted(run[:len(predictions)], placings, tickets, request.doubt)
 	}
 }
 

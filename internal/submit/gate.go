@@ -9,32 +9,54 @@ import (
 	"weft.dev/weft/internal/entry"
 )
 
-// keyBudget is how much unfinished work one gateway may put in the log for a key.
-// All gateways' budgets together must outlast the way through the log to the hosts
-// and back, a few trips to the sequencer, or a busy pool would idle. Whatever they
-// allow beyond that is a queue, and delays all who share the key.
-func keyBudget(roundTrip time.Duration, gateways int) time.Duration {
-	return (5*min(roundTrip, 15*time.Millisecond) + 25*time.Millisecond) / time.Duration(max(gateways, 1))
+// limits say when a key is congested.
+type limits struct {
+	// work is how much unfinished work one gateway may put in the log for a key.
+	work time.Duration
+	// age is how long that work may stay unfinished. It catches a chain that runs
+	// slower than its dry runs promised, on a weak host or across groups.
+	age time.Duration
 }
+
+// limitsFor gives all gateways together enough to outlast the way through the log to
+// the hosts and back, a few trips to the sequencer, or a busy pool would idle.
+// Whatever they allow beyond that is a queue, and delays all who share the key.
+func limitsFor(roundTrip time.Duration, gateways int) limits {
+	way := 5*min(roundTrip, 15*time.Millisecond) + 25*time.Millisecond
+	return limits{work: way / time.Duration(max(gateways, 1)), age: way}
+}
+
+func (l limits) times(n, d time.Duration) limits { return limits{l.work * n / d, l.age * n / d} }
 
 // A gate keeps transactions outside the log, where they hold nothing, while a key
 // that they claim is congested.
 //
-// Those who wait are in one line for each set of congested keys, and the lines
-// take turns. So a swap that only shares a fee account with an overloaded pool
-// does not wait behind the pool's own.
+// Those who wait are in one line for each set of congested keys, and the lines take
+// turns. Whoever finds no line for its own set is not the cause of the congestion,
+// and is held to looser limits. So a swap that only shares a fee account with an
+// overloaded pool does not wait behind the pool's own, nor behind a backlog.
 type gate struct {
-	budget func() time.Duration
+	limits func() limits
 	seed   maphash.Seed
 
 	mu      sync.Mutex
-	work    map[uint64]time.Duration // by the hash of a key
+	loads   map[uint64]load // by the hash of a key
 	lines   []*line
 	waiting int
 }
 
+// A load is the admitted tickets that write a key. They finish about in order.
+type load struct {
+	work    time.Duration
+	tickets int
+	since   []time.Time // when the latest of them were admitted; a quiet key keeps none
+}
+
+const quietTickets = 8
+
 type line struct {
 	congested uint64
+	late      bool
 	tickets   []*ticket
 }
 
@@ -45,8 +67,8 @@ type ticket struct {
 	admitted      chan struct{} // nil if it did not have to wait
 }
 
-func newGate(budget func() time.Duration) *gate {
-	return &gate{budget: budget, seed: maphash.MakeSeed(), work: map[uint64]time.Duration{}}
+func newGate(limits func() limits) *gate {
+	return &gate{limits: limits, seed: maphash.MakeSeed(), loads: map[uint64]load{}}
 }
 
 func (g *gate) ticket(claims entry.Claims, cost time.Duration) *ticket {
@@ -65,11 +87,11 @@ func (g *gate) ticket(claims entry.Claims, cost time.Duration) *ticket {
 	return &ticket{writes: keys[:writes], reads: keys[end:], cost: cost}
 }
 
-// congested returns a digest of the ticket's keys that have at least this much work, or 0.
-func (g *gate) congested(t *ticket, limit time.Duration) (digest uint64) {
+// congested returns a digest of the ticket's keys that are over the limits, or 0.
+func (g *gate) congested(t *ticket, within limits, now time.Time) (digest uint64) {
 	for _, keys := range [...][]uint64{t.writes, t.reads} {
 		for _, k := range keys {
-			if g.work[k] >= limit {
+			if l := g.loads[k]; l.work >= within.work || l.tickets > quietTickets && len(l.since) > 0 && now.Sub(l.since[0]) > within.age {
 				digest += k | 1
 			}
 		}
@@ -78,19 +100,22 @@ func (g *gate) congested(t *ticket, limit time.Duration) (digest uint64) {
 }
 
 // enter admits the ticket now, or has it wait for t.admitted. It fails if too many wait.
-func (g *gate) enter(t *ticket) bool {
+func (g *gate) enter(t *ticket, late bool) bool {
+	limits, now := g.limits(), time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	budget := g.budget()
-	if g.congested(t, budget) == 0 {
-		g.hold(t)
-		return true
+	congested := g.congested(t, limits.times(1, 4), now)
+	i := slices.IndexFunc(g.lines, func(l *line) bool { return l.congested == congested && l.late == late })
+	if i < 0 && !late {
+		limits = limits.times(2, 1)
 	}
-	congested := g.congested(t, budget/2)
-	i := slices.IndexFunc(g.lines, func(l *line) bool { return l.congested == congested })
-	if i < 0 {
-		i, g.lines = len(g.lines), append(g.lines, &line{congested: congested})
-	} else if g.waiting >= maxGateJobs && len(g.lines[i].tickets) > maxGateJobs/100 {
+	switch {
+	case congested == 0 || g.congested(t, limits, now) == 0:
+		g.hold(t, now)
+		return true
+	case i < 0:
+		i, g.lines = len(g.lines), append(g.lines, &line{congested: congested, late: late})
+	case g.waiting >= maxGateJobs && len(g.lines[i].tickets) > maxGateJobs/100:
 		return false
 	}
 	t.admitted = make(chan struct{})
@@ -99,21 +124,25 @@ func (g *gate) enter(t *ticket) bool {
 	return true
 }
 
-// follow admits the ticket if there is room now.
+// follow admits the ticket if there is room now. A sender that has had its turn may bring a few more along.
 func (g *gate) follow(t *ticket) bool {
+	limits, now := g.limits().times(5, 4), time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	// A sender that has waited its turn may bring a few more along.
-	if g.congested(t, g.budget()*5/4) != 0 {
+	if g.congested(t, limits, now) != 0 {
 		return false
 	}
-	g.hold(t)
+	g.hold(t, now)
 	return true
 }
 
-func (g *gate) hold(t *ticket) {
+func (g *gate) hold(t *ticket, now time.Time) {
 	for _, k := range t.writes {
-		g.work[k] += t.cost
+		l := g.loads[k]
+		if l.work, l.tickets = l.work+t.cost, l.tickets+1; l.tickets > 2 || l.since != nil {
+			l.since = append(l.since, now)
+		}
+		g.loads[k] = l
 	}
 }
 
@@ -122,22 +151,26 @@ func (g *gate) leave(t *ticket) {
 	if t == nil {
 		return
 	}
+	limits, now := g.limits(), time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, k := range t.writes {
-		if g.work[k] -= t.cost; g.work[k] <= 0 {
-			delete(g.work, k)
+		l := g.loads[k]
+		if l.work, l.tickets = l.work-t.cost, l.tickets-1; l.tickets == 0 {
+			delete(g.loads, k)
+			continue
 		}
+		l.since = l.since[max(len(l.since)-l.tickets, 0):]
+		g.loads[k] = l
 	}
-	budget := g.budget()
 	for i := 0; i < len(g.lines); {
 		l := g.lines[i]
 		next := l.tickets[0]
-		if g.congested(next, budget) != 0 {
+		if g.congested(next, limits, now) != 0 {
 			i++
 			continue
 		}
-		g.hold(next)
+		g.hold(next, now)
 		close(next.admitted)
 		g.waiting--
 		g.lines = slices.Delete(g.lines, i, i+1)

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	watchEvery = 30 * time.Millisecond
+	watchEvery = 50 * time.Millisecond
+	goneAfter  = 500 * time.Millisecond
 	// handOverFor bounds one call; the caller asks again if its client still waits.
 	// It outlasts the wait for a nonce gap, whose refusal a second call could not give.
 	handOverFor = 6 * time.Second
@@ -52,8 +53,8 @@ func (h *homes) watch() {
 		for _, name := range names {
 			go func() {
 				m := h.env.Network.Member(name)
-				// Twice, because giving up on a busy gateway costs more than a moment's wait.
-				if members := []*network.Member{m}; m != nil && name != h.env.Self.Name && network.Silent(members) && network.Silent(members) {
+				// Giving up on a gateway that is only busy would send its senders to two homes at once.
+				if m != nil && name != h.env.Self.Name && network.Silent([]*network.Member{m}) && !m.Peer.HeardWithin(goneAfter) {
 					m = nil
 				}
 				heard <- m

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
 )
@@ -37,14 +38,17 @@ type sender struct {
 	after map[entry.Key]entry.Position
 
 	// Only its own goroutine uses these.
-	next     uint64 // the first nonce without a live attempt, as last heard
-	knowNext bool
-	gapSince time.Time
-	probeAt  time.Time
+	next      uint64 // the first nonce without a live attempt, as last heard
+	knowNext  bool
+	runLength int  // shrinks while much of each run is predicted in vain
+	late      bool // it has been held up, so its jobs are backlog, which gives way to those on time
+	queued    bool // its last attempt had to wait, so the next probably will
+	gapSince  time.Time
+	probeAt   time.Time
 }
 
 func newSender(p *Pipeline, address common.Address, mu *sync.Mutex) *sender {
-	return &sender{Pipeline: p, address: address, mu: mu, wake: make(chan struct{}, 1)}
+	return &sender{Pipeline: p, address: address, mu: mu, runLength: 16, wake: make(chan struct{}, 1)}
 }
 
 // add is called with the lock held.
@@ -106,7 +110,7 @@ func (s *sender) nextRun() (run []*job, alive bool) {
 		return nil, true
 	}
 	for _, j := range s.jobs[first:] {
-		if j.placed || len(run) == maxRun || j.tx.Nonce != s.jobs[first].tx.Nonce+uint64(len(run)) {
+		if j.placed || len(run) == s.runLength || j.tx.Nonce != s.jobs[first].tx.Nonce+uint64(len(run)) {
 			break
 		}
 		run = append(run, j)
@@ -135,7 +139,12 @@ func (s *sender) awaitEarlier() {
 
 // admitted acts on the sequencer's answers to the start of a run.
 func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ticket, doubt bool) {
-	inOrder := true
+	inOrder, placed := true, 0
+	defer func() {
+		if placed < len(run) || placed == s.runLength {
+			s.runLength = min(max(2*placed, 2), maxRun)
+		}
+	}()
 	for i, p := range placings {
 		j, a := run[i], p.Admission
 		j.doubt = j.doubt || doubt
@@ -145,6 +154,7 @@ func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ti
 		}
 		if a.Status == protocol.Placed || a.Status == protocol.Duplicate {
 			s.place(j, a, p.Claims, t)
+			placed++
 			continue
 		}
 		s.gate.leave(t)
@@ -193,7 +203,7 @@ func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *tic
 		}
 	}
 	s.mu.Unlock()
-	go s.await(j, a, claims, t)
+	crew.Go(func() { s.await(j, a, claims, t) })
 }
 
 // gap waits for a missing nonce, asking the sequencer ever more rarely whether it

@@ -11,11 +11,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
@@ -84,7 +84,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	}
 	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	p.log = newLogClient(ctx, env)
-	p.gate = newGate(func() time.Duration { return keyBudget(p.log.roundTrip(), len(p.log.gateways())) })
+	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), len(p.log.gateways())) })
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
 	protocol.HandOver.Handle(env.Server, p.homes.takeOver)
@@ -160,7 +160,7 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt bool, orphan *entry.Entry) (*job, e
 	case s == nil:
 		s = newSender(p, tx.From, &shard.Mutex)
 		shard.senders[tx.From] = s
-		go s.run()
+		crew.Go(s.run)
 	}
 	j := newJob(tx, doubt)
 	p.byHash.Store(tx.Hash, j)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,16 +26,10 @@ const (
 	noReply         = 0   // the id of a call that nobody waits for
 )
 
-// Pace is the least time between two writes to a connection. A quiet one pays
+// pace is the least time between two writes to a connection. A quiet one pays
 // nothing for it. On a busy one a message waits half of it, and shares its packet,
 // its system calls and its wake-ups, which cost far more than its bytes.
-var Pace = func() time.Duration {
-	d, err := time.ParseDuration(os.Getenv("WEFT_PACE"))
-	if err != nil {
-		return time.Millisecond / 2
-	}
-	return d
-}()
+const pace = 800 * time.Microsecond
 
 // Traffic counts the bytes of this process's frames.
 var Traffic struct{ Sent, Received atomic.Uint64 }
@@ -107,7 +100,7 @@ func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
 		if cap(frames) > keepBufferBytes {
 			frames = nil
 		}
-		time.Sleep(Pace)
+		time.Sleep(pace)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/crew"
 )
 
 // A Code tells a caller what to do about an error.
@@ -153,7 +154,7 @@ func Wait[T any](ctx context.Context, start func(done func(*T, error))) (*T, err
 // ends with the connection; a handler that waits must also bound its wait.
 func (m *Method[Request, Reply]) Handle(s *Server, handle func(context.Context, *Request) (*Reply, error)) {
 	m.HandleInline(s, func(ctx context.Context, request *Request, reply func(*Reply, error)) {
-		go func() { reply(handle(ctx, request)) }()
+		crew.Go(func() { reply(handle(ctx, request)) })
 	})
 }
 
