@@ -32,6 +32,9 @@ import (
 // number of places in which a hash or a sender has to be looked up.
 const erasPerRetention = 8
 
+// blocksPerSecond is the most that a log makes, but for one at each jump of a clock.
+const blocksPerSecond = 10
+
 // Options say where an archive lives and what it keeps.
 type Options struct {
 	FS        vfs.FS
@@ -69,7 +72,6 @@ type era struct {
 	Block uint64
 	Seq   uint64
 	First entry.Position
-	Time  uint64
 }
 
 // find returns the index of the last era that is not after what is sought, or -1.

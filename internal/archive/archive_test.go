@@ -201,18 +201,38 @@ func TestAnswersAreTheLogsThroughPruningAndPowerLoss(t *testing.T) {
 
 func TestAnUnsettledAttemptIsNotPruned(t *testing.T) {
 	log, a := logtest.New(file, 2), open(t, vfs.NewMem(), "a", 2*time.Second)
-	log.StepMs = 5000
-	must(t, a.Write([]*entry.Batch{log.Grow(3), log.Grow(0), log.Grow(0)}))
+	log.StepMs = 100
+	fiveSecondsOn := func(entries int) *entry.Batch {
+		b := log.Grow(entries)
+		b.Block *= 50
+		return b
+	}
+	must(t, a.Write([]*entry.Batch{fiveSecondsOn(3), fiveSecondsOn(0), fiveSecondsOn(0)}))
 	must(t, a.Prune(nil)) // the genesis
 	if !a.Due() || a.Prune(nil) == nil {
 		t.Fatal("the era of an unsettled attempt was pruned, or was never due")
 	}
-	must(t, a.Write([]*entry.Batch{log.Grow(0)}))
+	must(t, a.Write([]*entry.Batch{fiveSecondsOn(0)}))
 	if a.Prune(nil) == nil {
 		t.Fatal("the era was pruned as soon as its last attempt was settled")
 	}
-	must(t, a.Write([]*entry.Batch{log.Grow(0)}))
+	must(t, a.Write([]*entry.Batch{fiveSecondsOn(0)}))
 	must(t, a.Prune(nil))
+}
+
+func TestAJumpOfTheClockNeitherHastensNorStopsPruning(t *testing.T) {
+	log, a := logtest.New(file, 1), open(t, vfs.NewMem(), "a", 8*time.Second)
+	grow(t, log, a, 100)
+	for _, jump := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		log.StepMs = jump.Milliseconds()
+		grow(t, log, a, 1)
+	}
+	log.StepMs = 40
+	grow(t, log, a, 50)
+	equal(t, "pruned within the retention", check(t, log, a), 0)
+	if grow(t, log, a, 500); check(t, log, a) < 300 {
+		t.Fatal("pruning stopped while the log's time stood still")
+	}
 }
 
 // BenchmarkWrite reports the CPU time for an entry at 25,000 a second of log time,

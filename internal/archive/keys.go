@@ -21,7 +21,7 @@ const (
 	hashes   = 'h' // the start of a hash, position
 	spared   = 'k' // position → an entry that a stopped group needs; only in the oldest era
 	senders  = 's' // sender, nonce, position
-	verdicts = 'v' // position → verdict, gas used, seconds from the era's start to the settlement
+	verdicts = 'v' // position → verdict, gas used, blocks from the era's start to the settlement
 )
 
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.

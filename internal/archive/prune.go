@@ -9,11 +9,15 @@ import (
 	"weft.dev/weft/internal/entry"
 )
 
-// Due reports whether the oldest era is older than the retention, by the log's own time.
+// retention is in blocks. Ages go by those, and not by the log's time: a jump of the
+// leader's clock adds one block, but may add hours, after which that time stands still.
+func (a *Archive) retention() uint64 { return uint64(a.options.Retention.Seconds() * blocksPerSecond) }
+
+// Due reports whether the oldest era is older than the retention.
 func (a *Archive) Due() bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Time+uint64(a.options.Retention.Seconds()) < a.head.Time
+	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block+a.retention()+blocksPerSecond/2 < a.head.Block
 }
 
 // Prune drops the oldest era, which must be Due, but spares what each group g
@@ -49,23 +53,23 @@ func (a *Archive) Prune(durable []entry.Position) error {
 	return nil
 }
 
-// voids returns the void positions of the oldest era, and when the last of its attempts was settled.
+// voids returns the void positions of the oldest era, and the block in which the last of its attempts was settled.
 func (v *View) voids() (void map[entry.Position]bool, settledAt uint64, _ error) {
 	void, next := map[entry.Position]bool{}, v.Eras[0].First
 	for k, value := range v.ascend(v.Eras[0].table(verdicts), prefixBytes) {
 		if k.lastPosition() != next {
 			break
 		}
-		var verdict, gasUsed, seconds uint64
-		if unpack(value, &verdict, &gasUsed, &seconds); entry.Verdict(verdict) == entry.Void {
+		var verdict, gasUsed, later uint64
+		if unpack(value, &verdict, &gasUsed, &later); entry.Verdict(verdict) == entry.Void {
 			void[next] = true
 		}
-		next, settledAt = next+1, max(settledAt, v.Eras[0].Time+seconds)
+		next, settledAt = next+1, max(settledAt, v.Eras[0].Block+later)
 	}
 	if next < v.Eras[1].First {
 		return nil, 0, fmt.Errorf("the attempt at position %d is not settled", next)
 	}
-	if settledAt+uint64(v.archive.options.Retention.Seconds()/2) > v.Head.Time {
+	if settledAt+v.archive.retention()/2 > v.Head.Block {
 		return nil, 0, fmt.Errorf("an attempt before position %d was settled only lately", next)
 	}
 	return void, settledAt, nil

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// reachSeconds is how far back recomputing an entry's inputs can lead, with
+	// reachBlocks is how far back recomputing an entry's inputs can lead, with
 	// room to spare: the sequencer accepts no witness older than four seconds.
-	reachSeconds = 10
-	commitBytes  = 4 << 20
+	reachBlocks = 10 * blocksPerSecond
+	commitBytes = 4 << 20
 )
 
 // spare copies into the second era what groups would lack without the first:
@@ -26,7 +26,7 @@ const (
 // It returns the new layout, less its eras.
 func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (layout, error) {
 	heir, last := v.Eras[1], v.Head.Position
-	if i := v.find(func(e era) bool { return e.Time > max(heir.Time, settledAt)+reachSeconds }); i+1 < len(v.Eras) {
+	if i := v.find(func(e era) bool { return e.Block > max(heir.Block, settledAt)+reachBlocks }); i+1 < len(v.Eras) {
 		last = v.Eras[i+1].First - 1
 	}
 	kept := layout{Dropped: v.dropped(durable)}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -54,7 +53,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	defer w.batch.Close()
 	begins := a.beginsEra(w.era, head, log[0])
 	if begins {
-		w.era = era{Block: log[0].Block, Seq: log[0].Seq, First: head.Position + 1, Time: log[0].Time}
+		w.era = era{Block: log[0].Block, Seq: log[0].Seq, First: head.Position + 1}
 		layout.Eras = append(slices.Clip(layout.Eras), w.era)
 	}
 	var all []*entry.Entry
@@ -100,8 +99,8 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 }
 
 func (a *Archive) beginsEra(current era, head protocol.Head, next *entry.Batch) bool {
-	length := max(a.options.Retention/erasPerRetention, time.Second)
-	return a.options.Retention > 0 && next.Block > head.Block && next.Time >= current.Time+uint64(length.Seconds())
+	length := max(a.retention()/erasPerRetention, blocksPerSecond)
+	return a.options.Retention > 0 && next.Block > head.Block && next.Block >= current.Block+length
 }
 
 // A writer fills one Pebble batch.
@@ -167,7 +166,7 @@ func (w *writer) indexAttempts(all []*entry.Entry) {
 func (w *writer) settle(l *layout, b *entry.Batch) {
 	for _, s := range b.Settled {
 		if i := l.eraOf(s.Position); i >= 0 {
-			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Time-l.Eras[i].Time)
+			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Block-l.Eras[i].Block)
 			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
 		}
 	}

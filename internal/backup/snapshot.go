@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/database"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/node"
@@ -88,7 +89,7 @@ func (k *keeper) inspectLog(f folder) error {
 		}
 		err = cmp.Or(err, it.Close())
 	}
-	return errors.Join(err, a.Close())
+	return errors.Join(err, a.Close(), database.CheckTables(f.fs, f.path))
 }
 
 // sources returns the hosts worth copying, and whether the group has run nothing since a position.
@@ -131,5 +132,5 @@ func inspect(ctx context.Context, f folder) (entry.Position, error) {
 	if err == nil && !started {
 		err = fmt.Errorf("%s holds no state", f.path)
 	}
-	return position, errors.Join(err, ctx.Err(), s.Close())
+	return position, errors.Join(err, ctx.Err(), s.Close(), database.CheckTables(f.fs, f.path))
 }

@@ -75,6 +75,36 @@ func IsDamage(err error) bool {
 	return err != nil && (!system || errors.Is(err, fs.ErrNotExist))
 }
 
+// CheckTables verifies every block of a closed database's tables. Reading all keys does
+// not: it skips filters, and whatever is deleted but not yet compacted away.
+func CheckTables(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".sst") {
+			err = checkTable(disk, disk.PathJoin(dir, name))
+		}
+	}
+	return err
+}
+
+func checkTable(disk vfs.FS, path string) error {
+	file, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := new(pebble.Options)
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
 // A blobGuard finds a missing blob file or a damaged footer before Pebble does,
 // because version 2.1 panics on those instead of reporting them.
 type blobGuard struct {

@@ -252,8 +252,8 @@ func (r *rig) scribble(name, part string) {
 
 func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
 	const stopped = entry.Group(2)
-	r := newRig(t, 20)
-	r.log.StepMs = 200
+	r := newRig(t, 10)
+	r.log.StepMs = 100
 	r.grow(50, 5)
 	durable := r.log.Head().Position - 20
 	// Each group is heard by one relay only, which the others have to ask.
