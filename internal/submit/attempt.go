@@ -78,7 +78,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 	}
 	for i, p := range predictions {
 		j := run[i]
-		unfunded := p.Claims != nil && errors.Is(p.Result.Err, evm.ErrInsufficientFunds) && !j.funded && !j.doubt && !j.saved.Load()
+		unfunded := p.Claims != nil && j.unfunded(p)
 		switch {
 		case p.Claims != nil && !unfunded:
 			j.cost, j.timeline.Predicted = p.Cost, time.Since(j.timeline.Arrived)
@@ -157,6 +157,11 @@ func (s *sender) turnsOutUsed(j *job) bool {
 	return true
 }
 
+// unfunded reports whether the job should be refused for want of funds, if the prediction is right.
+func (j *job) unfunded(p *dryrun.Prediction) bool {
+	return errors.Is(p.Result.Err, evm.ErrInsufficientFunds) && !j.funded && !j.doubt && !j.saved.Load()
+}
+
 // checkFunds refuses a transfer that the sender cannot afford. A witness may be
 // out of date, and the original of a duplicate may have spent the money, so
 // this asks the end of the log about both.
@@ -208,8 +213,8 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 		}
 	}
 	tickets := []*ticket{first}
-	for _, p := range predictions[1:] {
-		if p.Claims == nil {
+	for i, p := range predictions[1:] {
+		if p.Claims == nil || run[1+i].unfunded(p) {
 			break
 		}
 		t := s.gate.ticket(p.Claims, p.Cost+entryCost)
