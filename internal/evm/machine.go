@@ -29,6 +29,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm/straight"
 )
 
 // The values of Result.Err that callers tell apart, with errors.Is.
@@ -89,8 +90,13 @@ type Result struct {
 
 // A Machine runs messages one at a time, and reuses its memory between them.
 type Machine struct {
-	evm   *vm.EVM
-	world world
+	chainID uint64
+	evm     *vm.EVM
+	world   world
+
+	programs *straight.Cache
+	shortcut shortcut
+	answers  answers
 }
 
 // jumpDests is keyed by code hash, so sharing it changes no result.
@@ -98,7 +104,7 @@ var jumpDests = core.NewJumpDestCache()
 
 // NewMachine returns a Machine for the given chain.
 func NewMachine(chainID uint64) *Machine {
-	m := new(Machine)
+	m := &Machine{chainID: chainID, programs: Programs}
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
 		Transfer:    core.Transfer,
@@ -118,13 +124,8 @@ func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)
 }
 
-// Run runs msg on state.
-func (m *Machine) Run(env Env, msg *Message, state State) *Result {
-	return m.Trace(env, msg, state, nil)
-}
-
-// Trace is Run, observed by one of go-ethereum's tracers. After an aborted run
-// the tracer's output means nothing.
+// Trace is Run on the interpreter, observed by one of go-ethereum's tracers
+// unless hooks is nil. After an aborted run the tracer's output means nothing.
 func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
 	m.evm.Context.BlockNumber.SetUint64(env.Block)
 	m.evm.Context.Time = env.Time
@@ -156,10 +157,7 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 
 // apply returns an error only for a message that Check would have refused.
 func (m *Machine) apply(msg *Message) (*Result, error) {
-	if msg.Nonce == 0 && !msg.Call {
-		m.world.markSent()
-	}
-	if !msg.Value.IsZero() && m.world.balance(msg.From).Lt(&msg.Value) {
+	if !m.world.admit(msg) {
 		return m.failUnfunded(msg)
 	}
 	var free uint256.Int

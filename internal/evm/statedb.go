@@ -75,7 +75,9 @@ func (w *world) GetCode(a common.Address) []byte {
 		if !ok {
 			panic(abort{})
 		}
-		row.bytecode = code
+		if row.bytecode = code; code == nil {
+			row.bytecode = []byte{} // so as not to ask again
+		}
 	}
 	return row.bytecode
 }
@@ -154,10 +156,7 @@ func (w *world) SlotInAccessList(a common.Address, key common.Hash) (addressWarm
 
 // AddSlotToAccessList leaves the address alone: it is a running contract's, so it is warm.
 func (w *world) AddSlotToAccessList(a common.Address, key common.Hash) {
-	if i := w.slots.find(slotKey{key, a}); !w.slots.rows[i].warm {
-		w.journal = append(w.journal, undo{kind: undoWarmSlot, index: i})
-		w.slots.rows[i].warm = true
-	}
+	w.warmSlot(w.slots.find(slotKey{key, a}))
 }
 
 func (w *world) AddLog(log *types.Log) {
@@ -166,7 +165,7 @@ func (w *world) AddLog(log *types.Log) {
 		traced.Index = uint(len(w.logs))
 		w.hooks.OnLog(&traced)
 	}
-	w.logs = append(w.logs, entry.Log{Address: log.Address, Topics: log.Topics, Data: log.Data})
+	w.Log(log.Address, log.Topics, log.Data)
 }
 
 func (w *world) AddAddressToAccessList(a common.Address) { w.mark(a, warm) }
@@ -177,6 +176,21 @@ func (w *world) HasSelfDestructed(a common.Address) bool { return w.has(a, destr
 func (w *world) AddRefund(gas uint64)                    { w.refund += gas }
 func (w *world) SubRefund(gas uint64)                    { w.refund -= gas }
 func (w *world) GetRefund() uint64                       { return w.refund }
+
+// These three serve straight-line programs.
+
+func (w *world) WarmSlot(a common.Address, key common.Hash) (current, original common.Hash, wasCold bool) {
+	i := w.slots.find(slotKey{key, a})
+	wasCold = w.warmSlot(i)
+	access := w.fetch(&w.slots.rows[i].value, a, entry.Storage, key)
+	return access.After, access.Before, wasCold
+}
+
+func (w *world) Log(from common.Address, topics []common.Hash, data []byte) {
+	w.logs = append(w.logs, entry.Log{Address: from, Topics: topics, Data: data})
+}
+
+func (w *world) IsPrecompile(a common.Address) bool { return isPrecompile(a) }
 
 // The rest serves tries, blocks and later forks.
 

@@ -145,9 +145,13 @@ func (w *world) hasLocalNonce(a common.Address) bool {
 	return code == 0 || w.accesses[code-1].After == common.Hash{}
 }
 
-// markSent precedes every snapshot, so no revert undoes it.
-func (w *world) markSent() {
-	w.fetch(&w.accounts.row(w.sender).nonce, w.sender, entry.Nonce, common.Hash{}).After = common.Hash{31: 1}
+// admit marks that the sender has sent, and reports whether it has the message's value.
+// It precedes every snapshot, so no revert undoes it.
+func (w *world) admit(msg *Message) bool {
+	if msg.Nonce == 0 && !msg.Call {
+		w.fetch(&w.accounts.row(w.sender).nonce, w.sender, entry.Nonce, common.Hash{}).After = common.Hash{31: 1}
+	}
+	return msg.Value.IsZero() || !w.balance(msg.From).Lt(&msg.Value)
 }
 
 func (w *world) has(a common.Address, f flags) bool { return w.accounts.row(a).flags&f != 0 }
@@ -158,6 +162,14 @@ func (w *world) mark(a common.Address, f flags) {
 		w.journal = append(w.journal, undo{kind: undoFlags, index: i, flags: row.flags})
 		row.flags |= f
 	}
+}
+
+func (w *world) warmSlot(i int32) (wasCold bool) {
+	if wasCold = !w.slots.rows[i].warm; wasCold {
+		w.journal = append(w.journal, undo{kind: undoWarmSlot, index: i})
+		w.slots.rows[i].warm = true
+	}
+	return wasCold
 }
 
 func (w *world) Snapshot() int {

@@ -1,0 +1,168 @@
+package evm
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/params"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm/straight"
+)
+
+// Programs holds the straight-line programs of all the Machines in this process.
+var Programs = straight.NewCache(straight.Careful)
+
+// Run runs msg on state: by a straight-line program if there is one for the path that
+// it takes, and otherwise on the interpreter. Neither the Result nor the
+// questions that state is asked depend on which.
+func (m *Machine) Run(env Env, msg *Message, state State) *Result {
+	if !m.programs.On() || !m.shortcut.prepare(env, msg) {
+		return m.Trace(env, msg, state, nil)
+	}
+	s, answers := &m.shortcut, &m.answers
+	answers.reset(state)
+	quick, check := m.runProgram(msg)
+	if quick != nil && !check {
+		return quick
+	}
+
+	answers.rewind()
+	result := m.Trace(env, msg, answers, nil)
+	switch {
+	case !answers.repeated():
+		m.programs.Fault(s.key, errors.New("a program asked for state that the interpreter did not"))
+	case quick != nil:
+		if !reflect.DeepEqual(quick, result) {
+			m.programs.Fault(s.key, fmt.Errorf("a program's result differs from the interpreter's, for sender %v and nonce %d", msg.From, msg.Nonce))
+		}
+	case result.Aborted || result.Err != nil && result.Err != ErrExecutionReverted:
+	case m.programs.Miss(s.key, result.PeakGas):
+		// Recording is a run of its own, so that it can't touch the result and can stop at any point.
+		answers.rewind()
+		answers.state = nil
+		m.programs.Record(s.key, &s.call, &m.world, func(hooks *tracing.Hooks) bool { return !m.Trace(env, msg, answers, hooks).Aborted })
+	}
+	return result
+}
+
+// A shortcut is a Machine's means to run a message by a program.
+type shortcut struct {
+	runner   straight.Runner
+	call     straight.Call
+	key      straight.Key
+	floorGas uint64
+}
+
+// prepare reports whether msg is a call that go-ethereum would start.
+func (s *shortcut) prepare(env Env, msg *Message) bool {
+	if msg.To == nil || msg.Gas > MaxTxGas && !msg.Call {
+		return false
+	}
+	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, &msg.Value, osaka)
+	if err != nil {
+		return false
+	}
+	s.call = straight.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas - intrinsic, Block: env.Block, Time: env.Time}
+	s.floorGas, err = core.FloorDataGas(osaka, msg.From, msg.To, &msg.Value, msg.Data, msg.AccessList)
+	return err == nil && msg.Gas >= max(intrinsic, s.floorGas)
+}
+
+// runProgram does what apply and core.ApplyMessage would. It returns nil to leave the run to them.
+func (m *Machine) runProgram(msg *Message) (result *Result, check bool) {
+	s, w := &m.shortcut, &m.world
+	defer func() {
+		// An abort too is left to the interpreter, which meets the same refusal.
+		if r := recover(); r != nil && r != (abort{}) {
+			m.programs.Fault(s.key, fmt.Errorf("running a program: %v", r))
+		}
+	}()
+	w.reset(msg, &m.answers, nil)
+	if !w.admit(msg) {
+		return nil, false
+	}
+	w.Prepare(osaka, msg.From, common.Address{}, msg.To, nil, msg.AccessList)
+	w.GetCode(*msg.To)
+	s.key = straight.KeyOf(m.chainID, w.GetCodeHash(*msg.To), msg.Data)
+	program := m.programs.Find(s.key)
+	if program == nil || isPrecompile(*msg.To) {
+		return nil, false
+	}
+	exit, ok := s.runner.Run(program, &s.call, w)
+	if !ok {
+		return nil, false
+	}
+	peak := msg.Gas - exit.GasLeft
+	used := peak - min(w.refund, peak/params.RefundQuotientEIP3529)
+	result = &Result{GasUsed: max(used, s.floorGas), PeakGas: max(peak, s.floorGas), Output: exit.Output}
+	if exit.Reverted {
+		result.Err = ErrExecutionReverted
+	}
+	w.finish(result)
+	return result, m.programs.Hit(exit)
+}
+
+// answers is a State that lets a message be run again without asking the real one twice.
+type answers struct {
+	state State // nil refuses anything new
+	given []answer
+	next  int // in given
+	// strayed means that a run did not begin with the questions of the one before.
+	strayed bool
+}
+
+type answer struct {
+	question
+	value common.Hash
+	code  []byte
+	ok    bool
+}
+
+type question struct {
+	key    entry.Key // for code, its address and hash
+	isCode bool
+}
+
+func (a *answers) reset(state State) { *a = answers{state: state, given: emptied(a.given)} }
+func (a *answers) rewind()           { a.next = 0 }
+func (a *answers) repeated() bool    { return !a.strayed && a.next == len(a.given) }
+
+func (a *answers) Get(key entry.Key) (common.Hash, bool) {
+	given := a.ask(question{key: key})
+	return given.value, given.ok
+}
+
+func (a *answers) Code(address common.Address, hash common.Hash) ([]byte, bool) {
+	given := a.ask(question{entry.Key{Address: address, Slot: hash}, true})
+	return given.code, given.ok
+}
+
+func (a *answers) ask(q question) *answer {
+	if a.next < len(a.given) {
+		if a.given[a.next].question == q {
+			a.next++
+			return &a.given[a.next-1]
+		}
+		a.strayed = true
+		for i := range a.given {
+			if a.given[i].question == q {
+				return &a.given[i]
+			}
+		}
+	}
+	fresh := answer{question: q}
+	if a.state != nil && q.isCode {
+		fresh.code, fresh.ok = a.state.Code(q.key.Address, q.key.Slot)
+	} else if a.state != nil {
+		fresh.value, fresh.ok = a.state.Get(q.key)
+	}
+	if !a.strayed {
+		a.next++
+	}
+	a.given = append(a.given, fresh)
+	return &a.given[len(a.given)-1]
+}
