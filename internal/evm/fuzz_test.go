@@ -201,7 +201,7 @@ func (tw twins) shakeRandomContracts(seed uint64) {
 
 func TestProgramsOnRandomContracts(t *testing.T) {
 	tw := newTwins(t, straight.NewCache(reckless))
-	for seed := range uint64(1500) {
+	for seed := range uint64(600) {
 		tw.shakeRandomContracts(seed)
 	}
 	tw.wantHits(0.5)

@@ -6,12 +6,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -31,6 +33,15 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 		func() float64 { return float64(wire.Traffic.Sent.Load()) })
 	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_received_bytes_total", Help: "Bytes received from other nodes."},
 		func() float64 { return float64(wire.Traffic.Received.Load()) })
+
+	count := func(name, help string, n *atomic.Uint64) {
+		env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
+	}
+	count("weft_program_hits_total", "Calls that a straight-line program finished.", &evm.Programs.Hits)
+	count("weft_program_misses_total", "Calls that took a path without a program.", &evm.Programs.Misses)
+	count("weft_program_recorded_total", "Paths recorded as programs.", &evm.Programs.Recorded)
+	count("weft_program_checked_total", "Hits that were checked against the interpreter.", &evm.Programs.Checked)
+	count("weft_program_faults_total", "Checks that failed. The first turns programs off.", &evm.Programs.Faults)
 }
 
 // serveOps serves metrics, profiles and health until the context ends.

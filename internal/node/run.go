@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/fault"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/wire"
@@ -29,6 +30,7 @@ type Role func(context.Context, *Env) error
 
 // Run makes this process the named node, until the context ends or the role fails.
 // WEFT_LOG sets the level of its log: debug, info, warn or error.
+// WEFT_PROGRAMS=off leaves every run to go-ethereum's interpreter.
 func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
 	file, err := cluster.Load(clusterFile)
 	if err != nil {
@@ -46,6 +48,13 @@ func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
+	switch text := os.Getenv("WEFT_PROGRAMS"); text {
+	case "", "on":
+	case "off":
+		evm.Programs.TurnOff()
+	default:
+		return fmt.Errorf("WEFT_PROGRAMS is %q, and must be on or off", text)
+	}
 	shareCores(self, file)
 	paceCollector(self.Role)
 	config := Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}
