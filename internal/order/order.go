@@ -244,6 +244,9 @@ func (m *Machine) stamp(e *entry.Entry) {
 		if i < 0 || main.Writer == 0 {
 			i = max(slices.Index(e.Groups, main.Group), 0)
 		}
+		if home := e.Claims.Find(entry.Key{Address: e.Sender, Kind: entry.Logs}); home != nil && mainHeat == 0 {
+			i = slices.Index(e.Groups, home.Group) // it runs the whole of this sender's chain
+		}
 		e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]
 	}
 	for i := range e.Claims {

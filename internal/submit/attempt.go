@@ -20,6 +20,7 @@ import (
 const (
 	// A prediction that has waited this long at the gate is made again.
 	predictionLife = 60 * time.Millisecond
+	busySender     = 12 // jobs at once
 	lateAfter      = 250 * time.Millisecond
 	// After a heavy run a sender rests for a multiple of its cost: gas is free, so
 	// nothing else would keep one sender from taking all of a key's time.
@@ -95,16 +96,29 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 }
 
 func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
-	predictions := make([]*dryrun.Prediction, len(run))
+	predictions, home := make([]*dryrun.Prediction, len(run)), s.homeClaim()
 	for i, j := range run {
 		// What an earlier attempt needed of a group that is down now is no reason to wait.
 		j.also = slices.DeleteFunc(j.also, func(c entry.Claim) bool {
 			return s.hosts.Down(s.env.Network.Placement().GroupOf(c.Address)) != nil
 		})
-		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: s.log.envs(j.voids > 0), Also: j.also}
+		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: s.log.envs(j.voids > 0), Also: slices.Concat(j.also, home)}
 	}
 	view := s.runner.Recent(s.unfinished()).Since(entry.Position(s.lastRunOf(s.address).Load()))
 	return predictions, view.Predict(s.ctx, predictions, runBudget)
+}
+
+// homeClaim makes a busy sender's home group a participant in its entries, if that
+// is up. Each of them needs the verdict of the one before. With one group that runs
+// them all, that is a chain in one process, and not a hop between groups for each.
+func (s *sender) homeClaim() entry.Claims {
+	s.mu.Lock()
+	busy := len(s.jobs) >= busySender && !s.late
+	s.mu.Unlock()
+	if s.busy = s.busy || busy; !s.busy || s.hosts.Down(s.env.Network.Placement().GroupOf(s.address)) != nil {
+		return nil
+	}
+	return entry.Claims{{Key: entry.Key{Address: s.address, Kind: entry.Logs}}}
 }
 
 // unfinished returns what the sender's live attempts write: the next must be predicted on top of that.
@@ -294,8 +308,12 @@ func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictio
 			j.doubt = true
 		}
 	}
-	if reply.Ended && holder != s.env.Self.Name {
+	switch {
+	case holder == s.env.Self.Name:
+	case reply.Ended:
 		s.lane.note("", []entry.Key{key})
+	case len(reply.Placings) > 0:
+		s.lane.note(holder, []entry.Key{key})
 	}
 	if len(reply.Placings) == 0 {
 		time.Sleep(5 * time.Millisecond)

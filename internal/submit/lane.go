@@ -165,7 +165,8 @@ func (l *lane) holder(run []*job, predictions []*dryrun.Prediction) (string, ent
 			}
 		}
 		for j := range p.Claims {
-			if c := &p.Claims[j]; c.Write {
+			// A run that reverted writes nothing, but what it read may well be out of date.
+			if c := &p.Claims[j]; c.Write || p.Result.Err != nil {
 				if holder := holderOf(c.Key); holder != "" {
 					return holder, c.Key
 				}

@@ -43,6 +43,7 @@ type sender struct {
 	runLength int  // shrinks while much of each run is predicted in vain
 	late      bool // it has been held up, so its jobs are backlog, which gives way to those on time
 	queued    bool // its last attempt had to wait, so the next probably will
+	busy      bool // it has had many jobs at once
 	gapSince  time.Time
 	probeAt   time.Time
 }
