@@ -1,9 +1,10 @@
 package evm
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -37,10 +38,10 @@ func (m *Machine) Run(env Env, msg *Message, state State) *Result {
 	case !answers.repeated():
 		m.programs.Fault(s.key, errors.New("a program asked for state that the interpreter did not"))
 	case quick != nil:
-		if !reflect.DeepEqual(quick, result) {
+		if !quick.equal(result) {
 			m.programs.Fault(s.key, fmt.Errorf("a program's result differs from the interpreter's, for sender %v and nonce %d", msg.From, msg.Nonce))
 		}
-	case result.Aborted || result.Err != nil && result.Err != ErrExecutionReverted:
+	case result.Aborted || result.Err != nil && result.Err != ErrExecutionReverted: // no program ends so
 	case m.programs.Miss(s.key, result.PeakGas):
 		// Recording is a run of its own, so that it can't touch the result and can stop at any point.
 		answers.rewind()
@@ -48,6 +49,14 @@ func (m *Machine) Run(env Env, msg *Message, state State) *Result {
 		m.programs.Record(s.key, &s.call, &m.world, func(hooks *tracing.Hooks) bool { return !m.Trace(env, msg, answers, hooks).Aborted })
 	}
 	return result
+}
+
+func (r *Result) equal(other *Result) bool {
+	return r.Aborted == other.Aborted && r.Err == other.Err && r.GasUsed == other.GasUsed && r.PeakGas == other.PeakGas &&
+		bytes.Equal(r.Output, other.Output) && slices.Equal(r.Accesses, other.Accesses) && slices.EqualFunc(r.Code, other.Code, bytes.Equal) &&
+		slices.EqualFunc(r.Logs, other.Logs, func(a, b entry.Log) bool {
+			return a.Address == b.Address && slices.Equal(a.Topics, b.Topics) && bytes.Equal(a.Data, b.Data)
+		})
 }
 
 // A shortcut is a Machine's means to run a message by a program.

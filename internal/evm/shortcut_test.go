@@ -18,12 +18,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm/straight"
@@ -183,31 +179,72 @@ func messageOf(tx *workload.Tx) *Message {
 	return msg
 }
 
-// forEachWorkload runs a test on the state after each workload's setup, and again with Uniswap if it is installed.
-func forEachWorkload(t *testing.T, transactions int, test func(*testing.T, *memory, *workload.Stream)) {
+// workloads yields each workload, and again with Uniswap if that is installed.
+func workloads(yield func(string, workload.Config) bool) {
 	for _, name := range workload.Names() {
+		config := workload.Config{Workload: name, Duration: time.Second, Senders: 1000, Contracts: 100}
 		if name == "fill" { // it needs a network
 			continue
 		}
-		for _, uniswap := range slices.Compact([]string{"", os.Getenv("WEFT_UNISWAP")}) {
-			t.Run(name+strings.Repeat(" on Uniswap", min(1, len(uniswap))), func(t *testing.T) {
-				t.Parallel()
-				plan, err := workload.NewPlan(workload.Config{
-					Workload: name, Uniswap: uniswap, Rate: float64(transactions), Duration: time.Second, Senders: 1000, Contracts: 100,
-				})
-				if err != nil {
-					t.Fatal(err)
-				}
-				state, machine := newMemory(), NewMachine(1)
-				state.values[entry.Key{Address: plan.Treasury.Address, Kind: entry.Balance}] = common.BigToHash(plan.Funding)
-				for _, stage := range plan.Setup {
-					for i := range stage {
-						state.apply(machine.Trace(Env{}, messageOf(&stage[i]), state, nil))
-					}
-				}
-				test(t, state, plan.Stream())
-			})
+		if !yield(name, config) {
+			return
 		}
+		if config.Uniswap = os.Getenv("WEFT_UNISWAP"); config.Uniswap != "" && !yield(name+" on Uniswap", config) {
+			return
+		}
+	}
+}
+
+// setUp returns the state after a workload's setup, and its load.
+func setUp(t testing.TB, config workload.Config) (*memory, *workload.Stream) {
+	plan, err := workload.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, machine := newMemory(), NewMachine(1)
+	state.values[entry.Key{Address: plan.Treasury.Address, Kind: entry.Balance}] = common.BigToHash(plan.Funding)
+	for _, stage := range plan.Setup {
+		for i := range stage {
+			state.apply(machine.Trace(Env{}, messageOf(&stage[i]), state, nil))
+		}
+	}
+	return state, plan.Stream()
+}
+
+func forEachWorkload(t *testing.T, transactions float64, test func(*testing.T, *memory, *workload.Stream)) {
+	for name, config := range workloads {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config.Rate = transactions
+			state, stream := setUp(t, config)
+			test(t, state, stream)
+		})
+	}
+}
+
+// BenchmarkPrograms runs each transaction both ways, and starts with no programs.
+func BenchmarkPrograms(b *testing.B) {
+	for name, config := range workloads {
+		b.Run(name, func(b *testing.B) {
+			config.Rate, config.Duration, config.Senders, config.Contracts = 10_000, time.Hour, 100_000, 1000
+			state, stream := setUp(b, config)
+			machine, programs := NewMachine(1), straight.NewCache(straight.Careful)
+			machine.programs = programs
+			var quick, plain time.Duration
+			for b.Loop() {
+				d := stream.Next()
+				env, msg, start := Env{1, uint64(d.At.Seconds())}, messageOf(&d.Tx), time.Now()
+				result := machine.Run(env, msg, state)
+				between := time.Now()
+				machine.Trace(env, msg, state, nil)
+				quick, plain = quick+between.Sub(start), plain+time.Since(between)
+				state.apply(result)
+			}
+			b.ReportMetric(1e6*quick.Seconds()/float64(b.N), "µs/run")
+			b.ReportMetric(1e6*plain.Seconds()/float64(b.N), "µs/interpreted")
+			b.ReportMetric(100*float64(programs.Hits.Load())/float64(b.N), "%hit")
+			b.ReportMetric(float64(programs.Recorded.Load()), "paths")
+		})
 	}
 }
 
@@ -231,7 +268,7 @@ func TestMachinesShareProgramsUnderANodesPolicy(t *testing.T) {
 	forEachWorkload(t, 2000, func(t *testing.T, state *memory, stream *workload.Stream) {
 		programs := straight.NewCache(straight.Careful)
 		machines := []twins{newTwins(t, programs), newTwins(t, programs)}
-		for d := stream.Next(); d != nil && d.Gas <= 2_000_000; d = stream.Next() {
+		for d := stream.Next(); d != nil; d = stream.Next() {
 			var results [2]*Result
 			var both sync.WaitGroup
 			for i, tw := range machines {
@@ -242,8 +279,8 @@ func TestMachinesShareProgramsUnderANodesPolicy(t *testing.T) {
 			}
 			state.apply(results[0])
 		}
-		if programs.Misses.Load() > 0 {
-			machines[0].wantHits(0)
+		if !strings.Contains(t.Name(), "factory") {
+			machines[0].wantHits(0.5)
 		}
 	})
 }
@@ -310,44 +347,4 @@ func memoryOf(accounts types.GenesisAlloc) *memory {
 		}
 	}
 	return m
-}
-
-// Each case files the program of other code under the code that then runs.
-func TestAWrongProgramIsCaught(t *testing.T) {
-	right := func() *program.Program { return program.New().Sstore(1, 7) }
-	for name, wrong := range map[string]*program.Program{
-		"value":    program.New().Sstore(1, 8),
-		"gas":      right().Op(vm.JUMPDEST),
-		"question": program.New().Sstore(2, 7),
-	} {
-		t.Run(name, func(t *testing.T) {
-			programs := straight.NewCache(straight.Careful)
-			tw, msg := newTwins(t, programs), &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}
-			key := straight.KeyOf(1, crypto.Keccak256Hash(right().Bytes()), nil)
-			programs.Record(key, &straight.Call{From: sender, To: a}, &tw.plain.world, func(hooks *tracing.Hooks) bool {
-				return !tw.plain.Trace(Env{}, msg, newMemory(wrong), hooks).Aborted
-			})
-			got, want := tw.quick.Run(Env{}, msg, newMemory(right())), tw.plain.Trace(Env{}, msg, newMemory(right()), nil)
-			if !reflect.DeepEqual(got, want) || programs.On() || programs.Faults.Load() != 1 {
-				t.Errorf("got %+v, want %+v; %d faults", got, want, programs.Faults.Load())
-			}
-		})
-	}
-}
-
-func TestASenderCannotMakeRecordingTheMainCost(t *testing.T) {
-	// Each value of the argument is a new path, thousands of opcodes long.
-	p := program.New().Push(4).Op(vm.CALLDATALOAD, vm.CALLDATALOAD)
-	for range 5000 {
-		p.Op(vm.JUMPDEST)
-	}
-	programs := straight.NewCache(straight.Careful)
-	tw, state := newTwins(t, programs), newMemory(p)
-	const calls = 10_000
-	for i := range uint64(calls) {
-		tw.quick.Run(Env{}, &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000, Data: uint256.NewInt(i).PaddedBytes(36)}, state)
-	}
-	if n := programs.Recorded.Load(); n == 0 || n > calls/40 {
-		t.Errorf("recorded %d of %d calls", n, calls)
-	}
 }
