@@ -43,7 +43,7 @@ var Careful = Policy{RecordAfter: 8, RetryAfter: 128, GasPerWork: 1024, CheckFir
 
 const (
 	maxCacheBytes  = 32 << 20
-	maxPathsPerKey = 256
+	maxPathsPerKey = 1024
 	maxCredit      = 1 << 20 // units of work, which a process also starts with
 	leastWork      = 500     // what a recording costs before its first opcode
 )
@@ -140,13 +140,16 @@ func (c *Cache) add(key Key, path []instruction) bool {
 	defer c.mu.Unlock()
 	var added *Program
 	t := c.trees[key]
+	if t != nil {
+		if added = t.root.graft(path); added == nil {
+			return false
+		}
+	}
 	if t == nil || t.paths == maxPathsPerKey { // starting afresh makes room for the paths of today
 		c.drop(key)
 		added = &Program{code: slices.Clone(path)}
 		t = &tree{root: added}
 		c.trees[key] = t
-	} else if added = t.root.graft(path); added == nil {
-		return false
 	}
 	bytes := added.bytes()
 	t.paths, t.bytes, c.bytes = t.paths+1, t.bytes+bytes, c.bytes+bytes
