@@ -128,12 +128,12 @@ func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, e
 }
 
 // whatever returns the witnesses of the groups that are not down, unless they take very long.
-func (h *Hosts) whatever(ctx context.Context, wants []protocol.Want) []Answer {
+func (h *Hosts) whatever(ctx context.Context, wants []protocol.Want) (answers []Answer, whole bool) {
 	m := h.network.Placement()
 	ctx, cancel := context.WithTimeout(ctx, snapshotLife/2)
 	defer cancel()
-	answers, _ := h.witness(ctx, m, wants, nil, split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key }))
-	return answers
+	answers, _ = h.witness(ctx, m, wants, nil, split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key }))
+	return answers, ctx.Err() == nil
 }
 
 func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.Want, needed, others []*share) ([]Answer, error) {

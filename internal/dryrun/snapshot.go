@@ -14,6 +14,8 @@ const (
 	// snapshotLag lets the slower groups reach a position before it is read.
 	snapshotLag  = 6 * time.Millisecond
 	snapshotLife = 400 * time.Millisecond
+	// snapshotPatience is well within the sequencer's memory of writers.
+	snapshotPatience = time.Second
 	// A key that is fetched for two senders within hotWithin is hot, until it is unused for as long.
 	hotWithin  = 30 * time.Millisecond
 	maxHotKeys = 1024
@@ -68,6 +70,7 @@ func (t *tracker) nominate(k entry.Key) {
 // Track takes snapshots until the context ends. The runner must come from New.
 func (r *Runner) Track(ctx context.Context) {
 	t, lastUsed := &r.tracker, map[entry.Key]time.Duration{}
+	oldest := -snapshotPatience // when the current snapshot's position was chosen
 	for old := (&snapshot{}); ; {
 		select {
 		case <-t.progress:
@@ -98,12 +101,18 @@ func (r *Runner) Track(ctx context.Context) {
 		// If a busy group is behind, the old snapshot serves until it has got here.
 		next.hot = make(map[entry.Key]hotWitness, len(wants))
 		used := make([]atomic.Bool, len(wants))
-		for i, a := range r.source.(*Hosts).whatever(ctx, wants) {
+		answers, whole := r.source.(*Hosts).whatever(ctx, wants)
+		if !whole && r.Clock()-oldest < snapshotPatience {
+			// Half of a pool's keys would be worse than old ones.
+			t.current.Store(&snapshot{at: old.at, taken: r.Clock(), hot: old.hot})
+			continue
+		}
+		for i, a := range answers {
 			if a.Found {
 				next.hot[wants[i].Key] = hotWitness{a.Witness, &used[i]}
 			}
 		}
-		next.taken = r.Clock()
+		next.taken, oldest = r.Clock(), now
 		t.current.Store(next)
 		old = next
 	}

@@ -31,9 +31,14 @@ const (
 
 // attempt tries to give positions to the start of a run.
 func (s *sender) attempt(run []*job) {
-	if first := run[0]; first.steering != nil {
+	// A lease sends all of a key's writers through one lane, so a busy key takes more evidence.
+	if first := run[0]; first.steering != nil && (first.voids > 3 || !s.gate.busy(first.steering)) {
 		s.lane.acquire(first.steering, first.voids > 3)
 		first.leased, first.steering = first.steering, nil
+	}
+	if s.queued && !s.busy && s.first() != run[0] {
+		s.awaitEarlier()
+		return
 	}
 	whole := run
 	if s.queued { // the rest would have to be predicted again after the wait
@@ -205,6 +210,13 @@ func (s *sender) checkFunds(j *job) {
 // direct submits predictions as they are, once the gate lets them through.
 func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	first := s.gate.ticket(predictions[0].Claims, predictions[0].Cost+entryCost)
+	// A backlog is full of senders with several jobs. If each made a busy chain wait
+	// for the verdict of its last, from another group, the backlog would never drain.
+	if !s.busy && s.first() != run[0] && s.gate.crowded(first) {
+		s.queued = true
+		s.awaitEarlier()
+		return
+	}
 	if !s.gate.enter(first, s.late) {
 		s.refuse(run[0], &Refusal{Message: "a contract that this transaction uses is overloaded: try again later", Retry: true})
 		return
@@ -232,7 +244,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 			break
 		}
 		t := s.gate.ticket(p.Claims, p.Cost+entryCost)
-		if !s.gate.follow(t) {
+		if !s.busy && s.gate.crowded(t) || !s.gate.follow(t) {
 			break
 		}
 		tickets = append(tickets, t)

@@ -124,6 +124,20 @@ func (g *gate) enter(t *ticket, late bool) bool {
 	return true
 }
 
+// busy reports whether one of the keys has many attempts under way.
+func (g *gate) busy(keys []entry.Key) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(keys, func(k entry.Key) bool { return g.loads[maphash.Comparable(g.seed, k)].tickets > quietTickets })
+}
+
+// crowded reports whether others are waiting at the gate while the ticket writes a busy key.
+func (g *gate) crowded(t *ticket) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waiting > 0 && slices.ContainsFunc(t.writes, func(k uint64) bool { return g.loads[k].tickets > quietTickets })
+}
+
 // follow admits the ticket if there is room now. A sender that has had its turn may bring a few more along.
 func (g *gate) follow(t *ticket) bool {
 	limits, now := g.limits().times(5, 4), time.Now()
