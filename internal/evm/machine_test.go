@@ -147,3 +147,17 @@ func BenchmarkRun(bench *testing.B) {
 		})
 	}
 }
+
+type panicking struct{ *memory }
+
+func (panicking) Code(common.Address, common.Hash) ([]byte, bool) { panic("the caller's") }
+
+func TestStatesPanicLeavesProgramsOn(t *testing.T) {
+	machine := NewMachine(1)
+	defer func() {
+		if r := recover(); r != "the caller's" || !machine.programs.On() {
+			t.Errorf("recovered %v; programs are on: %v", r, machine.programs.On())
+		}
+	}()
+	machine.Run(Env{}, &Message{From: sender, To: &a, Gas: 100_000}, panicking{newMemory(program.New().Op(vm.STOP))})
+}

@@ -87,6 +87,9 @@ func (m *Machine) runProgram(msg *Message) (result *Result, check bool) {
 	defer func() {
 		// An abort too is left to the interpreter, which meets the same refusal.
 		if r := recover(); r != nil && r != (abort{}) {
+			if m.answers.asking {
+				panic(r) // it is the caller's own, and no program's fault
+			}
 			m.programs.Fault(s.key, fmt.Errorf("running a program: %v", r))
 		}
 	}()
@@ -122,6 +125,7 @@ type answers struct {
 	next  int // in given
 	// strayed means that a run did not begin with the questions of the one before.
 	strayed bool
+	asking  bool // state has been called, and has not returned
 }
 
 type answer struct {
@@ -164,12 +168,13 @@ func (a *answers) ask(q question) *answer {
 		}
 	}
 	fresh := answer{question: q}
+	a.asking = true
 	if a.state != nil && q.isCode {
 		fresh.code, fresh.ok = a.state.Code(q.key.Address, q.key.Slot)
 	} else if a.state != nil {
 		fresh.value, fresh.ok = a.state.Get(q.key)
 	}
-	if !a.strayed {
+	if a.asking = false; !a.strayed {
 		a.next++
 	}
 	a.given = append(a.given, fresh)
