@@ -1,0 +1,190 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// An outage is a time in which one group was down and nothing else was wrong.
+type outage struct {
+	group    int
+	from, to instant
+}
+
+// outageSlack is how long before an outage's end something must be sent, to be owed its answer within the outage.
+const outageSlack = instant(2 * time.Second)
+
+func check(calls []*call, outages []outage) *verdicts {
+	h, v := newHistory(calls), newVerdicts()
+	h.summarize(v)
+	for _, s := range h.stories {
+		h.checkStory(v, s)
+	}
+	for i := 1; i < len(h.ran); i++ {
+		a, b := h.ran[i-1].receipt, h.ran[i].receipt
+		v.expect(1, "positions distinct, with blocks and time in order", a.Position < b.Position && a.BlockNumber <= b.BlockNumber && a.BlockTimestamp <= b.BlockTimestamp,
+			"%s and %s at %d and %d", a.TransactionHash, b.TransactionHash, a.Position, b.Position)
+	}
+	h.replay(v)
+	h.checkChain(v)
+	h.checkHosts(v)
+	for _, o := range outages {
+		h.checkOutage(v, o)
+	}
+	stuck := slices.DeleteFunc(slices.Clone(h.calls), func(c *call) bool { return c.Method != gaveUp })
+	v.expect(5, "runs in which everything finished", len(stuck) == 0, "the client gave up %d times, first on %+v", len(stuck), append(stuck, nil)[0])
+	return v
+}
+
+func (h *history) checkStory(v *verdicts, s *story) {
+	hash := s.Hash()
+	if slices.ContainsFunc(s.submissions, func(c *call) bool { return c.saved() && (c.Method == sendPlain || !c.found()) }) {
+		v.expect(1, "saved without a receipt, and ran", s.receipt != nil, "%s was called saved, and has no receipt", hash)
+	}
+	if s.offered == never {
+		v.expect(4, "only refused, and never ran", s.receipt == nil, "%s ran though it was refused: %s", hash, s.submissions[0].Error)
+	}
+	if s.receipt == nil {
+		return
+	}
+	if s.offered != never {
+		v.expect(1, "positions after all heard of before the send", s.position() > h.floor(s.offered), "%s has position %d, and was offered after %d", hash, s.position(), h.floor(s.offered))
+	}
+	for _, c := range s.receipts() {
+		v.expect(1, "receipts equal to the first", bytes.Equal(c.Result, s.text) && s.receipt.TransactionHash == hash, "%s had %s, then %s", hash, s.text, c.Result)
+	}
+	for _, c := range s.lookups {
+		if c.Error == "" && c.Began > s.heard {
+			v.expect(1, "receipts still there", c.found(), "%s at %d had no receipt at %d", hash, s.position(), c.Began)
+		}
+	}
+	for _, c := range s.submissions {
+		if c.Began > s.heard && (c.found() || c.Code != 0) {
+			v.expect(4, "duplicates not refused", !c.refused(), "%s had run, and at %d got %q", hash, c.Ended, c.Error)
+		}
+	}
+}
+
+// checkChain holds blocks, logs and the end of the log to the receipts.
+func (h *history) checkChain(v *verdicts) {
+	blocks := map[hexutil.Uint64]json.RawMessage{}
+	for _, c := range h.calls {
+		if !c.found() {
+			continue
+		}
+		switch c.Method {
+		case "weft_position":
+			end := uint64(decode[hexutil.Uint64](c.Result))
+			v.expect(3, "ends of the log", h.floor(c.Began) <= end && end <= h.ceiling(c.Ended), "the log ended at %d, not from %d to %d", end, h.floor(c.Began), h.ceiling(c.Ended))
+		case "eth_getBlockByNumber":
+			block := decode[struct {
+				Number       hexutil.Uint64
+				Transactions []common.Hash
+			}](c.Result)
+			if first, seen := blocks[block.Number]; seen {
+				v.expect(1, "blocks unchanged", bytes.Equal(first, c.Result), "block %d was %s, then %s", block.Number, first, c.Result)
+			}
+			blocks[block.Number] = c.Result
+			if len(h.ran) > 0 && block.Number > h.ran[0].receipt.BlockNumber { // earlier ones may hold another run's
+				want := h.inBlocks(block.Number, block.Number)
+				v.expect(3, "blocks equal to the receipts", slices.EqualFunc(block.Transactions, want, func(hash common.Hash, s *story) bool { return hash == s.Hash() }),
+					"block %d has %d transactions, and there are %d receipts", block.Number, len(block.Transactions), len(want))
+			}
+		case "eth_getLogs":
+			asked, want := decode[logRange](c.Params[0]), []event{}
+			for _, s := range h.inBlocks(asked.From, asked.To) {
+				for _, e := range s.receipt.Logs {
+					if slices.Contains(asked.Address, e.Address) {
+						want = append(want, e)
+					}
+				}
+			}
+			got := decode[[]event](c.Result)
+			v.expect(3, "ranges of logs equal to the receipts", reflect.DeepEqual(got, want), "blocks %d to %d gave %d logs, and the receipts have %d", asked.From, asked.To, len(got), len(want))
+		}
+	}
+}
+
+// checkHosts compares what single hosts say of their state: the only answers whose source a client knows.
+func (h *history) checkHosts(v *verdicts) {
+	type groupAt struct {
+		group    int
+		position string
+	}
+	first := map[groupAt]digest{}
+	var last []digest
+	for _, c := range h.calls {
+		if c.Method != "weft_digests" || !c.found() {
+			continue
+		}
+		digests := decode[[]digest](c.Result)
+		if c.Final {
+			last = digests
+		}
+		for _, d := range digests {
+			at := groupAt{d.Group, string(c.Params[0])}
+			if other, seen := first[at]; d.Error == "" && seen {
+				v.expect(7, "digests equal to a replica's", d.Digest == other.Digest, "%s and %s differ at %s", d.Name, other.Name, at.position)
+			} else if d.Error == "" {
+				first[at] = d
+			}
+		}
+	}
+	v.expect(7, "runs that ended with digests", len(last) > 0, "no gateway gave the last digests")
+	for _, d := range last {
+		v.expect(7, "hosts caught up at the end", d.Error == "", "%s: %s", d.Name, d.Error)
+	}
+}
+
+func (h *history) checkOutage(v *verdicts, o outage) {
+	var waits []time.Duration
+	previous := map[common.Address]instant{} // when all of a sender's earlier transactions had finished
+	touching, early := 0, 0
+	for _, s := range h.ran {
+		sent, free := s.sent(), previous[s.from]
+		previous[s.from] = max(free, s.heard)
+		patient := slices.ContainsFunc(s.submissions, func(c *call) bool {
+			return c.Method == sendSync && decode[int64](c.Params[1]) == sendWait.Milliseconds()
+		})
+		switch {
+		case sent < o.from || sent > o.to-outageSlack:
+		case s.To() != nil && h.groups[*s.To()] == o.group && len(s.Data()) > 0:
+			if touching++; s.heard < o.to {
+				early++
+			}
+		case patient && free < sent && h.avoids(s, o.group):
+			waits = append(waits, time.Duration(s.heard-sent))
+			v.expect(5, "finished while another group was down", s.heard < o.to, "%s to %s (%.4x), sent at %d, waited %v", s.Hash(), s.To(), s.Data(), sent, waits[len(waits)-1])
+		}
+	}
+	v.expect(5, "outages with traffic around them", len(waits) > 0, "nothing avoided group %d", o.group)
+	v.remark("group %d down: %d of %d calls to it finished meanwhile; the others waited %s", o.group, early, touching, spread(waits))
+}
+
+// avoids says whether a transaction is known to reach none of a group's accounts, on any state that it could have met.
+func (h *history) avoids(s *story, group int) bool {
+	reached := slices.Clone(s.calls)
+	if s.Value().Sign() > 0 {
+		reached = append(reached, s.from)
+	}
+	if method, err := knot.ABI.MethodById(s.Data()); err == nil {
+		if method.Name == "water" { // its callee is whichever was made last
+			return false
+		}
+		for word := range slices.Chunk(s.Data()[4:], 32) {
+			if !bytes.Equal(word[12:20], make([]byte, 8)) { // an address, not a number
+				reached = append(reached, common.BytesToAddress(word))
+			}
+		}
+	}
+	return len(s.calls) > 0 && !slices.ContainsFunc(reached, func(a common.Address) bool {
+		g, known := h.groups[a]
+		return !known || g == group
+	})
+}

@@ -1,0 +1,64 @@
+// Command review is a second opinion on Weft's promises. It shares no code with the network, nor with weft chaos.
+//
+//	go run ./review load run.gz --rpc http://a:8545,http://b:8545 --rate 1000 --duration 90s
+//	go run ./review check run.gz --down 2:1799078400.5:1799078410.5
+//
+// Load uses a network with the dev accounts, through JSON-RPC only, and records every call. Break things meanwhile,
+// and mend them before it ends. Check judges the record alone, against plain go-ethereum. See docs/review.md.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+func main() {
+	if err := run(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "review:", err)
+		os.Exit(1)
+	}
+}
+
+func run(args []string) error {
+	if len(args) < 2 || args[0] != "load" && args[0] != "check" {
+		return errors.New("usage: review load|check RECORD [flags]")
+	}
+	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
+	if args[0] == "load" {
+		urls := flags.String("rpc", "http://127.0.0.1:8545", "the gateways, separated by commas")
+		rate := flags.Float64("rate", 200, "transactions a second")
+		duration := flags.Duration("duration", 30*time.Second, "how long to send")
+		flags.Parse(args[2:])
+		return load(args[1], strings.Split(*urls, ","), *rate, *duration)
+	}
+	var outages []outage
+	flags.Func("down", "GROUP:FROM:TO in Unix seconds, when that group was down and nothing else was wrong; may be repeated", func(s string) error {
+		var group int
+		var from, to float64
+		_, err := fmt.Sscanf(s, "%d:%f:%f", &group, &from, &to)
+		outages = append(outages, outage{group, instant(from * 1e9), instant(to * 1e9)})
+		return err
+	})
+	flags.Parse(args[2:])
+	calls, err := readRecord(args[1])
+	if err != nil {
+		return err
+	}
+	verdicts := check(calls, outages)
+	verdicts.print(os.Stdout)
+	if broken := verdicts.broken(); len(broken) > 0 {
+		return fmt.Errorf("broken: %v", broken)
+	}
+	return nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
