@@ -109,14 +109,17 @@ func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
 // Since makes a Recent view that has not been used yet no older than p. That
 // leaves out the hot keys: others will have changed them again in any case.
 func (v *View) Since(p entry.Position) *View {
-	if v.at != 0 {
-		v.at = max(v.at, p)
+	if v.at != 0 && p > v.at {
+		v.at, v.mixed = p, true
 	}
 	return v
 }
 
-// Leased is for a holder of leases, to whom the hot keys matter most.
-func (v *View) Leased() *View {
+// Mixed reports whether the view's hot keys are of an earlier position than the rest.
+func (v *View) Mixed() bool { return v.mixed && len(v.hot) > 0 }
+
+// Whole makes a view that has not been used yet read its hot keys at its own position too.
+func (v *View) Whole() *View {
 	v.hot = nil
 	return v
 }

@@ -25,6 +25,7 @@ type View struct {
 	exact  bool
 	at     entry.Position // if it is not exact, 0 stands for the newest of each key
 	after  map[entry.Key]entry.Position
+	mixed  bool
 	sender uint32 // tells senders apart, near enough
 	hot    map[entry.Key]hotWitness
 	known  map[entry.Key]entry.Witness

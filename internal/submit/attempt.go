@@ -109,8 +109,19 @@ func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
 		})
 		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: s.log.envs(j.voids > 0), Also: slices.Concat(j.also, home)}
 	}
-	view := s.runner.Recent(s.unfinished()).Since(entry.Position(s.lastRunOf(s.address).Load()))
-	return predictions, view.Predict(s.ctx, predictions, runBudget)
+	recent := func() *dryrun.View {
+		return s.runner.Recent(s.unfinished()).Since(entry.Position(s.lastRunOf(s.address).Load()))
+	}
+	view := recent()
+	err := view.Predict(s.ctx, predictions, runBudget)
+	// A revert may come of reading one pool at two positions. Asking again is cheaper than a void.
+	if err == nil && view.Mixed() && slices.ContainsFunc(predictions, func(p *dryrun.Prediction) bool { return p.Claims != nil && p.Result.Err != nil }) {
+		for i, p := range predictions {
+			predictions[i] = &dryrun.Prediction{Message: p.Message, Envs: p.Envs, Also: p.Also}
+		}
+		err = recent().Whole().Predict(s.ctx, predictions, runBudget)
+	}
+	return predictions, err
 }
 
 // homeClaim makes a busy sender's home group a participant in its entries, if that

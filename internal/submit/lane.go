@@ -280,7 +280,7 @@ func (l *lane) serve(batch []*laneRequest) (rest []*laneRequest) {
 		}
 		predictions = append(predictions, r.predictions...)
 	}
-	failed := l.runner.Recent(after).Leased().Predict(l.ctx, predictions, laneBudget) != nil
+	failed := l.runner.Recent(after).Whole().Predict(l.ctx, predictions, laneBudget) != nil
 
 	request := &part{}
 	var served []*laneRequest
