@@ -118,6 +118,7 @@ func (c *client) setUp() error {
 	c.signer = types.LatestSignerForChainID(decode[*hexutil.Big](id.Result).ToInt())
 	funder := newSender(must(crypto.HexToECDSA(devKey)))
 	funder.nonce = uint64(decode[hexutil.Uint64](c.insist("eth_getTransactionCount", funder.address, "pending").Result))
+	c.insist("eth_getBalance", funder.address, "latest")
 
 	var all []*sending
 	deploy := func(code []byte) common.Address {

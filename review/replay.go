@@ -145,7 +145,8 @@ func (h *history) replay(v *verdicts) {
 	for i, s := range h.ran {
 		if i == 0 { // the record begins with the funder, whose past it does not have
 			m.db.SetNonce(s.from, s.Nonce(), tracing.NonceChangeUnspecified)
-			m.db.SetBalance(s.from, new(uint256.Int).Lsh(uint256.NewInt(1), 100), tracing.BalanceChangeUnspecified)
+			first := h.calls[slices.IndexFunc(h.calls, func(c *call) bool { return c.Method == "eth_getBalance" && c.found() })]
+			m.db.SetBalance(s.from, decode[*uint256.Int](first.Result), tracing.BalanceChangeUnspecified)
 		}
 		judgeReads(s.position())
 		next := m.db.GetNonce(s.from)
