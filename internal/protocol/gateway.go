@@ -39,6 +39,7 @@ type Refusal struct {
 	Gap     bool   // an earlier nonce is missing
 	Next    uint64 // if so, which
 	Retry   bool   // the same bytes may well be accepted later
+	Used    bool   // the nonce is another transaction's, so no copy of this one can run
 }
 
 func (r *Refusal) Error() string { return r.Message }

@@ -5314,9 +5314,9 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Message"
-	o = append(o, 0x84, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+	o = append(o, 0x85, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
 	o = msgp.AppendString(o, z.Message)
 	// string "Gap"
 	o = append(o, 0xa3, 0x47, 0x61, 0x70)
@@ -5327,6 +5327,9 @@ func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Retry"
 	o = append(o, 0xa5, 0x52, 0x65, 0x74, 0x72, 0x79)
 	o = msgp.AppendBool(o, z.Retry)
+	// string "Used"
+	o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Used)
 	return
 }
 
@@ -5376,6 +5379,12 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Retry")
 				return
 			}
+		case "Used":
+			z.Used, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5390,7 +5399,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refusal) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Message) + 4 + msgp.BoolSize + 5 + msgp.Uint64Size + 6 + msgp.BoolSize
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Message) + 4 + msgp.BoolSize + 5 + msgp.Uint64Size + 6 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

@@ -123,7 +123,7 @@ func (h *homes) handOver(ctx context.Context, tx *evm.Tx) (result Result, doubt 
 			return Result{reply.Place, reply.Outcome, true}, false, nil
 		case reply.Refusal != nil:
 			// Asking again may have started anew what an earlier call left in doubt.
-			return result, false, verdictOn(reply.Refusal, doubt && (reply.Refusal.Gap || reply.Refusal.Retry))
+			return result, false, verdictOn(reply.Refusal, doubt)
 		}
 		result.Saved, doubt = result.Saved || reply.Saved, true
 	}

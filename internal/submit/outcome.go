@@ -196,9 +196,8 @@ func (s *sender) findOriginal(j *job, next uint64) {
 			continue
 		}
 		if len(found.Entries) == 0 {
-			// No copy of it can be applied any more, so this holds even after doubt.
 			message := fmt.Sprintf("nonce too low: address %s, tx: %d state: %d", s.address, j.tx.Nonce, max(next, j.tx.Nonce+1))
-			s.finish(j, Result{}, &Refusal{Message: message})
+			s.finish(j, Result{}, &Refusal{Message: message, Used: true})
 			return
 		}
 		place := found.Entries[len(found.Entries)-1].Place

@@ -8,6 +8,7 @@ package submit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -110,7 +111,11 @@ func (p *Pipeline) Send(ctx context.Context, tx *evm.Tx) (Result, error) {
 	if err != nil {
 		return result, err
 	}
-	return j.wait(ctx)
+	result, err = j.wait(ctx)
+	if refusal, ok := errors.AsType[*Refusal](err); ok { // the job may be an earlier submission's, which had no doubt
+		err = verdictOn(refusal, doubt)
+	}
+	return result, err
 }
 
 // Pending returns a transaction that is in progress here, or nil.
@@ -181,7 +186,7 @@ func (p *Pipeline) turnAway(doubt bool, why string) error {
 
 // verdictOn withholds a refusal while an earlier copy of the submission may still be applied.
 func verdictOn(r *Refusal, doubt bool) error {
-	if doubt {
+	if doubt && !r.Used {
 		return fmt.Errorf("an earlier attempt went unanswered, and now: %s", r.Message)
 	}
 	return r
