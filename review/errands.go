@@ -53,7 +53,11 @@ func (c *client) drawDeed(s *sender) deed {
 func (c *client) drawErrand() (errand func(*sender) bool, size int) {
 	switch n := rand.N(200); {
 	case n < 12:
-		return c.pipeline, 4
+		size = 2 + rand.N(5)
+		if n == 0 { // a busy sender
+			size *= 10
+		}
+		return func(s *sender) bool { return c.pipeline(s, size) }, size
 	case n < 24:
 		return c.duplicate, 1
 	case n < 32:
@@ -93,8 +97,8 @@ func (c *client) settleAll(all ...*sending) int {
 	return int(ran.Load())
 }
 
-func (c *client) pipeline(s *sender) bool {
-	all := make([]*sending, 2+rand.N(5))
+func (c *client) pipeline(s *sender, size int) bool {
+	all := make([]*sending, size)
 	for i := range all {
 		all[i] = c.sign(s, c.drawDeed(s))
 	}
