@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -43,12 +44,70 @@ func (m *Machine) Run(env Env, msg *Message, state State) *Result {
 		}
 	case result.Aborted || result.Err != nil && result.Err != ErrExecutionReverted: // no program ends so
 	case m.programs.Miss(s.key, result.PeakGas):
-		// Recording is a run of its own, so that it can't touch the result and can stop at any point.
-		answers.rewind()
-		answers.state = nil
-		m.programs.Record(s.key, &s.call, &m.world, func(hooks *tracing.Hooks) bool { return !m.Trace(env, msg, answers, hooks).Aborted })
+		if m.programs == Programs && recorders.Load() > 0 {
+			recordLater(recording{m.chainID, env, *msg, slices.Clone(answers.given)})
+		} else {
+			m.record(env, msg)
+		}
 	}
 	return result
+}
+
+// record repeats the run whose answers the machine holds. It is a run of its own,
+// so that it can't touch the result and can stop at any point.
+func (m *Machine) record(env Env, msg *Message) {
+	s, answers := &m.shortcut, &m.answers
+	answers.rewind()
+	answers.state = nil
+	m.programs.Record(s.key, &s.call, &m.world, func(hooks *tracing.Hooks) bool { return !m.Trace(env, msg, answers, hooks).Aborted })
+}
+
+// A recording is a finished run, to be repeated by the recorder.
+type recording struct {
+	chainID uint64
+	env     Env
+	msg     Message
+	given   []answer
+}
+
+var (
+	recordings = make(chan recording, 4)
+	recorders  atomic.Int32
+)
+
+// Record records paths for Programs until done closes. Without it each Machine
+// records its own, in line: a millisecond a path, which on a busy pool's chain is
+// dozens of swaps, and a cold start has hundreds of paths.
+func Record(done <-chan struct{}) {
+	recorders.Add(1)
+	defer recorders.Add(-1)
+	var m *Machine
+	for {
+		select {
+		case <-done:
+			return
+		case r := <-recordings:
+			if m == nil || m.chainID != r.chainID {
+				m = NewMachine(r.chainID)
+			}
+			m.answers = answers{given: r.given}
+			// A path is usually missed several times before its recording is done.
+			if m.shortcut.prepare(r.env, &r.msg) {
+				if known, _ := m.runProgram(&r.msg); known == nil {
+					m.record(r.env, &r.msg)
+				}
+			}
+		}
+	}
+}
+
+// recordLater drops the recording if the recorder is busy: a path that matters comes again.
+func recordLater(r recording) {
+	r.msg.Data = slices.Clone(r.msg.Data)
+	select {
+	case recordings <- r:
+	default:
+	}
 }
 
 func (r *Result) equal(other *Result) bool {

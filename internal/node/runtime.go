@@ -39,8 +39,8 @@ func paceCollector(role cluster.Role) {
 		metrics.Read(samples)
 		total, live := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
 		wanted := (total - allocated) * float64(collectEvery) / float64(time.Since(last))
-		// Only doubling keeps a burst, such as the node's start, from passing for a rate.
-		garbage = min(wanted, 2*garbage+leastHeapBytes/2, mostGarbageBytes[role])
+		// Growing by steps keeps a burst, such as the node's start, from passing for a rate.
+		garbage = min(wanted, 4*garbage+leastHeapBytes/2, mostGarbageBytes[role])
 		allocated, last = total, time.Now()
 		debug.SetGCPercent(max(100, int(100*garbage/max(live, leastHeapBytes))))
 	})
