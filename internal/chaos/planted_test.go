@@ -28,7 +28,7 @@ var planted = []struct {
 	{"nobody adopts a dead gateway's void attempts", promise.P1, "gateway-void", []edit{
 		{"submit/submit.go", "go p.adoptOrphans()", ""}}},
 	{"a witness that is slightly out of date is believed", promise.P2, "pause", []edit{
-		{"order/order.go", "writer > c.AsOf {", "writer > c.AsOf+2 || writer > c.AsOf && c.Kind != entry.Storage {"}}},
+		{"order/order.go", "w.position > c.AsOf {", "w.position > c.AsOf+2 || w.position > c.AsOf && c.Kind != entry.Storage {"}}},
 	{"latest is a little old", promise.P3, "pause", []edit{
 		{"ethapi/ref.go", "at := head.Point()", "at := head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
 	{"a read at a position sees the next", promise.P3, "pause", []edit{
@@ -49,7 +49,9 @@ var planted = []struct {
 	{"a sequencer that forgot votes without hearing the others", promise.P7, "forget", []edit{
 		{"consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		n.join(t.term, n.last(), 0, false)\n	case enough && !voter:"}}},
 	{"a host answers from an old disk", promise.P7, "stale-host", []edit{
-		{"host/serve.go", "if request.At > e.graph.Mark() {", "if request.At > e.graph.Mark() && e.current() {"}}},
+		{"host/serve.go", "if request.At > e.graph.Mark() {", "if request.At > e.graph.Mark() && e.current() {"},
+		{"host/serve.go", "if !e.follower.placed {", "if false {"},
+		{"schedule/versions.go", "if p > g.mark {", "if p > g.mark && newest {"}}},
 }
 
 // TestPlantedBugs shows that each promise's check can fail. It builds weft once for each bug.
@@ -60,9 +62,12 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range planted {
 		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
+			dir, rounds := t.TempDir(), 2
+			if bug.fault == "gateway-void" { // one round does not always hit the moment
+				rounds = 8
+			}
 			result, err := Run(t.Context(), Config{
-				Load: Load{Seed: 1, Rate: 150}, Rounds: 2, Faults: []string{bug.fault},
+				Load: Load{Seed: 1, Rate: 150}, Rounds: rounds, Faults: []string{bug.fault},
 				Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, bug.edits), Progress: io.Discard,
 			})
 			if err != nil {
