@@ -161,7 +161,9 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			return
 		}
 		part := *whole
-		if request.State {
+		if request.Whole {
+			// as it is
+		} else if request.State {
 			part.Logs, part.Output = nil, nil
 		} else if part.Code = nil; part.Verdict != entry.Void {
 			part.Changes = nil
@@ -197,6 +199,8 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 				reply(nil, err)
 			case result == nil:
 				reply(nil, wire.Errorf(wire.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
+			case request.Whole:
+				reply(nil, wire.Errorf(wire.Invalid, "only a part is kept"))
 			default:
 				tell(result.Outcome)
 			}
