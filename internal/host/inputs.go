@@ -203,26 +203,3 @@ func (e *engine) fetchEntry(since, p entry.Position) *entry.Entry {
 	}
 	return en
 }
-
-// adoptFromLead takes an entry's outcome from its lead, and runs it only if that does not answer.
-func (e *engine) adoptFromLead(t *schedule.Task) {
-	ctx, cancel := context.WithTimeout(e.ctx, 500*time.Millisecond)
-	request := &protocol.AwaitRequest{Position: t.Entry.Position, Whole: true}
-	network.Go(ctx, e.env.Network.Hosts(t.Entry.Groups[0]), protocol.Await, request, network.Patience, func(outcome *entry.Outcome, err error) {
-		cancel()
-		var watchers []watcher
-		e.change(func() {
-			if err != nil {
-				e.graph.Start(t)
-				return
-			}
-			e.graph.Finish(t, outcome)
-			watchers = e.watchers[outcome.Position]
-			delete(e.watchers, outcome.Position)
-		})
-		for _, w := range watchers {
-			w.tell(outcome)
-		}
-		e.unstored.raise()
-	})
-}

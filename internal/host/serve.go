@@ -161,9 +161,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			return
 		}
 		part := *whole
-		if request.Whole {
-			// as it is
-		} else if request.State {
+		if request.State {
 			part.Logs, part.Output = nil, nil
 		} else if part.Code = nil; part.Verdict != entry.Void {
 			part.Changes = nil
@@ -199,8 +197,6 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 				reply(nil, err)
 			case result == nil:
 				reply(nil, wire.Errorf(wire.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
-			case request.Whole:
-				reply(nil, wire.Errorf(wire.Invalid, "only a part is kept"))
 			default:
 				tell(result.Outcome)
 			}

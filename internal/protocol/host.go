@@ -69,7 +69,6 @@ type AwaitRequest struct {
 	State bool
 	// Recompute asks a host that is no participant to run the entry from the log.
 	Recompute bool
-	Whole     bool // everything, for a participant that adopts it
 }
 
 // A Filter selects events as eth_getLogs does.

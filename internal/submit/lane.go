@@ -372,9 +372,6 @@ func (l *lane) review(served []*laneRequest) (requests []protocol.LeaseRequest) 
 	for k, known := range used {
 		request := protocol.LeaseRequest{Keys: []entry.Key{k}, ForMs: uint32(leaseFor.Milliseconds())}
 		switch {
-		case true: // a lease lasts for one batch
-			request.ForMs = 0
-			requests = append(requests, request)
 		case known.used >= leaseTrial && known.needed*leaseTrial < leaseLeastNeed*known.used:
 			request.ForMs, request.RestMs = 0, uint32(leaseRest.Milliseconds())
 			requests = append(requests, request)
