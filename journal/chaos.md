@@ -43,6 +43,7 @@ at 200 tx/s plus about 50 of probes, unless it says otherwise. Each row is of th
 | 2004–2021, the same | none | |
 | **1–210**, at 0556303 | **none** | |
 | **211–340**, at 460cdd9 | **none** | |
+| **341–382**, at aff0572 | **none** | |
 
 | | Seeds 1–210 | Seeds 211–340 | 2004–2021, with pruning |
 |---|---|---|---|
