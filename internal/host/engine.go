@@ -148,10 +148,8 @@ func (e *engine) execute(t *schedule.Task) {
 		}
 
 		e.lockEagerly()
-		e.graph.Finish(t, outcome)
+		watchers := e.finish(t, outcome)
 		ready = e.graph.Ready(ready[:0])
-		watchers := e.watchers[outcome.Position]
-		delete(e.watchers, outcome.Position)
 		t = nil
 		chains := 0
 		for _, r := range ready {
@@ -177,6 +175,14 @@ func (e *engine) execute(t *schedule.Task) {
 			chores = nil
 		}
 	}
+}
+
+// finish returns those who are to be told. The lock is held.
+func (e *engine) finish(t *schedule.Task, outcome *entry.Outcome) []watcher {
+	e.graph.Finish(t, outcome)
+	watchers := e.watchers[outcome.Position]
+	delete(e.watchers, outcome.Position)
+	return watchers
 }
 
 // A chore is what a finished task leaves to do: start another, or tell a watcher.

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/schedule"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -137,6 +138,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	for entries := reply.Entries; len(entries) > 0; {
 		// A few at a time, so that the first runs while the rest are decoded.
 		var messages [16]*evm.Message
+		var held []*schedule.Task
 		n := min(len(entries), len(messages))
 		for i := range n {
 			messages[i] = message(entries[i])
@@ -144,9 +146,16 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 		e.change(func() {
 			got = got || entries[n-1].Position > e.graph.Mark()
 			for i := range n {
-				e.graph.Add(entries[i], messages[i])
+				if !e.adopts(entries[i]) {
+					e.graph.Add(entries[i], messages[i])
+				} else if t := e.graph.Hold(entries[i], messages[i]); t != nil {
+					held = append(held, t)
+				}
 			}
 		})
+		for _, t := range held {
+			e.adopt(t)
+		}
 		entries = entries[n:]
 	}
 	e.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/entry"
@@ -89,29 +90,40 @@ func (e *engine) silent(g entry.Group) bool {
 // The first to be asked is the writer's lead: the key's own group may be waiting
 // for that one itself, and two hops on a hot chain are one too many.
 func (e *engine) ask(g entry.Group, needs []schedule.Need) {
-	var once sync.Once
-	otherwise := func() {
-		once.Do(func() {
-			for i, need := range needs {
-				if !e.lacking(need) {
-					continue
-				}
-				if need.Group == g {
-					go e.rescue(need)
-				} else {
-					e.ask(need.Group, needs[i:i+1])
-				}
+	request := &protocol.AwaitRequest{Position: needs[0].Position, State: true}
+	e.awaitGroup(g, e.env.Network.Hosts(g), request, func(outcome *entry.Outcome) {
+		if outcome != nil {
+			e.change(func() { e.graph.Learn(outcome) })
+		}
+		for i, need := range needs {
+			switch {
+			case !e.lacking(need):
+			case need.Group == g:
+				go e.rescue(need)
+			default:
+				e.ask(need.Group, needs[i:i+1])
 			}
-		})
-	}
+		}
+	})
+}
+
+// awaitGroup asks hosts for an outcome that group g computes. It calls then once:
+// with nil if they do not have it, or as soon as the group proves silent.
+func (e *engine) awaitGroup(g entry.Group, hosts []*network.Member, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
 	if e.rescuer.knownSilent(g) {
-		otherwise()
+		then(nil)
 		return
 	}
 	e.metrics.asked.Inc()
+	var over atomic.Bool
 	ctx, cancel := context.WithCancel(e.ctx)
+	end := func(outcome *entry.Outcome) {
+		if !over.Swap(true) {
+			cancel()
+			then(outcome)
+		}
+	}
 	doubt := time.AfterFunc(doubtAfter, func() {
-		defer cancel()
 		for !e.silent(g) {
 			select {
 			case <-ctx.Done():
@@ -119,16 +131,11 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 			case <-time.After(doubtAfter):
 			}
 		}
-		otherwise()
+		end(nil)
 	})
-	request := &protocol.AwaitRequest{Position: needs[0].Position, State: true}
-	network.Go(ctx, e.env.Network.Hosts(g), protocol.Await, request, network.Patience, func(outcome *entry.Outcome, err error) {
+	network.Go(ctx, hosts, protocol.Await, request, network.Patience, func(outcome *entry.Outcome, _ error) {
 		doubt.Stop()
-		cancel()
-		if err == nil {
-			e.change(func() { e.graph.Learn(outcome) })
-		}
-		otherwise()
+		end(outcome)
 	})
 }
 

@@ -161,10 +161,14 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			return
 		}
 		part := *whole
-		if request.State {
+		switch {
+		case request.Whole:
+		case request.State:
 			part.Logs, part.Output = nil, nil
-		} else if part.Code = nil; part.Verdict != entry.Void {
-			part.Changes = nil
+		case part.Verdict == entry.Void:
+			part.Code = nil
+		default:
+			part.Code, part.Changes = nil, nil
 		}
 		reply(&part, nil)
 	}
@@ -197,6 +201,8 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 				reply(nil, err)
 			case result == nil:
 				reply(nil, wire.Errorf(wire.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
+			case request.Whole:
+				reply(nil, wire.Errorf(wire.Invalid, "group %d keeps only its own part of position %d", e.env.Self.Group, p))
 			default:
 				tell(result.Outcome)
 			}

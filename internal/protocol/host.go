@@ -69,6 +69,8 @@ type AwaitRequest struct {
 	State bool
 	// Recompute asks a host that is no participant to run the entry from the log.
 	Recompute bool
+	// Whole asks for everything, which a host has only while it is in memory. After that it is wire.Invalid.
+	Whole bool
 }
 
 // A Filter selects events as eth_getLogs does.

@@ -603,13 +603,14 @@ func (z *Admission) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBool(o, z.State)
 	o = msgp.AppendBool(o, z.Recompute)
+	o = msgp.AppendBool(o, z.Whole)
 	return
 }
 
@@ -621,8 +622,8 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -644,13 +645,18 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recompute")
 		return
 	}
+	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Whole")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z AwaitRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+func (z *AwaitRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -98,8 +98,18 @@ func (g *Graph) Advance(mark entry.Position) { g.mark = max(g.mark, mark) }
 
 // Add takes the group's next entry. It ignores one that is not beyond the mark.
 func (g *Graph) Add(e *entry.Entry, data any) {
+	if t := g.Hold(e, data); t != nil {
+		g.Start(t)
+	}
+}
+
+// Start looks for the inputs of a held task, whose outcome nobody has told after all.
+func (g *Graph) Start(t *Task) { g.start(t) }
+
+// Hold is Add for an entry that another participant runs: the caller calls Finish with that one's outcome.
+func (g *Graph) Hold(e *entry.Entry, data any) *Task {
 	if e.Position <= g.mark {
-		return
+		return nil
 	}
 	g.mark = e.Position
 	t := &Task{Entry: e, Data: data}
@@ -109,7 +119,9 @@ func (g *Graph) Add(e *entry.Entry, data any) {
 			g.versions[c.Key] = append(g.versions[c.Key], t)
 		}
 	}
-	g.start(t)
+	t.slot = g.slot(e.Position)
+	t.slot.task = t
+	return t
 }
 
 // Recompute takes an entry of other groups that is to be run here, from the log.
