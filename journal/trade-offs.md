@@ -1,0 +1,40 @@
+# Trade-offs built both ways
+
+Commit `a41782f` has the other side of both; `aed6980` is its parent. They ran alternately, three times each, on a quiet
+32-core machine with 8 groups and 2 gateways, from a cold start, with every answer checked. Each workload feels only one
+of the two changes: `hot-pool` takes next to no leases, and `mint` has one participant, but for a sender's first transaction.
+
+## Every participant runs the entry, or one runs it and the others adopt
+
+`hot-pool` on real Uniswap V2, 8,000 tx/s for 7 s:
+
+| | p50, ms | p99, ms | hosts' CPU, µs/tx | hosts send, B/tx |
+|---|---|---|---|---|
+| everyone runs | 16.6, 12.8, 12.1 | 170, 79, 77 | 1,750, 1,652, 1,648 | 1,693, 1,557, 1,546 |
+| the lead runs | 11.3, 9.6, 9.0 | 25, 29, 19 | 1,391, 1,368, 1,345 | 7,640, 7,657, 7,599 |
+
+**Adopting is kept.** We expected it to lose, and built it only because it had to be measured: with a swap at 15 µs, running
+it seemed cheaper than receiving it. That overlooked the cold start. Twelve hosts each interpreted and recorded every path, and
+the slowest of them set the pace for whoever needed its keys. By the sixth second the two are close (p99 20 to 23 against 15 to 21 ms).
+
+It costs five times the bytes, and it gives up some checking: groups that adopt cannot notice that the lead is wrong. So in the
+version kept, a host that stands by takes the outcome from its own group, the lead's own replicas still all run the entry, and every
+participant runs one entry in 32 for the audit. If the lead is silent, a participant runs the entry from its inputs as before.
+
+On separate machines it did not raise the rate at which the network collapses ([hot-chain.md](hot-chain.md)).
+
+## A lease for each batch, or a standing lease
+
+`mint`, 2,000 tx/s for 3 s:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| standing | 12.8, 13.1, 12.6 | 25, 22, 42 |
+| for each batch | 95, 87, 74 | 490, 415, 367 |
+
+**Standing is kept.** Between two leases every waiting transaction goes straight to the log, and all but the first are void.
+The variant is the plain one: it learns again, from voids, that a lease is needed. One that remembered would do better than this.
+
+## The dry run at the gateway, or at a host
+
+Only the gateway's side was built. [prediction.md](prediction.md) says why.
