@@ -18,8 +18,10 @@ import (
 
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
-//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [replaces=P] [leased]
+//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [replaces=P] [leased] [spacing=MS]
 //	              each line below it is one more submission in the same request
+//	heat keys=(K,…) times=N
+//	              that many writes at once, whose answers are not shown
 //	settle at=P from=S nonce=N [void]
 //	lease keys=(K,…) ms=N [rest=N] [steal]
 //	wait ms=N
@@ -87,6 +89,14 @@ func (p *player) play(t *testing.T, c command) {
 		if c.HasArg("code") {
 			request.Code = [][]byte{[]byte(c.word("code"))}
 		}
+	case "heat":
+		for i := range c.number("times") {
+			name := []string{fmt.Sprint(c.word("keys"), i)}
+			args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}}
+			request.Submissions = append(request.Submissions, submission(command{&datadriven.TestData{CmdArgs: args}}))
+		}
+		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+		return
 	case "settle":
 		s := entry.Settlement{Position: entry.Position(c.number("at")), Sender: address(c.word("from")), Nonce: c.number("nonce"), Verdict: entry.Committed}
 		if c.HasArg("void") {
@@ -141,7 +151,7 @@ func submission(c command) protocol.Submission {
 		witness = entry.Witness{Value: crypto.Keccak256Hash([]byte(c.word("calls"))), AsOf: entry.Forever}
 		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
 	}
-	return protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Leased: c.HasArg("leased")}
+	return protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Leased: c.HasArg("leased"), SpacingMs: uint8(c.number("spacing"))}
 }
 
 func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
@@ -174,6 +184,8 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			p.say("stale witness")
 		case protocol.UnknownCode:
 			p.say("unknown code")
+		case protocol.TooSoon:
+			p.say("too soon")
 		case protocol.Spoiled:
 			p.say("spoiled")
 		case protocol.Leased:
