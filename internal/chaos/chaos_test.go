@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/devnet"
 	"weft.dev/weft/internal/launch"
@@ -80,6 +82,14 @@ func TestARecordAlone(t *testing.T) {
 			again := *last(r, "eth_getTransactionReceipt", "position")
 			again.Start, again.End, again.Result = record.Now(), record.Now(), json.RawMessage("null")
 			r.Calls = append(r.Calls, &again)
+		}},
+		{"a receipt that nobody has seen is pruned early", []promise.Promise{promise.P1}, func(r *record.Record) {
+			send, ask := *last(r, "eth_sendRawTransactionSync", "position"), *last(r, "eth_getTransactionReceipt", "position")
+			send.Start, send.End, ask.Start, ask.End = record.Now(), record.Now(), record.Now(), record.Now()
+			hash, _ := json.Marshal(crypto.Keccak256Hash([]byte{1}))
+			send.Params, send.Result, send.Error = []json.RawMessage{[]byte(`"0x01"`)}, nil, "timed out"
+			ask.Params, ask.Result, ask.Error = []json.RawMessage{hash}, nil, "pruned"
+			r.Calls = append(r.Calls, &send, &ask)
 		}},
 		{"all receipts agree on a wrong status", []promise.Promise{promise.P2, promise.P6}, func(r *record.Record) {
 			for _, call := range r.Calls {

@@ -81,22 +81,33 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
-func buildWith(t *testing.T, dir string, edits []edit) (binary string) {
-	replaced := map[string]string{}
+func TestEveryPlantedBugStillApplies(t *testing.T) {
+	for _, bug := range planted {
+		edited(t, t.TempDir(), bug.edits)
+	}
+}
+
+// edited writes edited copies of files into dir, and returns their paths by those of the originals.
+func edited(t *testing.T, dir string, edits []edit) (replaced map[string]string) {
+	replaced = map[string]string{}
 	for _, e := range edits {
 		source, _ := filepath.Abs(filepath.Join("..", e.file))
-		from, edited := source, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+		from, to := source, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
 		if replaced[source] != "" {
-			from = edited
+			from = to
 		}
 		text, err := os.ReadFile(from)
 		if err != nil || !strings.Contains(string(text), e.old) {
 			t.Fatalf("%s no longer has %q: %v", e.file, e.old, err)
 		}
-		replaced[source] = edited
-		must(t, os.WriteFile(edited, []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o644))
+		replaced[source] = to
+		must(t, os.WriteFile(to, []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o644))
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replaced})
+	return replaced
+}
+
+func buildWith(t *testing.T, dir string, edits []edit) (binary string) {
+	overlay, _ := json.Marshal(map[string]any{"Replace": edited(t, dir, edits)})
 	binary, overlayFile := filepath.Join(dir, "weft"), filepath.Join(dir, "overlay.json")
 	must(t, os.WriteFile(overlayFile, overlay, 0o644))
 	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "weft.dev/weft/cmd/weft").CombinedOutput(); err != nil {

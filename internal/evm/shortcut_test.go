@@ -258,8 +258,12 @@ func TestProgramsOnWorkloads(t *testing.T) {
 			}
 			state.apply(tw.shake(r, env, msg, state, 6))
 		}
-		if !strings.Contains(t.Name(), "factory") { // a run that creates is not recorded
-			tw.wantHits(0.3)
+		switch {
+		case strings.Contains(t.Name(), "factory"): // a run that creates is not recorded
+		case strings.Contains(t.Name(), "routes_on_Uniswap"): // it has the most paths
+			tw.wantHits(0.45)
+		default:
+			tw.wantHits(0.5)
 		}
 	})
 }

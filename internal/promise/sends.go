@@ -230,6 +230,11 @@ func (c *checker) checkSends() {
 			duplicate := send.Start > t.confirmed() || t.receipt != nil && strings.Contains(send.Error, "nonce too low")
 			c.expect(P4, !duplicate || strings.Contains(send.Error, "try again later"), "%v: a duplicate of %v got %q", send, t, send.Error)
 		}
+		for _, miss := range t.misses {
+			if miss.Pruned() && t.receipt == nil { // with a receipt, checkReceipts knows the position
+				c.expectOf(miss, P1, c.clock.floor(t.first) < c.forgettable(miss.End), "%v is said to be pruned within the retention", t)
+			}
+		}
 		c.expect(P4, accepted || t.receipt == nil, "%v ran, though it had only been refused: %q", t, t.sends[0].Error)
 		if saved && c.Healed != 0 {
 			c.expect(P1, t.receipt != nil, "%v was said to be saved, but never ran", t)
