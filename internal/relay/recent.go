@@ -36,6 +36,7 @@ type recent struct {
 	written    uint64                         // the archive's Seq
 	backlog    int                            // unwritten bytes
 	ahead      queue                          // consecutive, after a gap
+	lost       uint64                         // the Seq that an archive had reached before it was replaced
 	closed     bool
 	changed    chan struct{} // if not nil, closed when the head or written moves
 	polls      polls
@@ -74,6 +75,7 @@ func newRecent() *recent {
 func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.lost = max(m.lost, m.head.Seq)
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
 	m.batches, m.groups, m.placements = queue{}, map[entry.Group][]*entry.Entry{}, slices.Clip(placements)
 	m.polls.wakeAll()
@@ -167,7 +169,7 @@ func (m *recent) closeGap() {
 func (m *recent) hasGap() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.ahead.list) > 0
+	return len(m.ahead.list) > 0 || m.head.Seq < m.lost
 }
 
 func (m *recent) unwritten() []*entry.Batch {

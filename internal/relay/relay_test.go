@@ -210,6 +210,16 @@ func TestARelayFillsItselfAfterLosingItsDisk(t *testing.T) {
 	}
 }
 
+func TestARelayFillsItselfWhileTheLogStandsStill(t *testing.T) {
+	r := newRig(t, 600)
+	name := r.sequencers[0]
+	r.grow(300, 10)
+	r.Stop(name)
+	r.scribble(name, ".blob") // which shows only when a follower reads it
+	r.embed(name)
+	r.expectLog(name, 0)
+}
+
 // holds reports whether the relay serves the batches from after up to nearly the end.
 func (r *rig) holds(name string, after uint64) bool {
 	for after+10 < r.log.Head().Seq {
