@@ -153,15 +153,15 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	if err != nil {
 		return err
 	}
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
+	var servers sync.WaitGroup
+	defer servers.Wait()
 	member, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	e.roster.stop, e.roster.current.Version = stop, e.Cluster.Version
 	e.useRoster(roster)
 	serveRoster(e)
-	helpers.Go(func() { serve(member) })
-	helpers.Go(func() { e.watchRoster(member) })
+	servers.Go(func() { serve(member) })
+	servers.Go(func() { e.watchRoster(member) })
 	if member.Err() == nil {
 		err = role(member, e)
 	}

@@ -7,6 +7,8 @@
 // after each call takes Ready and Needs. It runs each ready task, on any core,
 // and calls Finish. It meets each need with Learn or, if nobody answers, with
 // Recompute. Now and then it stores Prefix and calls Stored and Forget.
+// An entry whose outcome is expected from elsewhere is added with Hold, and then
+// either finished with that outcome or, after all, started.
 package schedule
 
 import (

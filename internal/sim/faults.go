@@ -155,12 +155,12 @@ func (w *world) backUp() {
 }
 
 // strandEntries leaves saved entries on none but a node that is cut off. The leader commits
-// them with a bare quorum; then it is isolated, and its helpers forget as many as may.
+// them with a bare quorum; then it is isolated, and those who acknowledged forget as many as may.
 func (w *world) strandEntries() {
 	leader := w.leader()
 	others := slices.DeleteFunc(slices.Clone(w.sequencers), func(s *sequencer) bool { return s.node == leader })
 	w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	helpers, laggards := others[:len(others)/2], others[len(others)/2:]
+	quorum, laggards := others[:len(others)/2], others[len(others)/2:]
 	w.split(func(n *node) bool {
 		return slices.ContainsFunc(laggards, func(s *sequencer) bool { return s.node == n })
 	})
@@ -168,7 +168,7 @@ func (w *world) strandEntries() {
 		if w.now < busyTime {
 			w.mark("fault: the only holder of saved entries is cut off", leader)
 			w.split(func(n *node) bool { return n == leader })
-			for _, s := range helpers {
+			for _, s := range quorum {
 				w.forget(s)
 			}
 		}

@@ -122,10 +122,10 @@ func NewPlan(config Config) (*Plan, error) {
 			return nil, err
 		}
 	}
-	helper := crypto.CreateAddress(p.Treasury.Address, 0)
+	setupAt := crypto.CreateAddress(p.Treasury.Address, 0)
 	p.Setup[stageHelper] = []Tx{{From: p.Treasury, Gas: 1_000_000, Data: setup.Deploy()}}
-	p.fund(helper)
-	p.deployMarket(helper)
+	p.fund(setupAt)
+	p.deployMarket(setupAt)
 	p.deployOthers()
 	p.Setup = slices.DeleteFunc(p.Setup, func(stage []Tx) bool { return len(stage) == 0 })
 	return p, nil
@@ -169,7 +169,7 @@ const (
 	stageCount
 )
 
-func (p *Plan) fund(helper common.Address) {
+func (p *Plan) fund(setupAt common.Address) {
 	accounts, each := p.Accounts[:payers], big.NewInt(params.Ether/1000)
 	if p.PaysForGas() {
 		accounts = slices.Concat(p.Accounts, p.deployers, p.attackers)
@@ -186,7 +186,7 @@ func (p *Plan) fund(helper common.Address) {
 		value := new(big.Int).Mul(big.NewInt(int64(len(chunk))), each)
 		p.Funding.Add(p.Funding, value)
 		p.Setup[stageFund] = append(p.Setup[stageFund], Tx{
-			From: p.Treasury, Nonce: uint64(1 + len(p.Setup[stageFund])), To: &helper,
+			From: p.Treasury, Nonce: uint64(1 + len(p.Setup[stageFund])), To: &setupAt,
 			Value: value, Gas: 12_000_000, Data: setup.Call("fund", addresses),
 		})
 	}
@@ -209,7 +209,7 @@ func (p *Plan) deploy(data []byte) common.Address {
 }
 
 // deployMarket has Saltmarsh's proportions: of 60,000 contracts, 2,000 are tokens, 5,000 pools and 20 fee contracts.
-func (p *Plan) deployMarket(helper common.Address) {
+func (p *Plan) deployMarket(setupAt common.Address) {
 	var deployBook func([]byte)
 	p.orderBook, deployBook = p.reserve()
 	p.router = p.deploy(router.Deploy())
@@ -229,7 +229,7 @@ func (p *Plan) deployMarket(helper common.Address) {
 
 	p.pairTokens(p.Contracts / 12)
 	if p.uniswap != nil {
-		p.uniswap.createPairs(p, helper)
+		p.uniswap.createPairs(p, setupAt)
 	} else {
 		for i, pair := range p.Pools {
 			p.Pools[i].Address = p.deploy(pool.Deploy(p.Tokens[pair.Tokens[0]], p.Tokens[pair.Tokens[1]]))

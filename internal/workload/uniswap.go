@@ -57,7 +57,7 @@ func (u *uniswap) deploy(p *Plan) {
 }
 
 // createPairs sends from the treasury alone: the factory numbers its pairs, so they can only be made in series.
-func (u *uniswap) createPairs(p *Plan, helper common.Address) {
+func (u *uniswap) createPairs(p *Plan, setupAt common.Address) {
 	codeHash := crypto.Keccak256(u.pair.InitCode)
 	var tokens []common.Address
 	for i, pair := range p.Pools {
@@ -68,7 +68,7 @@ func (u *uniswap) createPairs(p *Plan, helper common.Address) {
 	}
 	for chunk := range slices.Chunk(tokens, 2*pairsPerTx) {
 		p.Setup[stagePairs] = append(p.Setup[stagePairs], Tx{
-			From: p.Treasury, Nonce: uint64(1 + len(p.Setup[stageFund]) + len(p.Setup[stagePairs])), To: &helper,
+			From: p.Treasury, Nonce: uint64(1 + len(p.Setup[stageFund]) + len(p.Setup[stagePairs])), To: &setupAt,
 			Gas: params.MaxTxGas, Data: setup.Call("createPairs", u.factoryAddress, chunk),
 		})
 	}
