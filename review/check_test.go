@@ -96,7 +96,7 @@ var mutations = []struct {
 	}},
 	{"receipts equal to the replay", func(h *history) { rewrite(h.ran[0], spoilGas) }},
 	{"receipts equal to the replay", func(h *history) {
-		s := last(h.ran, func(s *story) bool { return len(s.receipt.Logs) > 0 })
+		s := last(h.ran, func(s *story) bool { return len(s.receipt.Logs) > 0 && len(s.receipt.Logs[0].Data) > 0 })
 		rewrite(s, func(text json.RawMessage) json.RawMessage { return spoil(text, "data") })
 	}},
 	{"reads of state", func(h *history) { c := lastCall(h, "eth_call", ""); c.Result = spoil(c.Result, "") }},
