@@ -80,7 +80,8 @@ The backlog that would not drain took four fixes, and each time the one before h
 Four of the twelve planted bugs were at some time not caught, and none of them because of the checker. Two were planted where
 the load never went. One left other guards standing: a host has three against a stale read. Dropping orphans was first planted wrongly, and finding it needs
 a kill at the right moment, so it gets eight rounds. Looking for the reasons showed that `stale-host` gave its host too little
-time to be asked, and the script was lengthened.
+time to be asked, and the script was lengthened. Later "a read sees the next position" escaped a run: it shows only if the
+next entry writes the key and is still in memory, which the readers left to chance. Now a probe asks for just that.
 
 ## Not done
 

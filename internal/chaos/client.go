@@ -147,22 +147,27 @@ func (c *client) send(ctx context.Context, gateway int, raw hexutil.Bytes, wait 
 		heard = saved
 	}
 	c.learn(crypto.Keccak256Hash(raw), heard)
-	position, _ := hexutil.DecodeUint64(gjson.GetBytes(call.Result, "position").Str) // zero if there is none
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.position.Store(max(c.position.Load(), position))
+	c.position.Store(max(c.position.Load(), positionOf(call)))
 	return call
 }
 
-// insist sends a transaction until it has a receipt, or its nonce is another's.
-func (c *client) insist(ctx context.Context, gateway int, raw []byte) (ran bool) {
+// positionOf returns that of a call's receipt, or zero if there is none.
+func positionOf(call *record.Call) uint64 {
+	position, _ := hexutil.DecodeUint64(gjson.GetBytes(call.Result, "position").Str)
+	return position
+}
+
+// insist sends a transaction until it has a receipt, or its nonce is another's. It returns the position, or zero.
+func (c *client) insist(ctx context.Context, gateway int, raw []byte) (position uint64) {
 	since := new(record.Now())
 	c.waiting.Store(since, nil)
 	defer c.waiting.Delete(since)
 	for {
 		call := c.send(ctx, gateway, raw, sendWait)
 		if call.Found() || strings.Contains(call.Error, "nonce too low") && call.Refused() || !pipe.Sleep(ctx, askAgain) {
-			return call.Found()
+			return positionOf(call)
 		}
 		gateway = c.any()
 	}

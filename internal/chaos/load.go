@@ -121,7 +121,7 @@ func (l *load) setUp(ctx context.Context) error {
 		var sends errgroup.Group
 		for _, tx := range stage {
 			sends.Go(func() error {
-				if !l.insist(ctx, l.any(), l.sign(&tx)) {
+				if l.insist(ctx, l.any(), l.sign(&tx)) == 0 {
 					return errors.New("a transaction got no receipt")
 				}
 				return nil
@@ -218,7 +218,7 @@ func (l *load) offer() {
 			for gateway := 0; d.Index%10 == 0 && gateway < len(l.gateways); gateway++ {
 				l.clients.Go(func() { l.send(l.ctx, gateway, raw, sendWait) })
 			}
-			if l.insist(l.ctx, l.any(), raw) && d.Index%10 == 1 && pipe.Sleep(l.active, rand.N(2*time.Second)) {
+			if l.insist(l.ctx, l.any(), raw) > 0 && d.Index%10 == 1 && pipe.Sleep(l.active, rand.N(2*time.Second)) {
 				l.send(l.ctx, l.any(), raw, sendWait)
 			}
 		})

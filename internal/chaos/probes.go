@@ -80,7 +80,10 @@ func (l *load) startProbes() {
 		case 2:
 			tx = l.callKnot(a, pick(r, []string{"copy", "herald"}), b)
 		}
-		l.insist(l.ctx, l.any(), l.sign(tx))
+		// A read just before a fresh write tells a host's versions in memory apart.
+		if position := l.insist(l.ctx, l.any(), l.sign(tx)); position > 0 {
+			l.read(l.ctx, "eth_getStorageAt", a, digestSlot, verify.AtPosition(position-1))
+		}
 	})
 	l.every(101, 1.5, func(r *rand.Rand) { l.mintStorm(pick(r, l.knots), 10) })
 	l.every(102, 3, l.rivals)
