@@ -27,3 +27,7 @@ so while others wait at the gate such a transaction first waits for its predeces
 about 15,000; after it, no more. It was kept for the drain after a pause, which reaches 20,000 tx/s, but that was not measured without it.
 
 The figures for each event are in [docs/results.md](../docs/results.md).
+
+The baseline was not run through these events: it could not carry 5,000 tx/s without them.
+
+![p99 of the others, second by second](../docs/pictures/pause.svg)

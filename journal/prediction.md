@@ -24,7 +24,7 @@ reserves and its token balances were of different positions, and Uniswap's invar
 | newest witness of each key, reused for 8 ms (baseline) | 13% at 3,000 tx/s |
 | all keys at one position that moves every few ms, hot keys fetched ahead | 0.05% at 6,000 tx/s |
 | + a sender with work in flight reads its other keys later, but hot keys from the snapshot | 1.2% at 18,000 tx/s |
-| + if such a mixed view reverts, predict again at one position | see [results](../docs/results.md) |
+| + if such a mixed view reverts, predict again at one position | 0.05% at 10,000 tx/s, on one machine |
 
 The third row is worse in voids and was still needed. Reading hot keys at a later position means waiting for the pool's
 chain. Under load thousands of such reads waited inside the pool's host, and stopped it ([hot-chain.md](hot-chain.md)).
