@@ -140,9 +140,9 @@ func (c *client) demand(firstBlock uint64) {
 	})
 	each(len(c.wealthy), atOnce, func(i int) { c.insist("eth_getBalance", c.wealthy[i], "latest") })
 	end := c.insist("weft_position").Result
-	for time.Now().Before(c.deadline) {
+	for { // at least once: a long record's receipts may have used up the patience
 		digests := decode[[]digest](c.insist("weft_digests", end).Result)
-		if !slices.ContainsFunc(digests, func(d digest) bool { return d.Error != "" }) {
+		if !slices.ContainsFunc(digests, func(d digest) bool { return d.Error != "" }) || time.Now().After(c.deadline) {
 			return
 		}
 		time.Sleep(time.Second)
