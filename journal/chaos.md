@@ -83,6 +83,13 @@ a kill at the right moment, so it gets eight rounds. Looking for the reasons sho
 time to be asked, and the script was lengthened. Later "a read sees the next position" escaped a run: it shows only if the
 next entry writes the key and is still in memory, which the readers left to chance. Now a probe asks for just that.
 
+## After the lead came to run entries alone
+
+| Seeds | Commit | Result | Faults | Voids | Leases | Leader changes |
+|---|---|---|---|---|---|---|
+| 401 to 460 | `a017dcf` | all passed | 543 | 21,582 | 4,222 | 98 |
+| 461 to 600 | `bad56da` | all passed | 1,321 | 42,401 | 7,967 | 252 |
+
 ## Not done
 
 These runs were all on one machine. `weft chaos record` and `check` were tried only against a dev network, with faults from

@@ -6,7 +6,7 @@ key's unfinished work from the dry runs' cost. All runs are `hot-pool` on real U
 | Budget for a key | What happened |
 |---|---|
 | fixed, 40 ms shared by the gateways (baseline) | On separate machines the way to the hosts and back is longer than that, so by our sums the pool would idle. |
-| follows the delay, as a TCP window does (`e147940`) | Collapsed to its floor: the pool ran at about 2,000 swaps a second. The delay that it saw was mostly not its own queue, so shrinking never cured it. |
+| follows the delay, as a TCP window does (`e147940`) | The pool ran at about 2,000 swaps a second, which is what its floor allows; we did not watch the budget itself. The delay that it saw was mostly not its own queue, so shrinking never cured it. |
 | five trips to the sequencer and 25 ms | The round trip grows under load, and so the budget, and so the queue: a second of work in the log, and a storm of recomputation. |
 | the same, capped, and also closed while the key's oldest work is older than that | Kept. The age needs no model of the hosts' speed. |
 

@@ -24,7 +24,7 @@ inputs**: it was ready and not running, once for 200 ms with the process at one 
   gateway's snapshot) and at the lock (the chain spins for it, and wakes other threads once in eight links).
 - **The interpreter.** Timed in place, a swap took 115 to 300 µs on those machines, against a budget of 100. No scheduling
   cures that. [Straight-line programs](straight-line-programs.md) did: 18,000 tx/s went from collapse to p99 about 90 ms.
-  Recording them in line then showed as a third of the EVM's time in the first two seconds, so it moved to a goroutine of its own.
+  Recording them in line then showed as a quarter of the EVM's time in the first two seconds, so it moved to a goroutine of its own.
 
 ## Kept from the wrong guesses
 
