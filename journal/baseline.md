@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `754e492` is the first complete version: every role, all of issue 2's workloads, every answer checked. Later
+Commit `754e492` is the first complete version: every role, all three workloads, every answer checked. Later
 figures are compared with it.
 
 | Where | Workload | Offered, tx/s | Result |

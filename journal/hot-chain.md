@@ -48,6 +48,6 @@ calls to the pool (`sync`), 1% of the traffic. The chain runs in the fee contrac
 swaps that share the fee. A direct call does not touch it, so the chain goes to the pool's group and back: two hops, some 10 ms
 here, up to a hundred times a second. That is a diagnosis from a model, not yet a measured cause.
 
-The cure is plain and the brief forbids it: let the chain's lead run such an entry although it hosts none of its contracts. It has
+The cure is plain and the design rules it out: let the chain's lead run such an entry although it hosts none of its contracts. It has
 every input, and it would cost microseconds. We think the rule "a group executes only the entries that touch its contracts"
 should allow that. Admitting such entries in convoys would stay within the rule, at the price of their own latency; it is not built.

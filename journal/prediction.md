@@ -10,7 +10,7 @@ repeated until no guess was wrong. That is usually one round trip and two runs.
 
 Running the dry run at a host was **not built**. A swap spans four groups, so that host would still fetch from three, and
 it would put two more EVM runs for each swap on the machines that carry the pool's chain. That is an argument and not a
-measurement; issue 4 asked for both.
+measurement.
 
 ## The first bottleneck: torn reads
 
