@@ -82,16 +82,9 @@ func listMoves(ctx context.Context, w io.Writer, n *network.Network) error {
 		fmt.Fprintf(w, "%v went to group %d at position %d\n", p.Range, p.Group, p.Since)
 	}
 	for _, move := range moves {
-		fmt.Fprintf(w, "%v to group %d: %s\n", move.Range, move.To, describeMove(&move))
+		fmt.Fprintf(w, "%v to group %d: %s\n", move.Range, move.To, mover.Describe(&move))
 	}
 	return err
-}
-
-func describeMove(move *protocol.MoveState) string {
-	verb := map[protocol.MovePhase]string{
-		protocol.Copying: "copying from", protocol.Dropping: "switched; dropping from", protocol.Cancelling: "cancelled; dropping from",
-	}[move.Phase]
-	return fmt.Sprintf("%s group %d (%d of %d), %d keys so far", verb, move.Groups[move.Scanned], move.Scanned+1, len(move.Groups), move.Keys)
 }
 
 // watchMove prints the move's progress every second until it has ended.
@@ -104,7 +97,7 @@ func watchMove(ctx context.Context, w io.Writer, n *network.Network, request *pr
 		if move == nil {
 			break
 		}
-		switch now := describeMove(move); {
+		switch now := mover.Describe(move); {
 		case now != shown && time.Since(printed) >= time.Second:
 			fmt.Fprintln(w, now)
 			printed, shown = time.Now(), now

@@ -17,10 +17,12 @@ import (
 	"weft.dev/weft/internal/console"
 	"weft.dev/weft/internal/demo"
 	"weft.dev/weft/internal/devnet/devtest"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
 	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/protocol"
 )
 
 type browser struct {
@@ -132,6 +134,9 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Groups: 400})
 	for _, n := range c.File.Nodes {
 		c.Start(n.Name, func(ctx context.Context, env *node.Env) error {
+			protocol.Moves.Handle(env.Server, func(context.Context, *protocol.MovesRequest) (*protocol.MovesReply, error) {
+				return &protocol.MovesReply{Moves: []protocol.MoveState{{To: 9, Phase: protocol.Copying, Groups: []entry.Group{6}}}}, nil
+			})
 			if env.SetReady(); n.Group == 321 {
 				env.SetNotReady("copying from a peer")
 				env.SetProgress(0.42)
@@ -146,6 +151,7 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 	b.do(chromedp.Navigate(server.URL))
 	b.until("document.querySelectorAll('.cell.ok').length === 399")
 	b.until("document.getElementById('map').offsetHeight < 600 && [...document.querySelectorAll('.cell')].every(cell => cell.scrollWidth <= cell.clientWidth)")
+	b.sees("#moves", "group 9", "copying from group 6")
 	b.sees("#rebuilds", "host-321-0", "42%", "copying from a peer")
 	b.until("document.querySelector('.cell.down').click() ?? true")
 	b.sees("#lookup", "Group 321", "rebuilding")

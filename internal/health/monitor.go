@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/mover"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/wire"
@@ -54,12 +55,23 @@ func (m *Monitor) Look() *Report {
 	m.askedAt = time.Now()
 	s := m.survey()
 	m.report = s.report()
+	m.report.Moves = m.moves()
 	m.report.UnixMs = m.askedAt.UnixMilli()
 	if age < stale {
 		m.report.Latency = latency(m.last, s)
 	}
 	m.last = s
 	return m.report
+}
+
+func (m *Monitor) moves() (moves []Move) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
+	defer cancel()
+	states, _ := m.network.Moves(ctx) // the report will say if no sequencer leads
+	for i := range states {
+		moves = append(moves, Move{states[i].Range.String(), states[i].To, mover.Describe(&states[i])})
+	}
+	return moves
 }
 
 func (m *Monitor) survey() *survey {

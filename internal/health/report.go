@@ -40,9 +40,17 @@ type Report struct {
 	Problems  []Problem  `json:"problems"` // the worst first
 	Nodes     []Node     `json:"nodes"`    // all but the hosts
 	Groups    []Group    `json:"groups"`
+	Moves     []Move     `json:"moves"` // under way
 	Contracts []Heat     `json:"contracts"`
 	Keys      []Heat     `json:"keys"`
 	Latest    []Sighting `json:"latest"`
+}
+
+// A Move is a range of addresses on its way to another group.
+type Move struct {
+	Range string      `json:"range"`
+	To    entry.Group `json:"to"`
+	Doing string      `json:"doing"`
 }
 
 // A Latency is the time from a send to its receipt, as the gateways see it.

@@ -17,6 +17,7 @@ function showReport(report) {
   showMap(report.groups);
   showWaiting(report);
   showRebuilds([...report.nodes, ...report.groups.flatMap(g => g.hosts)]);
+  showMoves(report.moves ?? []);
   fill('nodes', report.nodes.map(n => pill(n.state, n.name + (n.name === report.leader ? ' · leads' : ''), n.why ?? n.state)));
   showHeats('contracts', report.contracts ?? []);
   showHeats('keys', report.keys ?? []);
@@ -86,6 +87,11 @@ function showRebuilds(nodes) {
   const rebuilding = nodes.filter(n => n.state === 'rebuilding');
   fill('rebuilds', rebuilding.length > 0 && el('h2.later', {}, 'Rebuilds'), rebuilding.flatMap(n =>
     [row(n.name, bar(n.progress, n.state), el('span.count', {}, `${Math.floor(100 * n.progress)}%`)), note(n.why)]));
+}
+
+function showMoves(moves) {
+  fill('moves', moves.length > 0 && el('h2.later', {}, 'Moves'), moves.flatMap(m =>
+    [row(el('span.mono', {title: m.range}, `${m.range.slice(0, 12)}…`), 'to', groupTag(m.to)), note(m.doing)]));
 }
 
 function showHeats(id, heats) {
