@@ -65,9 +65,17 @@ func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *ent
 	if s.gaveUp {
 		return nil
 	}
-	x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
-	o.Digest = xxhash.Sum64(x.encoded)
+	o.Digest = x.digest(*o)
 	return o
+}
+
+// Intact reports whether o is whole, and still what its Digest was computed from.
+func (x *Executor) Intact(o *entry.Outcome) bool { return x.digest(*o) == o.Digest }
+
+func (x *Executor) digest(o entry.Outcome) uint64 {
+	o.Digest = 0
+	x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
+	return xxhash.Sum64(x.encoded)
 }
 
 // A state lets the EVM see the claimed keys and nothing else.

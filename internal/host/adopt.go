@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/execute"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/schedule"
 )
@@ -23,7 +24,7 @@ func (e *engine) adopts(en *entry.Entry) bool {
 }
 
 // adopt finishes a held task with its lead's outcome. If that is not to be had,
-// the task runs here after all: nothing depends on the lead but speed.
+// or is damaged, the task runs here after all: nothing depends on the lead but speed.
 func (e *engine) adopt(t *schedule.Task) {
 	lead := t.Entry.Groups[0]
 	hosts := e.env.Network.Hosts(lead)
@@ -31,7 +32,7 @@ func (e *engine) adopt(t *schedule.Task) {
 		hosts = slices.Concat(own[:1], hosts) // spare the lead: this group is getting it anyway
 	}
 	e.awaitGroup(lead, hosts, &protocol.AwaitRequest{Position: t.Entry.Position, Whole: true}, func(outcome *entry.Outcome) {
-		if outcome == nil {
+		if outcome == nil || !e.intact(outcome) {
 			e.change(func() { e.graph.Start(t) })
 			return
 		}
@@ -46,4 +47,10 @@ func (e *engine) adopt(t *schedule.Task) {
 		}
 		e.unstored.raise()
 	})
+}
+
+func (e *engine) intact(outcome *entry.Outcome) bool {
+	x := e.executors.Get().(*execute.Executor)
+	defer e.executors.Put(x)
+	return x.Intact(outcome)
 }
