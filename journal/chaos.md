@@ -90,6 +90,8 @@ next entry writes the key and is still in memory, which the readers left to chan
 | 401 to 460 | `a017dcf` | all passed | 543 | 21,582 | 4,222 | 98 |
 | 461 to 600 | `bad56da` | all passed | 1,321 | 42,401 | 7,967 | 252 |
 
+Seeds 601 to 640 then passed at `c28ae5c`.
+
 ## Not done
 
 These runs were all on one machine. `weft chaos record` and `check` were tried only against a dev network, with faults from
