@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/bench"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/devnet"
+	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/verify"
 	"weft.dev/weft/internal/workload"
@@ -39,7 +40,8 @@ func benchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Load any Ethereum JSON-RPC endpoint, time it, and check every answer",
 		Example: `  weft bench --workload hot-pool --rate 5000 --duration 30s
-  weft bench --dir D --workload hot-pool --duration 30s --split pool --event pause --at 5s --for 10s`,
+  weft bench --dir D --workload hot-pool --duration 30s --split pool --event pause --at 5s --for 10s
+  weft bench --dir D --workload hot-pool --duration 30s --split pool --event wipe --target host --for 1s --watch host`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
 	}
@@ -61,6 +63,7 @@ func benchCommand() *cobra.Command {
 	f.StringVar(&b.Split, "split", "", "split the waits by touching a group: cold, busiest, token, fee, pool or a number; or pool-only, the contract")
 	f.StringVar(&b.event, "event", "", "pause, kill, wipe or slow the split's group, or --target, on the dev network in --dir")
 	f.StringVar(&b.target, "target", "", "what --event hits instead: host (one of the split's group), leader, all, or a node's name")
+	f.StringVar(&b.Watch.Host, "watch", "", "question this host directly, check its answers and time its rebuild: a name, or host as for --target")
 	f.StringVar(&b.faultCommand, "fault-cmd", "", "a shell command to run as the event; $WEFT_GROUP is the split's group")
 	f.StringVar(&b.healCommand, "heal-cmd", "", "a shell command that ends the event")
 	f.StringVar(&load.Attack.Kind, "attack", "", "extra traffic at the hot pool as the event: "+strings.Join(workload.AttackKinds(), ", "))
@@ -95,6 +98,17 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	b.Progress = text
 	if err := b.complete(); err != nil {
 		return err
+	}
+	if b.Watch.Host != "" {
+		if b.path() == "" {
+			return errors.New("--watch needs --dir or --cluster")
+		}
+		net, err := node.Dial(b.path())
+		if err != nil {
+			return err
+		}
+		defer net.Close()
+		b.Watch.Network = net
 	}
 	report, err := bench.Run(cmd.Context(), b.Config)
 	if report == nil {

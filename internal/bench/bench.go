@@ -38,6 +38,7 @@ type Config struct {
 
 	Split string // cold, busiest, token, fee, pool, SplitPoolOnly or a group's number; empty for none
 	Event Event
+	Watch Watch
 
 	CheckLive   bool // replay during the load, which takes a core
 	StateChecks int  // at most about this many values are read back
@@ -110,6 +111,10 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	err = b.check(ctx, replay, report)
 	report.measure(replay.courier.records, b.Event.At+b.Event.For)
 	report.Mismatches = b.found
+	if report.Watched != nil {
+		report.Mismatches.Add(report.Watched.Mismatches)
+		err = errors.Join(err, report.Watched.Err())
+	}
 	return report, err
 }
 
@@ -124,6 +129,12 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	pipe.Sleep(ctx, time.Until(b.StartAt.Add(-time.Second)))
 	before := scrapeAll(ctx, b.Nodes)
+
+	watching, err := b.watch(ctx, by)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { report.Watched = watching() }()
 
 	expected := plan.Rate*plan.Duration.Seconds() + plan.Attack.Rate*plan.Attack.For.Seconds()
 	tasks, taskCtx := errgroup.WithContext(ctx)

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/bench/pipe"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/launch"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/probe"
 )
 
 // Event is something that happens to the network during the load.
@@ -35,6 +38,29 @@ func (b *bench) stage(ctx context.Context, start time.Time, by *split) error {
 	b.sayf("the event begins")
 	defer b.sayf("the event is over")
 	return b.Event.Fault(context.WithoutCancel(ctx), group, lasting.Done())
+}
+
+// Watch names a host to question directly during the load, whoever wipes or replaces it meanwhile.
+type Watch struct {
+	Host    string // a name, OneHost, or empty for none
+	Network *network.Network
+}
+
+// watch starts the probe, if there is to be one, and returns what ends it.
+func (b *bench) watch(ctx context.Context, by *split) (stop func() *probe.Report, err error) {
+	host := b.Watch.Host
+	if host == "" {
+		return func() *probe.Report { return nil }, nil
+	}
+	if host == OneHost {
+		if by == nil || len(b.Watch.Network.Hosts(entry.Group(by.group))) == 0 {
+			return nil, errors.New("say which group's host to watch with --split")
+		}
+		host = b.Watch.Network.Hosts(entry.Group(by.group))[0].Name
+	}
+	p, err := probe.Start(ctx, b.Watch.Network, host)
+	b.sayf("watching %s", host)
+	return func() *probe.Report { return p.Stop(ctx, b.Patience) }, err
 }
 
 // ShellFault runs one shell command to break and another to mend, with the group in $WEFT_GROUP.

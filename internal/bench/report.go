@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"weft.dev/weft/internal/probe"
 	"weft.dev/weft/internal/verify"
 	"weft.dev/weft/internal/workload"
 )
@@ -36,6 +37,8 @@ type Report struct {
 	Resends    int            `json:"resends"`
 	Errors     map[string]int `json:"errors,omitempty"`
 	Usage      []Usage        `json:"usage,omitempty"`
+
+	Watched *probe.Report `json:"watched,omitempty"`
 
 	Checked    Checked           `json:"checked"`
 	Mismatches verify.Mismatches `json:"mismatches"`
@@ -174,6 +177,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, reason := range slices.Sorted(maps.Keys(r.Errors)) {
 		line("error", "%d times: %s", r.Errors[reason], reason)
+	}
+	if r.Watched != nil {
+		r.Watched.Print(w)
 	}
 	c := r.Checked
 	line("checked", "%d receipts, %d of %d values, %d hosts' digests", c.Receipts, c.Values, c.OfValues, c.Digests)

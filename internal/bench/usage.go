@@ -4,16 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/scrape"
 )
 
 // Usage is what the nodes of one role spent during the load, by their own metrics.
@@ -29,21 +27,13 @@ type Usage struct {
 	Counters map[string]float64 `json:"counters"`
 }
 
-const (
-	cpuMetric, memoryMetric = "process_cpu_seconds_total", "process_resident_memory_bytes"
-	startMetric, sentMetric = "process_start_time_seconds", "weft_wire_sent_bytes_total"
-)
-
-// metrics is one node's counters and gauges, each summed over its labels. It is nil for a node that did not answer.
-type metrics map[string]float64
-
-func scrapeAll(ctx context.Context, nodes []cluster.Node) []metrics {
-	all := make([]metrics, len(nodes))
+func scrapeAll(ctx context.Context, nodes []cluster.Node) []scrape.Metrics {
+	all := make([]scrape.Metrics, len(nodes))
 	var scrapes errgroup.Group
 	scrapes.SetLimit(64)
 	for i, node := range nodes {
 		scrapes.Go(func() error {
-			all[i] = scrape(ctx, node)
+			all[i] = scrape.Node(ctx, node)
 			return nil
 		})
 	}
@@ -51,46 +41,19 @@ func scrapeAll(ctx context.Context, nodes []cluster.Node) []metrics {
 	return all
 }
 
-func scrape(ctx context.Context, node cluster.Node) metrics {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Ops+"/metrics", nil)
-	if err != nil {
-		return nil
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil {
-		return nil
-	}
-	m := metrics{}
-	for name, family := range families {
-		for _, metric := range family.Metric {
-			m[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-		}
-	}
-	return m
-}
-
-func usageByRole(nodes []cluster.Node, before, after []metrics, txs int, elapsed time.Duration) (usages []Usage) {
+func usageByRole(nodes []cluster.Node, before, after []scrape.Metrics, txs int, elapsed time.Duration) (usages []Usage) {
 	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host} {
 		u := Usage{Role: role, Counters: map[string]float64{}}
 		for i, node := range nodes {
-			if node.Role != role || before[i] == nil || after[i] == nil || after[i][startMetric] != before[i][startMetric] {
+			if node.Role != role || before[i] == nil || after[i] == nil || after[i][scrape.Started] != before[i][scrape.Started] {
 				continue
 			}
 			grown := func(name string) float64 { return after[i][name] - before[i][name] }
 			u.Nodes++
-			u.CPUMicrosPerTx += grown(cpuMetric) * 1e6 / float64(txs)
-			u.SentBytesPerTx += grown(sentMetric) / float64(txs)
-			u.BusiestCores = max(u.BusiestCores, grown(cpuMetric)/elapsed.Seconds())
-			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][memoryMetric]/(1<<20))
+			u.CPUMicrosPerTx += grown(scrape.CPU) * 1e6 / float64(txs)
+			u.SentBytesPerTx += grown(scrape.Sent) / float64(txs)
+			u.BusiestCores = max(u.BusiestCores, grown(scrape.CPU)/elapsed.Seconds())
+			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][scrape.Memory]/(1<<20))
 			for name := range after[i] {
 				if strings.HasPrefix(name, "weft_") && strings.HasSuffix(name, "_total") {
 					u.Counters[name] += grown(name)

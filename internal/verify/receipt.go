@@ -57,6 +57,11 @@ func (m *Mismatches) Addf(format string, args ...any) {
 	}
 }
 
+// Add notes the differences that another check found.
+func (m *Mismatches) Add(other Mismatches) {
+	m.Count, m.First = m.Count+other.Count, append(m.First, other.First...)
+}
+
 // Err is nil if no difference was found.
 func (m *Mismatches) Err() error {
 	if m.Count == 0 {
