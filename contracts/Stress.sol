@@ -25,13 +25,31 @@ contract Vandal {
 contract Ballast {
     constructor() {
         assembly {
-            let word := address()
-            for { let at := 0 } lt(at, 24576) { at := add(at, 32) } {
-                mstore(at, word)
-                // A hash would take most of the transaction's time. This is as good to a compressor.
-                word := mul(xor(word, shr(128, word)), 0x9e3779b97f4a7c15f39cc0605cedc8341082276bf3a27251f86c6a11d0c18e95)
+            // A hash for each word would take most of the transaction's time. Powers are as good to a compressor.
+            mstore(0, address())
+            let factor := or(keccak256(0, 32), 3)
+            let word := factor
+            // From the end, so that memory grows once.
+            for { let at := 24576 } at { at := sub(at, 256) } {
+                word := mul(word, factor)
+                mstore(sub(at, 32), word)
+                word := mul(word, factor)
+                mstore(sub(at, 64), word)
+                word := mul(word, factor)
+                mstore(sub(at, 96), word)
+                word := mul(word, factor)
+                mstore(sub(at, 128), word)
+                word := mul(word, factor)
+                mstore(sub(at, 160), word)
+                word := mul(word, factor)
+                mstore(sub(at, 192), word)
+                word := mul(word, factor)
+                mstore(sub(at, 224), word)
+                word := mul(word, factor)
+                mstore(sub(at, 256), word)
             }
-            return(0, 24576) // starts with the zeros of an address, so with STOP
+            mstore8(0, 0) // STOP
+            return(0, 24576)
         }
     }
 }

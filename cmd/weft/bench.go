@@ -188,7 +188,7 @@ func (b *benchFlags) completeFrom(file *cluster.File) error {
 	}
 	b.Load.Fill = func(address common.Address) bool { return int(placement.ByHash(address, file.Groups)) == b.fillGroup }
 	b.Load.Duration = time.Duration(b.fillGB * 1e9 / workload.FillBytesPerTx / b.Load.Rate * float64(time.Second))
-	b.Window, b.StateChecks = cmp.Or(b.Window, 64), min(b.StateChecks, 10_000)
+	b.Window, b.StateChecks = cmp.Or(b.Window, 128), min(b.StateChecks, 10_000)
 	return nil
 }
 

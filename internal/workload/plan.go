@@ -94,9 +94,10 @@ type Plan struct {
 	uniswap   *uniswap  // nil for lean pools
 	poolOf    map[[2]int]int
 
-	router, lens, arbitrageur, vandal, filler common.Address
-	mint, orderBook, factory, dispatcher      common.Address
-	wallets, proxies                          []common.Address
+	router, lens, arbitrageur, vandal    common.Address
+	mint, orderBook, factory, dispatcher common.Address
+	fillSenders                          []int // indexes into Accounts
+	wallets, proxies, fillers            []common.Address
 }
 
 // Treasury returns the account that pays for a seed's load. It is cheaper to get than the Plan.
@@ -274,7 +275,7 @@ func (p *Plan) deployOthers() {
 			p.proxies = append(p.proxies, p.deploy(proxy.Deploy(p.Apps[0], owner.Address)))
 		}
 	case "fill":
-		p.deployFiller()
+		p.deployFillers()
 	}
 }
 

@@ -125,7 +125,7 @@ func TestFillPutsNoiseOnlyWhereItMay(t *testing.T) {
 		}
 		added[address] = oracle.StateDB().GetCode(address)
 	}
-	delete(added, plan.filler)
+	delete(added, plan.fillers[0])
 	code := slices.Concat(slices.Collect(maps.Values(added))...)
 	var packed bytes.Buffer
 	packer, _ := flate.NewWriter(&packed, flate.BestCompression)
