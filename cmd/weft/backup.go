@@ -47,9 +47,6 @@ func backupCommand() *cobra.Command {
 				}
 				schedule.Groups = append(schedule.Groups, entry.Group(g))
 			}
-			for g := 0; len(groups) == 0 && g < net.Groups(); g++ {
-				schedule.Groups = append(schedule.Groups, entry.Group(g))
-			}
 			if err = b.Keep(cmd.Context(), net, schedule); schedule.Every > 0 && errors.Is(err, context.Canceled) {
 				return nil
 			}
@@ -58,7 +55,7 @@ func backupCommand() *cobra.Command {
 	}
 	clusterFlag(cmd, &clusterFile)
 	requiredFlag(cmd, &dir, "to", "the backup's folder")
-	cmd.Flags().UintSliceVar(&groups, "group", nil, "the groups to take snapshots of (default all)")
+	cmd.Flags().UintSliceVar(&groups, "group", nil, "the groups to take snapshots of (default all, and those that are added later)")
 	cmd.Flags().DurationVar(&schedule.Every, "every", 0, "keep archiving the log, and take snapshots this often")
 	return cmd
 }

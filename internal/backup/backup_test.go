@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/backup"
+	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/host/hosttest"
@@ -49,29 +50,37 @@ func keep(t *testing.T, r *hosttest.Rig, b *backup.Backup, series string, every 
 	})
 }
 
-// loseGroup takes all of group 0's disks, lets the retention pass, and starts its hosts again.
-func loseGroup(r *hosttest.Rig) {
-	for _, name := range replicas {
+func hostsOf(r *hosttest.Rig, g entry.Group) (names []string) {
+	for _, m := range r.Operator.Hosts(g) {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// loseGroup takes all of a group's disks, lets the retention pass, and starts its hosts again.
+func loseGroup(r *hosttest.Rig, g entry.Group) {
+	for _, name := range hostsOf(r, g) {
 		r.Stop(name)
 		r.SetFS(name, vfs.NewCrashableMem())
 	}
 	r.Outlast()
-	for _, name := range replicas {
+	for _, name := range hostsOf(r, g) {
 		r.StartHost(name)
 	}
-	for _, name := range replicas {
+	for _, name := range hostsOf(r, g) {
 		r.Until(name+" says that it is down", func() bool { return strings.HasPrefix(r.Env(name).NotReady(), "down") })
 	}
 }
 
-func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
+func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup, g entry.Group) {
 	t.Helper()
-	r.Stop(replicas[0])
-	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[0]), nodetest.Dir); err != nil {
+	first := hostsOf(r, g)[0]
+	r.Stop(first)
+	if _, err := b.Restore(t.Context(), g, r.FS(first), nodetest.Dir); err != nil {
 		t.Fatal(err)
 	}
-	r.SetFS(replicas[0], r.CopyDisk(replicas[0]))
-	r.StartHost(replicas[0])
+	r.SetFS(first, r.CopyDisk(first))
+	r.StartHost(first)
 	r.Run(100)
 	r.Check()
 }
@@ -85,9 +94,63 @@ func TestAGroupComesBackWithNothingLost(t *testing.T) {
 			r.Pruned(0, 0)
 			keep(t, r, b, "series-1", every)
 			r.Pruned(0, r.Last()+100) // so only the archive has what followed the first snapshot
-			loseGroup(r)
-			restore(t, r, b)
+			loseGroup(r, 0)
+			restore(t, r, b, 0)
 		})
+	}
+}
+
+func TestAGroupComesBackAcrossMoves(t *testing.T) {
+	type move struct {
+		counter int
+		to      entry.Group
+	}
+	for name, c := range map[string]struct {
+		moves []move
+		lost  entry.Group
+	}{
+		"in":                          {[]move{{1, 0}}, 0},
+		"out":                         {[]move{{0, 1}}, 0},
+		"out and back":                {[]move{{0, 1}, {0, 0}}, 0},
+		"to a group with no snapshot": {[]move{{0, 2}}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.NewWithEmpty(t, 2, 1, retentionSeconds)
+			b := newBackup(t, r)
+			r.Run(100)
+			keep(t, r, b, "series-1", time.Hour)
+			before := r.Last()
+			for _, m := range c.moves {
+				r.Move(m.counter, m.to)
+				r.Run(100)
+			}
+			r.Outlast() // so only the archive has the moves
+			r.Pruned(c.lost, before)
+			loseGroup(r, c.lost)
+			restore(t, r, b, c.lost)
+			if c.moves[len(c.moves)-1].to == c.lost {
+				return
+			}
+			scan, err := protocol.Scan.Call(t.Context(), r.Operator.Hosts(c.lost)[0].Peer, &protocol.ScanRequest{At: r.Last()})
+			if err != nil || slices.ContainsFunc(scan.Keys, func(k entry.Key) bool { return k.Address == r.Counters[0].Address }) {
+				t.Errorf("what was moved out is back: %v, %v", scan, err)
+			}
+		})
+	}
+}
+
+func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
+	r := hosttest.NewWithEmpty(t, 2, 1, 600)
+	r.Move(0, 2)
+	old := r.Dial(certs.Operator)
+	old.SetNodes(slices.DeleteFunc(slices.Clone(r.File.Nodes), func(n cluster.Node) bool { return n.Group == 2 }))
+	b := newBackup(t, r)
+	if err := b.Keep(t.Context(), old, backup.Schedule{}); err != nil {
+		t.Fatal(err)
+	}
+	names, _ := b.FS.List(b.Dir + "/series-1")
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-2-") }) {
+		t.Errorf("the backup has only %v", names)
 	}
 }
 
@@ -105,8 +168,8 @@ func TestAGapStartsANewSeries(t *testing.T) {
 		_, err := b.FS.Stat(b.Dir + "/series-1")
 		return err != nil
 	})
-	loseGroup(r)
-	restore(t, r, b)
+	loseGroup(r, 0)
+	restore(t, r, b, 0)
 }
 
 // damageChunks makes a node's snapshots look as if its disk had flipped a bit in every table.

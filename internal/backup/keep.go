@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,9 +39,12 @@ type Backup struct {
 	Log     *slog.Logger
 }
 
+// beganEmpty reports whether a group was added after the genesis. Until its first snapshot, the log alone restores it.
+func (b *Backup) beganEmpty(g entry.Group) bool { return int(g) >= b.Cluster.Groups }
+
 // A Schedule says what Keep does.
 type Schedule struct {
-	Groups []entry.Group
+	Groups []entry.Group // nil for all that there are at each round
 	// Every is the time between snapshots. With 0, Keep takes one of each group and returns.
 	Every time.Duration
 }
@@ -174,8 +178,13 @@ func (k *keeper) publish() error {
 func (k *keeper) rounds(ctx context.Context) error {
 	for {
 		next := time.After(k.Every)
+		groups, err := k.groups(ctx)
 		var failures []error
-		for _, g := range k.Groups {
+		if err != nil {
+			k.Log.Error("can't tell whether groups have been added", "error", err)
+			failures = append(failures, err)
+		}
+		for _, g := range groups {
 			if err := k.snapshot(ctx, g); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
@@ -185,7 +194,7 @@ func (k *keeper) rounds(ctx context.Context) error {
 		}
 		if err := k.reachHead(ctx); err != nil {
 			failures = append(failures, err)
-		} else if err := k.tidy(); err != nil {
+		} else if err := k.tidy(groups); err != nil {
 			return err
 		}
 		if k.Every == 0 {
@@ -202,6 +211,19 @@ func (k *keeper) rounds(ctx context.Context) error {
 	}
 }
 
+// groups returns those to take snapshots of. With an error, they are the ones known so far.
+func (k *keeper) groups(ctx context.Context) (groups []entry.Group, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err = k.net.UpdateNodes(ctx); k.Groups != nil {
+		return k.Groups, err
+	}
+	for g := range entry.Group(k.net.Groups()) {
+		groups = append(groups, g)
+	}
+	return groups, err
+}
+
 // reachHead waits until the archive has all that is saved now.
 func (k *keeper) reachHead(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, patience)
@@ -215,7 +237,7 @@ func (k *keeper) reachHead(ctx context.Context) error {
 }
 
 // tidy drops the log that no snapshot needs, and older series that this one replaces.
-func (k *keeper) tidy() error {
+func (k *keeper) tidy(groups []entry.Group) error {
 	older, err := k.root.numbers(seriesPrefix)
 	if err != nil {
 		return err
@@ -229,7 +251,9 @@ func (k *keeper) tidy() error {
 		if from[g] = entry.Position(p); ok {
 			continue
 		}
-		from[g] = entry.Forever
+		if !k.beganEmpty(g) || !slices.Contains(groups, g) || !k.continues(g, 0) {
+			from[g] = entry.Forever
+		}
 		for _, n := range older[1:] {
 			_, had, err := k.root.numbered(seriesPrefix, n).newest(groupPrefix(g))
 			replaced = replaced && !had && err == nil

@@ -73,29 +73,48 @@ func (b *Backup) takeOut(g entry.Group, state, log folder) error {
 	if err != nil {
 		return err
 	}
+	var logs []folder
 	for _, n := range all {
 		series := root.numbered(seriesPrefix, n)
 		position, hasState, err := series.newest(groupPrefix(g))
 		if err != nil {
 			return err
 		}
-		if _, hasLog, _ := series.newest(logPrefix); !hasState || !hasLog {
+		if _, hasLog, _ := series.newest(logPrefix); !hasLog {
+			continue
+		}
+		if logs = append(logs, series); !hasState {
 			continue
 		}
 		b.Log.Info("copying the snapshot", "group", g, "position", position)
 		if err := series.numbered(groupPrefix(g), position).copyTo(state); err != nil {
 			return err
 		}
-		// A running backup replaces the log every few seconds. Links hold its files for the slow copy.
-		held := series.in(fmt.Sprintf("held-for-group-%d", g))
-		defer held.remove()
-		seq, _, _ := series.newest(logPrefix)
-		if published := series.numbered(logPrefix, seq); published.copyTo(held) != nil {
-			return published.copyTo(log) // the backup may be read-only
-		}
-		return held.copyTo(log)
+		return takeOutLog(g, series, log)
 	}
-	return fmt.Errorf("%s has no snapshot of group %d", b.Dir, g)
+	if !b.beganEmpty(g) || len(logs) == 0 {
+		return fmt.Errorf("%s has no snapshot of group %d", b.Dir, g)
+	}
+	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
+	if err := state.remove(); err != nil {
+		return err
+	}
+	s, err := store.Open(state.fs, state.path, store.Options{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close(), takeOutLog(g, logs[0], log))
+}
+
+func takeOutLog(g entry.Group, series, log folder) error {
+	// A running backup replaces the log every few seconds. Links hold its files for the slow copy.
+	held := series.in(fmt.Sprintf("held-for-group-%d", g))
+	defer held.remove()
+	seq, _, _ := series.newest(logPrefix)
+	if published := series.numbered(logPrefix, seq); published.copyTo(held) != nil {
+		return published.copyTo(log) // the backup may be read-only
+	}
+	return held.copyTo(log)
 }
 
 // A replayer runs a group's entries with nothing but the log, as a host does when every other is silent.

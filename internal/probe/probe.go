@@ -147,12 +147,8 @@ func (p *Probe) compareDigests(ctx context.Context) bool {
 
 // followRoster finds a host that is replaced at its new address.
 func (p *Probe) followRoster(ctx context.Context) {
-	for version := uint64(0); ctx.Err() == nil; time.Sleep(askEvery) {
-		roster, err := network.Ask(ctx, p.net.Relays(), protocol.WatchRoster, &protocol.Roster{Version: version}, peersPatience)
-		if err == nil && roster.Version > version {
-			version = roster.Version
-			p.net.SetNodes(roster.Nodes)
-		}
+	for ; ctx.Err() == nil; time.Sleep(10 * askEvery) {
+		_ = p.net.UpdateNodes(ctx) // the old list will do
 	}
 }
 

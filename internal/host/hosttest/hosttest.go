@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/mover"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
@@ -44,28 +45,34 @@ var counter = common.FromHex("5f546001015f5536600c57005b5f5f5f5f5f5f355af100")
 type Rig struct {
 	*nodetest.Cluster
 	Operator *network.Network
-	Counters []entry.Key // by group
+	Counters []entry.Key // by the group that has it at first
 
 	t    *testing.T
 	envs map[string]*node.Env
 	rest func()
 
 	mu      sync.Mutex
-	counted [][]entry.Position // by group: the receipts that its counter counts
+	counted [][]entry.Position // by counter: the receipts that it counts
 	answers []answer
 }
 
-// An answer is what a host said of its counter.
+// An answer is what a host said of a counter.
 type answer struct {
-	host *network.Member
+	host    *network.Member
+	counter int
 	entry.Witness
 }
 
 // New starts a network with three hosts in each group, and its load.
 func New(t *testing.T, groups, retentionSeconds int) *Rig {
+	return NewWithEmpty(t, groups, 0, retentionSeconds)
+}
+
+// NewWithEmpty is New with some more groups, which host nothing until it is moved there.
+func NewWithEmpty(t *testing.T, groups, empty, retentionSeconds int) *Rig {
 	t.Parallel()
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups, Replicas: 3})
-	c.File.RetentionSeconds = retentionSeconds
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3})
+	c.File.Groups, c.File.RetentionSeconds = groups, retentionSeconds
 	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, counted: make([][]entry.Position, groups)}
 	for n := byte(0); len(r.Counters) < groups; n++ {
 		if address := (common.Address{0xc0, n}); int(placement.ByHash(address, groups)) == len(r.Counters) {
@@ -139,20 +146,48 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 }
 
 func (r *Rig) question(ctx context.Context, m *network.Member) {
-	for k := r.Counters[m.Group]; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		hosted := r.countersOf(m.Group)
+		if len(hosted) == 0 {
+			continue
+		}
+		i := hosted[rand.IntN(len(hosted))]
+		k := r.Counters[i]
 		var heard []answer
 		if reply, err := protocol.Witness.Call(ctx, m.Peer, &protocol.WitnessRequest{Wants: []protocol.Want{{Key: k}}}); err == nil {
-			heard = append(heard, answer{m, reply.Witnesses[0]})
+			heard = append(heard, answer{m, i, reply.Witnesses[0]})
 		}
 		at := r.Last()
 		at -= min(at, rand.N[entry.Position](50))
 		if reply, err := protocol.Read.Call(ctx, m.Peer, &protocol.ReadRequest{At: at, Keys: []entry.Key{k}}); err == nil {
-			heard = append(heard, answer{m, entry.Witness{Value: reply.Values[0], AsOf: at}})
+			heard = append(heard, answer{m, i, entry.Witness{Value: reply.Values[0], AsOf: at}})
 		}
 		r.mu.Lock()
 		r.answers = append(r.answers, heard...)
 		r.mu.Unlock()
 	}
+}
+
+func (r *Rig) countersOf(g entry.Group) (hosted []int) {
+	for i, k := range r.Counters {
+		if r.Operator.Placement().GroupOf(k.Address) == g {
+			hosted = append(hosted, i)
+		}
+	}
+	return hosted
+}
+
+// Move gives a counter to a group, and waits until the move has ended.
+func (r *Rig) Move(counter int, to entry.Group) {
+	r.t.Helper()
+	one := entry.Range{First: r.Counters[counter].Address, Last: r.Counters[counter].Address}
+	if err := mover.Request(r.t.Context(), r.Operator, &protocol.MoveRequest{Range: one, To: to}); err != nil {
+		r.t.Fatal(err)
+	}
+	r.Until("the move has ended", func() bool {
+		move, err := mover.Find(r.t.Context(), r.Operator, one)
+		return move == nil && err == nil && r.Operator.Placement().GroupOf(one.First) == to
+	})
 }
 
 // Last returns the position of a recent receipt.
@@ -243,12 +278,18 @@ func (r *Rig) Check() {
 	for _, m := range r.Operator.WithRole(cluster.Host) {
 		var read *protocol.ReadReply
 		var digest *protocol.DigestReply
+		hosted, request := r.countersOf(m.Group), &protocol.ReadRequest{At: head.Position}
+		for _, i := range hosted {
+			request.Keys = append(request.Keys, r.Counters[i])
+		}
 		r.Until(m.Name+" has the whole log", func() bool {
-			read, _ = protocol.Read.Call(r.t.Context(), m.Peer, &protocol.ReadRequest{At: head.Position, Keys: r.Counters[m.Group : m.Group+1]})
+			read, _ = protocol.Read.Call(r.t.Context(), m.Peer, request)
 			digest, _ = protocol.Digest.Call(r.t.Context(), m.Peer, &protocol.DigestRequest{At: head.Position})
 			return read != nil && digest != nil
 		})
-		r.answers = append(r.answers, answer{m, entry.Witness{Value: read.Values[0], AsOf: head.Position}})
+		for j, i := range hosted {
+			r.answers = append(r.answers, answer{m, i, entry.Witness{Value: read.Values[j], AsOf: head.Position}})
+		}
 		if other, ok := digests[m.Group]; ok && other != digest.Digest {
 			r.t.Errorf("%s has another digest than its replicas", m.Name)
 		}
@@ -256,7 +297,7 @@ func (r *Rig) Check() {
 	}
 	for _, a := range r.answers {
 		var want int64
-		for _, p := range r.counted[a.host.Group] {
+		for _, p := range r.counted[a.counter] {
 			if p <= a.AsOf {
 				want++
 			}
