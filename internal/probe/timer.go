@@ -35,9 +35,10 @@ func (r Rebuild) String() string {
 // A timer follows the host's metrics. It goes by the probe's clock alone.
 type timer struct {
 	*Probe
-	began   time.Time
-	process float64 // its start time, as its name
-	open    bool    // the last Rebuild is of this process
+	began     time.Time
+	process   float64 // its start time, as its name
+	snapshots float64
+	open      bool // the last Rebuild is of this process
 }
 
 func (t *timer) look(ctx context.Context, s *subject) {
@@ -47,10 +48,12 @@ func (t *timer) look(ctx context.Context, s *subject) {
 	}
 	now, ready := time.Since(t.began).Seconds(), m["weft_node_ready"] == 1
 	restarted := m[scrape.Started] != t.process && (t.process != 0 || now > hostPatience.Seconds())
-	t.process, t.open = m[scrape.Started], t.open && !restarted
+	snapshots := m["weft_host_snapshots_copied_total"]
+	copied := t.process != 0 && snapshots > t.snapshots // a small state may be rebuilt between two looks
+	t.process, t.snapshots, t.open = m[scrape.Started], snapshots, t.open && !restarted
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.open && (restarted || !ready) {
+	if !t.open && (restarted || !ready || copied) {
 		t.report.Rebuilds, t.open = append(t.report.Rebuilds, Rebuild{At: now}), true
 	}
 	if !t.open {
@@ -58,8 +61,8 @@ func (t *timer) look(ctx context.Context, s *subject) {
 	}
 	r := &t.report.Rebuilds[len(t.report.Rebuilds)-1]
 	elapsed := max(now-r.At, askEvery.Seconds())
-	if n := m["weft_host_snapshots_copied_total"]; n > r.Snapshots {
-		r.Snapshots, r.Copied = n, elapsed
+	if snapshots > r.Snapshots {
+		r.Snapshots, r.Copied = snapshots, elapsed
 	}
 	r.Results, r.PeakMemoryMiB = m["weft_host_adopted_total"], max(r.PeakMemoryMiB, m[scrape.Memory]/(1<<20))
 	if ready && r.Ready == 0 {
