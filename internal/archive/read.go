@@ -19,7 +19,10 @@ func EntrySize(e *entry.Entry) int { return 256 + len(e.Raw) + 128*len(e.Claims)
 
 // BatchSize estimates a batch's bytes in memory.
 func BatchSize(b *entry.Batch) int {
-	size := 128 + 64*len(b.Settled)
+	size := 128
+	for i := range b.Settled {
+		size += 96 + len(b.Settled[i].Inputs)
+	}
 	for _, e := range b.Entries {
 		size += EntrySize(e)
 	}
@@ -181,6 +184,21 @@ func (v *View) verdict(in era, p entry.Position) (entry.Verdict, uint64) {
 	value, _ := v.get(in.table(verdicts).position(p))
 	unpack(value, &verdict, &gasUsed)
 	return entry.Verdict(verdict), gasUsed
+}
+
+// Settlement returns an entry's, or nil if it has none or has been spared from pruning.
+func (v *View) Settlement(e *entry.Entry) *entry.Settlement {
+	i := v.eraOf(e.Position)
+	if i < 0 || e.Position <= v.Spared {
+		return nil
+	}
+	value, ok := v.get(v.Eras[i].table(verdicts).position(e.Position))
+	if !ok {
+		return nil
+	}
+	var verdict, gasUsed, block uint64
+	inputs := bytes.Clone(unpack(value, &verdict, &gasUsed, &block))
+	return &entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: entry.Verdict(verdict), GasUsed: gasUsed, Inputs: inputs}
 }
 
 // A count sums up a sender's pruned attempts.

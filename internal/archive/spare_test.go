@@ -40,7 +40,7 @@ func restart(t *testing.T, log *logtest.Log, v *archive.View, g entry.Group, dur
 			i := random.IntN(len(needs))
 			e, err := v.Entry(needs[i].Position)
 			must(t, err)
-			graph.Recompute(e, nil)
+			graph.Recompute(e, nil, nil)
 			needs[i], needs = needs[len(needs)-1], needs[:len(needs)-1]
 			recomputed++
 		} else if len(ready) == 0 {

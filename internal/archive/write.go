@@ -167,6 +167,7 @@ func (w *writer) settle(l *layout, b *entry.Batch) {
 	for _, s := range b.Settled {
 		if i := l.eraOf(s.Position); i >= 0 {
 			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Block-l.Eras[i].Block)
+			w.value = append(w.value, s.Inputs...)
 			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
 		}
 	}

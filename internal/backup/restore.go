@@ -203,7 +203,7 @@ func (r *replayer) settle(graph *schedule.Graph) error {
 			if err != nil {
 				return fmt.Errorf("recomputing an input: %w", err)
 			}
-			graph.Recompute(e, nil)
+			graph.Recompute(e, nil, nil)
 		}
 		for _, t := range ready {
 			var message *evm.Message

@@ -122,12 +122,14 @@ const (
 
 // A Settlement notes an entry's verdict in the log. It decides nothing: it lets
 // the sequencer forget the attempt and lets relays list a block's transactions.
+// It also brings the entry's inputs to the participants that were in no hurry for them.
 type Settlement struct {
 	Position Position
 	Sender   common.Address
 	Nonce    uint64
 	Verdict  Verdict
 	GasUsed  uint64
+	Inputs   []byte // the outcome's, if the gateway was told them
 }
 
 // A Batch is one step of the log. All its entries belong to one block.
@@ -170,6 +172,8 @@ type Outcome struct {
 	Changes []Change
 	// Code holds the code behind every Code key in Changes.
 	Code [][]byte
+	// Inputs is what the entry ran on besides its witnesses: see PackInputs. Neither Digest nor a host's disk has it.
+	Inputs []byte
 	// Digest covers the whole outcome as it was first computed, so that
 	// participants can compare even the parts that they do not keep.
 	Digest uint64
@@ -188,7 +192,7 @@ func (o *Outcome) Find(k *Key) *Change {
 // Keep returns the part of o that group g may store.
 func (o *Outcome) Keep(g Group) *Outcome {
 	kept := *o
-	kept.Changes, kept.Code = nil, nil
+	kept.Changes, kept.Code, kept.Inputs = nil, nil, nil
 	for _, c := range o.Changes {
 		if c.Group != g {
 			continue

@@ -756,8 +756,8 @@ func (z *Move) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
@@ -782,6 +782,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Code {
 		o = msgp.AppendBytes(o, z.Code[za0003])
 	}
+	o = msgp.AppendBytes(o, z.Inputs)
 	o = msgp.AppendUint64(o, z.Digest)
 	return
 }
@@ -794,8 +795,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -924,6 +925,27 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		copy(z.Code[za0003], bts[:zb0008])
 		bts = bts[zb0008:]
 	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Inputs")
+		return
+	}
+	if zb0009 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Inputs == nil || uint32(cap(z.Inputs)) < zb0009 {
+		z.Inputs = make([]byte, zb0009)
+	} else {
+		z.Inputs = z.Inputs[:zb0009]
+	}
+	if uint32(len(bts)) < zb0009 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Inputs, bts[:zb0009])
+	bts = bts[zb0009:]
 	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Digest")
@@ -947,7 +969,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
 	}
-	s += msgp.Uint64Size
+	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.Uint64Size
 	return
 }
 
@@ -1172,13 +1194,14 @@ func (z *Range) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
+	o = msgp.AppendBytes(o, z.Inputs)
 	return
 }
 
@@ -1190,8 +1213,8 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -1227,13 +1250,34 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "GasUsed")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Inputs")
+		return
+	}
+	if zb0004 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Inputs == nil || uint32(cap(z.Inputs)) < zb0004 {
+		z.Inputs = make([]byte, zb0004)
+	} else {
+		z.Inputs = z.Inputs[:zb0004]
+	}
+	if uint32(len(bts)) < zb0004 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Inputs, bts[:zb0004])
+	bts = bts[zb0004:]
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
 	return
 }
 

@@ -66,11 +66,9 @@ func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *ent
 		return nil
 	}
 	o.Digest = x.digest(*o)
+	o.Inputs = e.PackInputs(t.Inputs)
 	return o
 }
-
-// Intact reports whether o is whole, and still what its Digest was computed from.
-func (x *Executor) Intact(o *entry.Outcome) bool { return x.digest(*o) == o.Digest }
 
 func (x *Executor) digest(o entry.Outcome) uint64 {
 	o.Digest = 0

@@ -105,7 +105,7 @@ func (e *engine) sample(tasks []*schedule.Task) {
 	if e.shared.Load() != nil {
 		return
 	}
-	if i := slices.IndexFunc(tasks, func(t *schedule.Task) bool { return len(t.Entry.Groups) > 1 && crossChecked(t.Entry) }); i >= 0 {
+	if i := slices.IndexFunc(tasks, func(t *schedule.Task) bool { return len(t.Entry.Groups) > 1 }); i >= 0 {
 		e.shared.Store(&sharedOutcome{tasks[i].Entry.Position, tasks[i].Entry.Groups, tasks[i].Outcome.Digest})
 	}
 }

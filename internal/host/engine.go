@@ -100,8 +100,15 @@ func (e *engine) run() error {
 func (e *engine) change(f func()) {
 	e.mu.Lock()
 	f()
-	ready, needs := e.graph.Ready(nil), e.graph.Needs()
+	e.unlockAndStart()
+}
+
+func (e *engine) unlockAndStart() {
+	ready, needs, urged := e.graph.Ready(nil), e.graph.Needs(), e.graph.Urged()
 	e.mu.Unlock()
+	for _, t := range urged {
+		e.askLead(t)
+	}
 	slices.SortFunc(needs, func(a, b schedule.Need) int { return cmp.Compare(a.Position, b.Position) })
 	for len(needs) > 0 { // one answer usually meets all the needs for a position
 		n := 1
@@ -148,7 +155,9 @@ func (e *engine) execute(t *schedule.Task) {
 		}
 
 		e.lockEagerly()
-		watchers := e.finish(t, outcome)
+		e.graph.Finish(t, outcome)
+		watchers := e.watchers[outcome.Position]
+		delete(e.watchers, outcome.Position)
 		ready = e.graph.Ready(ready[:0])
 		t = nil
 		chains := 0
@@ -175,14 +184,6 @@ func (e *engine) execute(t *schedule.Task) {
 			chores = nil
 		}
 	}
-}
-
-// finish returns those who are to be told. The lock is held.
-func (e *engine) finish(t *schedule.Task, outcome *entry.Outcome) []watcher {
-	e.graph.Finish(t, outcome)
-	watchers := e.watchers[outcome.Position]
-	delete(e.watchers, outcome.Position)
-	return watchers
 }
 
 // A chore is what a finished task leaves to do: start another, or tell a watcher.
@@ -284,9 +285,7 @@ func (e *engine) forget() error {
 		case <-e.ctx.Done():
 			return e.ctx.Err()
 		}
-		e.mu.Lock()
-		e.graph.Forget()
-		e.mu.Unlock()
+		e.change(e.graph.Forget)
 		e.rescuer.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
@@ -335,6 +334,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 		if t := e.graph.Task(missing); missing <= e.graph.Mark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)
 			e.watch(missing, func(*entry.Outcome) { finished.raise() })
+			e.graph.Urge(t)
 			progress = finished
 		} else {
 			if e.advanced == nil {
@@ -347,7 +347,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 				e.hurry(missing)
 			}
 		}
-		e.mu.Unlock()
+		e.unlockAndStart()
 		if deadline == nil {
 			deadline = time.After(maxWait)
 		}

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,7 +11,6 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/schedule"
 	"weft.dev/weft/internal/wire"
 )
 
@@ -21,14 +22,15 @@ const (
 	busyReplies  = 20
 
 	standbyAfter = 100 * time.Millisecond
-	standbyEvery = 25 * time.Millisecond
+	standbyEvery = 50 * time.Millisecond
 
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
 	// deafAfter is how long all relays may take over a position that is known to be saved.
 	deafAfter = 150 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
-	maxBacklog = 50_000
+	maxBacklog   = 50_000
+	maxUnsettled = 1024
 )
 
 var started = time.Now()
@@ -103,7 +105,7 @@ func (e *engine) followLog() error {
 }
 
 // standingBy reports whether nobody is waiting for this host. It then takes its
-// entries in large batches, whose inputs other groups already have: the same work
+// entries in large batches, with their settlements: the same work
 // for a fraction of the messages and wake-ups.
 func (e *engine) standingBy() bool {
 	hosts := e.env.Network.Hosts(e.env.Self.Group)
@@ -125,7 +127,10 @@ func (e *engine) followRequest() *protocol.FollowRequest {
 		time.Sleep(storeEvery / 4)
 		e.mu.Lock()
 	}
-	return &protocol.FollowRequest{Group: e.env.Self.Group, After: e.graph.Mark(), Durable: e.store.Durable(), Placements: len(e.env.Network.Placement().Placements())}
+	return &protocol.FollowRequest{
+		Group: e.env.Self.Group, After: e.graph.Mark(), Durable: e.store.Durable(),
+		Placements: len(e.env.Network.Placement().Placements()), Unsettled: e.graph.Unsettled(maxUnsettled),
+	}
 }
 
 // receive adds a reply's entries, and reports whether any was new.
@@ -135,34 +140,35 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	}
 	e.follower.deaf.Store(false)
 	e.env.Network.LearnPlacements(reply.Placements)
-	for entries := reply.Entries; len(entries) > 0; {
-		// A few at a time, so that the first runs while the rest are decoded.
+	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })
+	settled, leading := reply.Settled, !e.standingBy()
+	settleUpTo := func(p entry.Position) {
+		for ; len(settled) > 0 && settled[0].Position <= p; settled = settled[1:] {
+			e.graph.Settle(&settled[0])
+		}
+	}
+	// A few at a time, so that the first runs while the rest are decoded.
+	for entries := range slices.Chunk(reply.Entries, 16) {
 		var messages [16]*evm.Message
-		var held []*schedule.Task
-		n := min(len(entries), len(messages))
-		for i := range n {
-			messages[i] = message(entries[i])
+		for i, en := range entries {
+			messages[i] = message(en)
 		}
 		e.change(func() {
-			got = got || entries[n-1].Position > e.graph.Mark()
-			for i := range n {
-				if !e.adopts(entries[i]) {
-					e.graph.Add(entries[i], messages[i])
-				} else if t := e.graph.Hold(entries[i], messages[i]); t != nil {
-					held = append(held, t)
+			for i, en := range entries {
+				t := e.graph.Hold(en, messages[i])
+				settleUpTo(en.Position)
+				if got = got || t != nil; t != nil && (e.watchers[en.Position] != nil || leading && en.Groups[0] == e.env.Self.Group) {
+					e.graph.Urge(t)
 				}
 			}
 		})
-		for _, t := range held {
-			e.adopt(t)
-		}
-		entries = entries[n:]
 	}
 	e.mu.Lock()
+	settleUpTo(entry.Forever)
 	e.graph.Advance(reply.Mark)
 	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Mark()
 	e.announce()
-	e.mu.Unlock()
+	e.unlockAndStart()
 	e.unstored.raise()
 	e.metrics.mark.Set(float64(reply.Mark))
 	e.follower.last.Store(uint64(reply.Last))

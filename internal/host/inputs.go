@@ -16,26 +16,17 @@ import (
 const (
 	// doubtAfter is how long an input may take before its group's health is checked.
 	doubtAfter = 25 * time.Millisecond
-	// silentFor is how long a group found silent is not waited for.
-	silentFor = 200 * time.Millisecond
-	// lookBack bounds how many entries are fetched at once for a chain of recomputation.
-	lookBack = 512
 )
 
-// A rescuer holds what recomputation needs between one input and the next.
+// A rescuer keeps the entries that recomputation has fetched, since one usually brings along the next that is needed.
 type rescuer struct {
-	fetching sync.Mutex
-
-	mu       sync.Mutex
-	verdicts map[entry.Group]*verdict
-	entries  map[entry.Position]*entry.Entry
+	mu      sync.Mutex
+	entries map[entry.Position]*fetched
 }
 
-// A verdict on a group's health, which all who wait for the group share.
-type verdict struct {
-	ready  chan struct{}
-	silent bool
-	until  time.Time
+type fetched struct {
+	*entry.Entry
+	note *entry.Settlement
 }
 
 func (r *rescuer) forget() {
@@ -44,44 +35,40 @@ func (r *rescuer) forget() {
 	r.entries = nil
 }
 
-// lastVerdict returns the verdict on a group if one is in force or under way. The lock is held.
-func (r *rescuer) lastVerdict(g entry.Group) *verdict {
-	if v := r.verdicts[g]; v != nil && (v.until.IsZero() || time.Now().Before(v.until)) {
-		return v
-	}
-	return nil
-}
-
-func (r *rescuer) knownSilent(g entry.Group) bool {
+func (r *rescuer) find(p entry.Position) *fetched {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	v := r.lastVerdict(g)
-	return v != nil && v.silent
+	return r.entries[p]
 }
 
-func (e *engine) silent(g entry.Group) bool {
-	r := &e.rescuer
-	r.mu.Lock()
-	if v := r.lastVerdict(g); v != nil {
-		r.mu.Unlock()
-		<-v.ready
-		return v.silent
-	}
-	v := &verdict{ready: make(chan struct{})}
-	if r.verdicts == nil {
-		r.verdicts = map[entry.Group]*verdict{}
-	}
-	r.verdicts[g] = v
-	r.mu.Unlock()
-
-	silent := network.Silent(e.env.Network.Hosts(g))
+func (r *rescuer) keep(reply *protocol.EntriesReply) (first *fetched) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.silent, v.until = silent, time.Now().Add(doubtAfter); silent {
-		v.until = time.Now().Add(silentFor)
+	if r.entries == nil {
+		r.entries = map[entry.Position]*fetched{}
 	}
-	close(v.ready)
-	return silent
+	notes := map[entry.Position]*entry.Settlement{}
+	for i := range reply.Settled {
+		notes[reply.Settled[i].Position] = &reply.Settled[i]
+	}
+	for _, en := range reply.Entries {
+		r.entries[en.Position] = &fetched{en, notes[en.Position]}
+	}
+	return r.entries[reply.Entries[0].Position]
+}
+
+// askLead gets the inputs of a task that cannot wait for its settlement. If they
+// are not to be had, the task looks for them itself: nothing depends on the lead but speed.
+func (e *engine) askLead(t *schedule.Task) {
+	e.awaitGroup(t.Entry.Groups[0], &protocol.AwaitRequest{Position: t.Entry.Position, Part: protocol.InputsPart}, func(outcome *entry.Outcome) {
+		e.change(func() {
+			if outcome != nil {
+				note := outcome.Settlement(t.Entry.Sender, t.Entry.Nonce)
+				e.graph.Settle(&note)
+			}
+			e.graph.Start(t)
+		})
+	})
 }
 
 // ask gets inputs from one position of a group. The request leaves when the entry
@@ -90,8 +77,8 @@ func (e *engine) silent(g entry.Group) bool {
 // The first to be asked is the writer's lead: the key's own group may be waiting
 // for that one itself, and two hops on a hot chain are one too many.
 func (e *engine) ask(g entry.Group, needs []schedule.Need) {
-	request := &protocol.AwaitRequest{Position: needs[0].Position, State: true}
-	e.awaitGroup(g, e.env.Network.Hosts(g), request, func(outcome *entry.Outcome) {
+	request := &protocol.AwaitRequest{Position: needs[0].Position, Part: protocol.StatePart}
+	e.awaitGroup(g, request, func(outcome *entry.Outcome) {
 		if outcome != nil {
 			e.change(func() { e.graph.Learn(outcome) })
 		}
@@ -107,10 +94,10 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 	})
 }
 
-// awaitGroup asks hosts for an outcome that group g computes. It calls then once:
+// awaitGroup asks a group for an outcome. It calls then once:
 // with nil if they do not have it, or as soon as the group proves silent.
-func (e *engine) awaitGroup(g entry.Group, hosts []*network.Member, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
-	if e.rescuer.knownSilent(g) {
+func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
+	if e.env.Network.KnownSilent(g) {
 		then(nil)
 		return
 	}
@@ -124,7 +111,7 @@ func (e *engine) awaitGroup(g entry.Group, hosts []*network.Member, request *pro
 		}
 	}
 	doubt := time.AfterFunc(doubtAfter, func() {
-		for !e.silent(g) {
+		for !e.env.Network.GroupSilent(g) {
 			select {
 			case <-ctx.Done():
 				return
@@ -133,7 +120,7 @@ func (e *engine) awaitGroup(g entry.Group, hosts []*network.Member, request *pro
 		}
 		end(nil)
 	})
-	network.Go(ctx, hosts, protocol.Await, request, network.Patience, func(outcome *entry.Outcome, _ error) {
+	network.Go(ctx, e.env.Network.Hosts(g), protocol.Await, request, network.Patience, func(outcome *entry.Outcome, _ error) {
 		doubt.Stop()
 		end(outcome)
 	})
@@ -145,20 +132,20 @@ func (e *engine) lacking(need schedule.Need) bool {
 	return e.graph.Lacks(need)
 }
 
-// rescue does without a group: it asks the entry's other participants, and
-// failing that runs the entry itself.
+// rescue does without a group. It runs the entry itself if the log has its inputs,
+// or if the other participants do not answer either.
 func (e *engine) rescue(need schedule.Need) {
-	en := e.fetchEntry(need.Since, need.Position)
+	en := e.fetchEntry(need.Position)
 	if en == nil {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(en.Groups), func(g entry.Group) bool {
-		return g == need.Group || g == e.env.Self.Group || e.rescuer.knownSilent(g)
+		return g == need.Group || g == e.env.Self.Group || e.env.Network.KnownSilent(g)
 	})
-	if len(others) > 0 {
+	if len(others) > 0 && en.note == nil && !en.Exact() {
 		ctx, cancel := context.WithTimeout(e.ctx, 2*doubtAfter)
 		defer cancel()
-		request := &protocol.AwaitRequest{Position: need.Position, State: true}
+		request := &protocol.AwaitRequest{Position: need.Position, Part: protocol.StatePart}
 		if outcome, err := network.Ask(ctx, e.env.Network.Participants(others), protocol.Await, request, network.Patience); err == nil {
 			e.change(func() { e.graph.Learn(outcome) })
 		}
@@ -168,45 +155,24 @@ func (e *engine) rescue(need schedule.Need) {
 	}
 }
 
-func (e *engine) recompute(en *entry.Entry) {
-	msg := message(en)
-	e.change(func() { e.graph.Recompute(en, msg) })
+func (e *engine) recompute(en *fetched) {
+	msg := message(en.Entry)
+	e.change(func() { e.graph.Recompute(en.Entry, en.note, msg) })
 }
 
-// fetchEntry returns the entry at p, or nil if the engine stops first. It takes
-// those after since along, so that a chain does not cost a round trip for each link.
-func (e *engine) fetchEntry(since, p entry.Position) *entry.Entry {
-	r := &e.rescuer
-	if since < p-1 { // one range at a time: the next is usually within it
-		r.fetching.Lock()
-		defer r.fetching.Unlock()
+// fetchEntry returns the entry at p, or nil if the engine stops first.
+func (e *engine) fetchEntry(p entry.Position) *fetched {
+	if en := e.rescuer.find(p); en != nil {
+		return en
 	}
-	r.mu.Lock()
-	en := r.entries[p]
-	r.mu.Unlock()
-	for en == nil && e.ctx.Err() == nil {
-		request := &protocol.EntriesRequest{}
-		for q := p; q > since && p-q < lookBack; q-- {
-			request.Positions = append(request.Positions, q)
-		}
+	for request := (&protocol.EntriesRequest{Positions: []entry.Position{p}, Sources: true}); ; time.Sleep(maxWait) {
 		reply, err := network.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, 4*network.Patience)
-		if err != nil || len(reply.Entries) == 0 {
-			if since == p-1 && e.ctx.Err() == nil {
-				e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)
-				time.Sleep(maxWait)
-			}
-			since = p - 1 // relays may have kept only what is really needed
-			continue
+		switch {
+		case err == nil && len(reply.Entries) > 0:
+			return e.rescuer.keep(reply)
+		case e.ctx.Err() != nil:
+			return nil
 		}
-		r.mu.Lock()
-		if r.entries == nil {
-			r.entries = map[entry.Position]*entry.Entry{}
-		}
-		for _, fetched := range reply.Entries {
-			r.entries[fetched.Position] = fetched
-		}
-		en = r.entries[p]
-		r.mu.Unlock()
+		e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)
 	}
-	return en
 }

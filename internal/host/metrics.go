@@ -9,7 +9,6 @@ import (
 
 type metrics struct {
 	executed       [entry.Void + 1]prometheus.Counter
-	fromLead       prometheus.Counter
 	asked          prometheus.Counter
 	recomputed     prometheus.Counter
 	recomputeDepth prometheus.Histogram
@@ -32,7 +31,6 @@ func newMetrics(f promauto.Factory) *metrics {
 			entry.Reverted:  executed.WithLabelValues("reverted"),
 			entry.Void:      executed.WithLabelValues("void"),
 		},
-		fromLead:   counter("from_lead_total", "The group's entries whose outcome was taken from their lead."),
 		asked:      counter("asked_total", "Call results asked of other hosts."),
 		recomputed: counter("recomputed_total", "Entries run here because their participants were silent."),
 		recomputeDepth: f.NewHistogram(prometheus.HistogramOpts{

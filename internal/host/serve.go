@@ -160,21 +160,11 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			reply(nil, e.lacks(p))
 			return
 		}
-		part := *whole
-		switch {
-		case request.Whole:
-		case request.State:
-			part.Logs, part.Output = nil, nil
-		case part.Verdict == entry.Void:
-			part.Code = nil
-		default:
-			part.Code, part.Changes = nil, nil
-		}
-		reply(&part, nil)
+		reply(request.Part.Of(whole), nil)
 	}
 
 	e.mu.Lock()
-	defer e.mu.Unlock()
+	defer e.unlockAndStart()
 	switch t := e.graph.Task(p); {
 	case e.ctx.Err() != nil:
 		tell(nil)
@@ -182,11 +172,12 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		tell(t.Outcome)
 	case t != nil:
 		e.watch(p, tell)
+		e.graph.Urge(t)
 	case request.Recompute:
 		e.watch(p, tell)
 		go func() {
-			if en := e.fetchEntry(p-1, p); en != nil {
-				e.recompute(en)
+			if found := e.fetchEntry(p); found != nil {
+				e.recompute(found)
 			}
 		}()
 	case p > e.graph.Mark() && !e.current():
@@ -201,8 +192,6 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 				reply(nil, err)
 			case result == nil:
 				reply(nil, wire.Errorf(wire.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
-			case request.Whole:
-				reply(nil, wire.Errorf(wire.Invalid, "group %d keeps only its own part of position %d", e.env.Self.Group, p))
 			default:
 				tell(result.Outcome)
 			}

@@ -12,7 +12,7 @@ import (
 // Patience is the usual wait for one node before the next is asked as well.
 const Patience = 15 * time.Millisecond
 
-// maxDelays bounds how long a member that is alive but slow can hold a call up.
+// maxDelays is how often a member that is alive but slow gets its patience renewed.
 const maxDelays = 3
 
 // longestPause bounds the wait between rounds when every member fails.
@@ -74,7 +74,7 @@ func (q *question[Request, Reply]) advance() {
 	}
 	// A member that answers other calls is probably waiting, as the next would, for
 	// the same entry. Asking that one too would add load just when there is too much.
-	if q.open&(1<<q.last) != 0 && q.delays < maxDelays && q.members[q.last].Peer.HeardWithin(q.patience) {
+	if m := q.members[q.last]; q.open&(1<<q.last) != 0 && m.Peer.HeardWithin(q.patience) && (q.delays < maxDelays || !m.race(q.patience)) {
 		q.delays++
 		q.wakeAfter(q.patience)
 		q.mu.Unlock()

@@ -26,6 +26,7 @@ type Member struct {
 	Peer         *wire.Peer
 	sought       atomic.Bool  // it is being asked whether it leads
 	suspectUntil atomic.Int64 // on the clock of now
+	racedAt      atomic.Int64 // when another was last asked although this one was alive
 	failing      atomic.Bool  // its last answer was an error
 }
 
@@ -36,6 +37,13 @@ func now() int64 { return int64(time.Since(started)) }
 
 // Suspect reports whether the member has lately failed or been slow.
 func (m *Member) Suspect() bool { return now() < m.suspectUntil.Load() }
+
+// race reports whether to try if another member is quicker than this live one. One such try
+// at a time tells as much as many would, and under load many would only add to it.
+func (m *Member) race(every time.Duration) bool {
+	at := m.racedAt.Load()
+	return m.Suspect() || now()-at >= int64(every) && m.racedAt.CompareAndSwap(at, now())
+}
 
 func (m *Member) blame() { m.suspectUntil.Store(now() + int64(suspicion)) }
 
@@ -50,6 +58,7 @@ type Network struct {
 	placement atomic.Pointer[placement.Map]
 	leader    atomic.Pointer[Member]
 	heads     heads
+	verdicts  verdicts
 	log       atomic.Uint64
 }
 
@@ -63,7 +72,7 @@ type directory struct {
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
 func New(file *cluster.File, self string, config *tls.Config) *Network {
-	n := &Network{self: self, tls: config}
+	n := &Network{self: self, tls: config, verdicts: verdicts{groups: map[entry.Group]*verdict{}}}
 	n.directory.Store(&directory{})
 	n.placement.Store(placement.New(file.Groups))
 	n.SetNodes(file.Nodes)

@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/entry"
@@ -10,82 +11,95 @@ import (
 	"weft.dev/weft/internal/wire"
 )
 
-// silence is how long a node may leave a ping unanswered and still count as alive.
-const silence = 50 * time.Millisecond
-
-// Silent reports whether none of the members is of any use now: each has failed
-// lately or does not answer a ping. It may take a moment. Being wrong costs only work.
-func Silent(members []*Member) bool {
-	failing := func(m *Member) bool { return m.Suspect() && m.failing.Load() }
-	heard := func(m *Member) bool { return !failing(m) && m.Peer.HeardWithin(silence/2) }
-	if slices.ContainsFunc(members, heard) {
-		return false
-	}
-	alive := make(chan bool, len(members))
-	for _, m := range members {
-		if failing(m) {
-			alive <- false
-		} else {
-			m.Peer.Ping(func(err error) { alive <- err == nil })
-		}
-	}
-	timeout := time.NewTimer(silence)
-	defer timeout.Stop()
-	for range members {
-		select {
-		case ok := <-alive:
-			if ok {
-				return false
-			}
-		case <-timeout.C:
-			return !slices.ContainsFunc(members, heard)
-		}
-	}
-	return true
+// Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
+// if the lead is silent the other participants are asked, and if they are, another host recomputes it.
+func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
+	return wire.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
 }
 
-// Outcome returns the outcome of a saved entry, with its logs. It needs no
-// particular group: if the participants are silent, another host recomputes it.
-func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return wire.Wait(ctx, func(done func(*entry.Outcome, error)) {
-		answers := make(chan struct{}, 1)
-		once := func(outcome *entry.Outcome, err error) {
-			select {
-			case answers <- struct{}{}:
-				done(outcome, err)
-			default:
-			}
+// GoOutcome is Outcome with a callback, which must not block.
+func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*entry.Outcome, error)) {
+	s := &search{network: n, place: place, done: done}
+	s.ctx = &flagged{Context: ctx, over: &s.over}
+	s.request.Position = place.Position
+	doubt := time.AfterFunc(silence/2, s.doubt)
+	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
+		doubt.Stop()
+		if err != nil && len(place.Groups) > 1 && !s.widened.Swap(true) {
+			s.askOthers(true)
+		} else {
+			s.end(outcome, err)
 		}
-		participants := n.Participants(place.Groups)
-		Go(ctx, participants, protocol.Await, &protocol.AwaitRequest{Position: place.Position}, Patience, once)
-		var recompute func()
-		recompute = func() {
-			if ctx.Err() != nil {
-				return
-			}
-			if !Silent(participants) { // they are only busy
-				time.AfterFunc(silence, recompute)
-				return
-			}
-			request := &protocol.AwaitRequest{Position: place.Position, Recompute: true}
-			Go(ctx, n.bystanders(place), protocol.Await, request, 10*silence, func(outcome *entry.Outcome, err error) {
-				if err == nil {
-					once(outcome, nil)
-				}
-			})
-		}
-		time.AfterFunc(2*silence, recompute)
 	})
 }
+
+// A search is one GoOutcome in progress.
+type search struct {
+	network       *Network
+	ctx           context.Context
+	place         *entry.Place
+	request       protocol.AwaitRequest
+	done          func(*entry.Outcome, error)
+	widened, over atomic.Bool
+}
+
+// flagged is a context whose Err also reports a flag. That is all that Go looks at, and much cheaper than a cancellation.
+type flagged struct {
+	context.Context
+	over *atomic.Bool
+}
+
+func (f *flagged) Err() error {
+	if f.over.Load() {
+		return context.Canceled
+	}
+	return f.Context.Err()
+}
+
+func (s *search) end(outcome *entry.Outcome, err error) {
+	if !s.over.Swap(true) {
+		s.done(outcome, err)
+	}
+}
+
+func (s *search) askOthers(final bool) {
+	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
+		if err == nil || final {
+			s.end(outcome, err)
+		}
+	})
+}
+
+// doubt widens the search as groups prove silent. Those that are only busy would gain nothing but work.
+func (s *search) doubt() {
+	n, groups := s.network, s.place.Groups
+	alive := func(g entry.Group) bool { return !n.GroupSilent(g) }
+	switch {
+	case s.ctx.Err() != nil:
+		return
+	case alive(groups[0]):
+	case len(groups) > 1 && !s.widened.Swap(true):
+		s.askOthers(false)
+	case !slices.ContainsFunc(groups[1:min(len(groups), 1+maxGroupsAsked)], alive):
+		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true}
+		Go(s.ctx, n.bystanders(s.place), protocol.Await, request, 10*silence, func(outcome *entry.Outcome, err error) {
+			if err == nil {
+				s.end(outcome, nil)
+			}
+		})
+		return
+	}
+	time.AfterFunc(silence, s.doubt)
+}
+
+const maxGroupsAsked = 4
 
 // Participants returns the hosts of the groups, each group's favourite first.
 func (n *Network) Participants(groups []entry.Group) []*Member {
 	if len(groups) == 1 {
 		return n.Hosts(groups[0])
 	}
-	groups = groups[:min(len(groups), 4)]
+	groups = groups[:min(len(groups), maxGroupsAsked)]
 	members := make([]*Member, 0, 3*len(groups))
 	for rank, more := 0, true; more; rank++ {
 		more = false
@@ -102,7 +116,7 @@ func (n *Network) Participants(groups []entry.Group) []*Member {
 // that a silent group's entries meet at one host and share their inputs.
 func (n *Network) bystanders(place *entry.Place) []*Member {
 	var groups []entry.Group
-	for i := 1; i < n.Groups() && len(groups) < 4; i++ {
+	for i := 1; i < n.Groups() && len(groups) < maxGroupsAsked; i++ {
 		if g := entry.Group((int(place.Groups[0]) + i) % n.Groups()); !place.Involves(g) {
 			groups = append(groups, g)
 		}

@@ -166,8 +166,7 @@ func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) pro
 	m.mirror(e)
 	m.senders.add(e, m.clockMs)
 	batch.Entries = append(batch.Entries, e)
-	exact := e.Previous == 0 && !slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Writer != 0 })
-	return protocol.Admission{Status: protocol.Placed, Place: e.Place, Exact: exact}
+	return protocol.Admission{Status: protocol.Placed, Place: e.Place, Exact: e.Exact()}
 }
 
 // place gives an attempt the next position.

@@ -82,7 +82,8 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 		return
 	}
 	if note.Verdict == entry.Void {
-		for _, a := range pending[i:] {
+		pending[i].Verdict, batch.Settled = entry.Void, append(batch.Settled, note)
+		for _, a := range pending[i+1:] {
 			if a.Verdict == 0 {
 				a.Verdict = entry.Void
 				batch.Settled = append(batch.Settled, entry.Settlement{Position: a.Entry.Position, Sender: note.Sender, Nonce: a.Entry.Nonce, Verdict: entry.Void})

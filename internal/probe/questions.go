@@ -148,7 +148,7 @@ func witness(ctx context.Context, s *subject, t *topics) error {
 
 func outcome(ctx context.Context, s *subject, t *topics) error {
 	want := pick(t.results).Outcome
-	got, err := askHost(ctx, s, protocol.Await, &protocol.AwaitRequest{Position: want.Position, State: true})
+	got, err := askHost(ctx, s, protocol.Await, &protocol.AwaitRequest{Position: want.Position, Part: protocol.StatePart})
 	if err != nil {
 		return err
 	}

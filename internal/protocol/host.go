@@ -61,16 +61,37 @@ type ReadReply struct {
 	Values []common.Hash
 }
 
+// A Part is what a caller wants of an outcome, besides its verdict, gas and digest.
+type Part uint8
+
+const (
+	ReceiptPart Part = iota // Logs, Output and Inputs, and the Changes of a void outcome
+	StatePart               // Changes and Code
+	InputsPart
+)
+
+// Of returns that part of an outcome.
+func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
+	o := &entry.Outcome{Position: whole.Position, Verdict: whole.Verdict, GasUsed: whole.GasUsed, Digest: whole.Digest}
+	switch p {
+	case StatePart:
+		o.Changes, o.Code = whole.Changes, whole.Code
+	case InputsPart:
+		o.Inputs = whole.Inputs
+	default:
+		if o.Logs, o.Output, o.Inputs = whole.Logs, whole.Output, whole.Inputs; whole.Verdict == entry.Void {
+			o.Changes = whole.Changes
+		}
+	}
+	return o
+}
+
 // An AwaitRequest names a saved position.
 type AwaitRequest struct {
 	Position entry.Position
-	// State asks for Changes and Code, without Logs and Output. Otherwise it is
-	// the other way round, except that a void outcome keeps its Changes.
-	State bool
+	Part     Part
 	// Recompute asks a host that is no participant to run the entry from the log.
 	Recompute bool
-	// Whole asks for everything, which a host has only while it is in memory. After that it is wire.Invalid.
-	Whole bool
 }
 
 // A Filter selects events as eth_getLogs does.

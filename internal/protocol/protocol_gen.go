@@ -603,14 +603,13 @@ func (z *Admission) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Position))
-	o = msgp.AppendBool(o, z.State)
+	o = msgp.AppendUint8(o, uint8(z.Part))
 	o = msgp.AppendBool(o, z.Recompute)
-	o = msgp.AppendBool(o, z.Whole)
 	return
 }
 
@@ -622,8 +621,8 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	{
@@ -635,19 +634,18 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Position = entry.Position(zb0002)
 	}
-	z.State, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "State")
-		return
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		z.Part = Part(zb0003)
 	}
 	z.Recompute, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Recompute")
-		return
-	}
-	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Whole")
 		return
 	}
 	o = bts
@@ -655,8 +653,8 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *AwaitRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+func (z AwaitRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -1552,9 +1550,9 @@ func (z DigestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Entries"
-	o = append(o, 0x81, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
+	o = append(o, 0x82, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -1565,6 +1563,16 @@ func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Entries", za0001)
 				return
 			}
+		}
+	}
+	// string "Settled"
+	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
+	for za0002 := range z.Settled {
+		o, err = z.Settled[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", za0002)
+			return
 		}
 	}
 	return
@@ -1626,6 +1634,29 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Settled":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settled")
+				return
+			}
+			if zb0003 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settled) >= int(zb0003) {
+				z.Settled = (z.Settled)[:zb0003]
+			} else {
+				z.Settled = make([]entry.Settlement, zb0003)
+			}
+			for za0002 := range z.Settled {
+				bts, err = z.Settled[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settled", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1648,19 +1679,26 @@ func (z *EntriesReply) Msgsize() (s int) {
 			s += z.Entries[za0001].Msgsize()
 		}
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Settled {
+		s += z.Settled[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EntriesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Positions"
-	o = append(o, 0x81, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = append(o, 0x82, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
 	for za0001 := range z.Positions {
 		o = msgp.AppendUint64(o, uint64(z.Positions[za0001]))
 	}
+	// string "Sources"
+	o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+	o = msgp.AppendBool(o, z.Sources)
 	return
 }
 
@@ -1713,6 +1751,12 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Positions[za0001] = entry.Position(zb0003)
 				}
 			}
+		case "Sources":
+			z.Sources, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1727,7 +1771,7 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntriesRequest) Msgsize() (s int) {
-	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size))
+	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 8 + msgp.BoolSize
 	return
 }
 
@@ -2009,8 +2053,8 @@ func (z *FindRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -2033,6 +2077,14 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
+	for za0003 := range z.Settled {
+		o, err = z.Settled[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -2044,8 +2096,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2121,6 +2173,28 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Settled")
+		return
+	}
+	if zb0006 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Settled) >= int(zb0006) {
+		z.Settled = (z.Settled)[:zb0006]
+	} else {
+		z.Settled = make([]entry.Settlement, zb0006)
+	}
+	for za0003 := range z.Settled {
+		bts, err = z.Settled[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -2139,19 +2213,27 @@ func (z *FollowReply) Msgsize() (s int) {
 	for za0002 := range z.Placements {
 		s += z.Placements[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Settled {
+		s += z.Settled[za0003].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
 	o = msgp.AppendUint64(o, uint64(z.Durable))
 	o = msgp.AppendInt(o, z.Placements)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
+	for za0001 := range z.Unsettled {
+		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
+	}
 	return
 }
 
@@ -2163,8 +2245,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -2208,13 +2290,39 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Placements")
 		return
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unsettled")
+		return
+	}
+	if zb0006 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Unsettled) >= int(zb0006) {
+		z.Unsettled = (z.Unsettled)[:zb0006]
+	} else {
+		z.Unsettled = make([]entry.Position, zb0006)
+	}
+	for za0001 := range z.Unsettled {
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled", za0001)
+				return
+			}
+			z.Unsettled[za0001] = entry.Position(zb0007)
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
 	return
 }
 
@@ -4494,6 +4602,34 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OutcomesRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Part) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Part(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Part) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

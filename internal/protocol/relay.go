@@ -33,7 +33,7 @@ var (
 )
 
 // A FollowRequest is answered as soon as the group has an entry after After, or
-// Need is not 0 and the log reaches it, or else in about a second.
+// Need is not 0 and the log reaches it, or a moment after one of Unsettled is settled, or else in about a second.
 type FollowRequest struct {
 	Group entry.Group
 	After entry.Position
@@ -43,14 +43,17 @@ type FollowRequest struct {
 	Durable entry.Position
 	// Placements is how many of the log's the caller has.
 	Placements int
+	// Unsettled are entries that the host has, and whose settlements it wants.
+	Unsettled []entry.Position
 }
 
 // A FollowReply holds all the group's entries after the request's After, up to Mark.
 type FollowReply struct {
 	Entries    []*entry.Entry
-	Mark       entry.Position    // never below After; below Last if the reply was full
-	Last       entry.Position    // the end of the relay's log
-	Placements []entry.Placement // those that the caller lacks, up to Last at least
+	Mark       entry.Position     // never below After; below Last if the reply was full
+	Last       entry.Position     // the end of the relay's log
+	Placements []entry.Placement  // those that the caller lacks, up to Last at least
+	Settled    []entry.Settlement // of Unsettled, and of Entries that are not exact
 }
 
 // A TailRequest asks for the batches after a Seq.
@@ -67,6 +70,8 @@ type TailReply struct {
 // An EntriesRequest names saved positions.
 type EntriesRequest struct {
 	Positions []entry.Position
+	// Sources asks also for the recent entries that those take inputs from, back to settled ones.
+	Sources bool
 }
 
 // A FindRequest names a transaction.
@@ -78,6 +83,7 @@ type FindRequest struct {
 // An EntriesReply holds entries.
 type EntriesReply struct {
 	Entries []*entry.Entry
+	Settled []entry.Settlement // with Sources
 }
 
 // A BlockRequest names a block by its Number or, if At is not 0, by a position in it.

@@ -20,6 +20,8 @@ const (
 	stallTime     = 400 * time.Millisecond
 	sweepInterval = 100 * time.Millisecond
 	maxGroupPolls = 1024
+	// settledWait is how long settlements wait for an entry of their group to travel with.
+	settledWait = 12 * time.Millisecond
 )
 
 // A poll is a Follow that has not been answered.
@@ -37,7 +39,7 @@ type poll struct {
 // polls are filed so that a batch touches only those that it may concern.
 type polls struct {
 	idle  map[entry.Group][]*poll // waiting for an entry of their group
-	woken []*poll                 // to be looked at when the log has grown; those with a Need stay here
+	woken []*poll                 // to be looked at when the log has grown; those with a Need or Unsettled stay here
 }
 
 func (ps *polls) wake(g entry.Group) {
@@ -79,14 +81,15 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		if n := len(p.answer.Entries); n < len(list) {
 			p.answer.Mark = list[n].Position - 1
 		}
-	case p.Need != 0 && p.Need <= last:
+	case p.Need != 0 && p.Need <= last,
+		waited >= settledWait && slices.ContainsFunc(p.Unsettled, func(u entry.Position) bool { return m.settled[u] != nil }):
 		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
 	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
 		waited >= stallTime && p.After > last:
 		p.failure = wire.Errorf(wire.NotReady, "the relay is held up at position %d", last)
 	case waited >= longPoll || len(m.polls.idle[p.Group]) >= maxGroupPolls:
 		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
-	case p.Need != 0:
+	case p.Need != 0 || len(p.Unsettled) > 0:
 		m.polls.woken = append(m.polls.woken, p)
 		return false
 	default:
@@ -99,9 +102,19 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 	return true
 }
 
-// complete adds what a reply says of the log's end. The lock is held.
+// complete adds what a reply says of the log's end, and the settlements that are in memory. The lock is held.
 func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowRequest) {
 	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
+	for _, p := range request.Unsettled {
+		if note := m.settled[p]; note != nil {
+			reply.Settled = append(reply.Settled, *note)
+		}
+	}
+	for _, e := range reply.Entries {
+		if note := m.settled[e.Position]; note != nil && !e.Exact() {
+			reply.Settled = append(reply.Settled, *note)
+		}
+	}
 }
 
 func (p *poll) finish() {

@@ -29,14 +29,15 @@ type recent struct {
 	mu         sync.Mutex
 	head       protocol.Head
 	grewAt     time.Time
-	placements []entry.Placement              // all of the log's
-	batches    queue                          // consecutive, up to the head
-	before     entry.Position                 // the last position that is not in memory
-	groups     map[entry.Group][]*entry.Entry // the entries of batches
-	written    uint64                         // the archive's Seq
-	backlog    int                            // unwritten bytes
-	ahead      queue                          // consecutive, after a gap
-	lost       uint64                         // the Seq that an archive had reached before it was replaced
+	placements []entry.Placement                    // all of the log's
+	batches    queue                                // consecutive, up to the head
+	before     entry.Position                       // the last position that is not in memory
+	groups     map[entry.Group][]*entry.Entry       // the entries of batches
+	settled    map[entry.Position]*entry.Settlement // the settlements of batches
+	written    uint64                               // the archive's Seq
+	backlog    int                                  // unwritten bytes
+	ahead      queue                                // consecutive, after a gap
+	lost       uint64                               // the Seq that an archive had reached before it was replaced
 	closed     bool
 	changed    chan struct{} // if not nil, closed when the head or written moves
 	polls      polls
@@ -78,6 +79,7 @@ func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	m.lost = max(m.lost, m.head.Seq)
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
 	m.batches, m.groups, m.placements = queue{}, map[entry.Group][]*entry.Entry{}, slices.Clip(placements)
+	m.settled = map[entry.Position]*entry.Settlement{}
 	m.polls.wakeAll()
 	m.closeGap()
 	m.announce()
@@ -141,6 +143,9 @@ func (m *recent) grow(b *entry.Batch) {
 			m.placements = append(m.placements, p)
 		}
 	}
+	for i := range b.Settled {
+		m.settled[b.Settled[i].Position] = &b.Settled[i]
+	}
 }
 
 // hold keeps the newest of the batches that cannot be added yet.
@@ -190,6 +195,9 @@ func (m *recent) wrote(batches []*entry.Batch) {
 	for (m.batches.bytes-m.backlog > windowBytes || len(m.batches.list) > windowBatches) && m.batches.list[0].Seq <= m.written {
 		b := m.batches.pop()
 		m.before = b.Last
+		for i := range b.Settled {
+			delete(m.settled, b.Settled[i].Position)
+		}
 		for _, e := range b.Entries {
 			for _, g := range e.Groups {
 				list := m.groups[g]
@@ -266,6 +274,13 @@ func (m *recent) entry(p entry.Position) *entry.Entry {
 	list := m.batches.list
 	b := list[sort.Search(len(list), func(i int) bool { return list[i].Last >= p })]
 	return b.Entries[len(b.Entries)-1-int(b.Last-p)]
+}
+
+// settlement returns nil unless it is in memory.
+func (m *recent) settlement(p entry.Position) *entry.Settlement {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.settled[p]
 }
 
 // firstPage copies the start of a list.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +19,7 @@ const (
 	lookupWait = 500 * time.Millisecond
 	// maxEntriesBytes bounds a reply that cannot be cut into pages.
 	maxEntriesBytes = 48 << 20
+	maxSources      = 512
 )
 
 func (r *Relay) serve() {
@@ -45,6 +47,11 @@ func (r *Relay) followOld(p *poll) {
 	p.reply(read(r, func(v *archive.View) (*protocol.FollowReply, error) {
 		entries, mark, err := v.Follow(p.Group, p.After)
 		reply := &protocol.FollowReply{Entries: entries, Mark: mark}
+		for _, e := range entries {
+			if note := v.Settlement(e); note != nil && !e.Exact() {
+				reply.Settled = append(reply.Settled, *note)
+			}
+		}
 		r.recent.mu.Lock()
 		defer r.recent.mu.Unlock()
 		r.recent.complete(reply, p.FollowRequest)
@@ -86,20 +93,47 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 		return nil
 	})
 	reply, size := &protocol.EntriesReply{}, 0
-	for _, p := range request.Positions {
-		e := r.recent.entry(p)
-		if e == nil || p <= spared {
-			var err error
-			if e, err = read(r, func(v *archive.View) (*entry.Entry, error) { return v.Entry(p) }); err != nil {
-				return nil, err
-			}
+	positions, listed := slices.Clone(request.Positions), map[entry.Position]bool{0: true}
+	list := func(p entry.Position) {
+		if !listed[p] && len(positions) < maxSources && size < archive.PageBytes && p > spared && r.recent.entry(p) != nil {
+			positions, listed[p] = append(positions, p), true
+		}
+	}
+	for i := 0; i < len(positions) && (i < len(request.Positions) || size < archive.PageBytes); i++ {
+		e, note, err := r.entry(positions[i], spared)
+		if err != nil {
+			return nil, err
 		}
 		if size += archive.EntrySize(e); size > maxEntriesBytes {
 			return nil, wire.Errorf(wire.Invalid, "%d entries are too many for one reply", len(request.Positions))
 		}
-		reply.Entries = append(reply.Entries, e)
+		switch reply.Entries = append(reply.Entries, e); {
+		case !request.Sources:
+		case note != nil:
+			reply.Settled = append(reply.Settled, *note)
+		default:
+			list(e.Previous)
+			for k := range e.Claims {
+				list(e.Claims[k].Writer)
+			}
+		}
 	}
 	return reply, nil
+}
+
+// entry returns the entry at a position, and its settlement if that is known.
+func (r *Relay) entry(p, spared entry.Position) (e *entry.Entry, note *entry.Settlement, err error) {
+	if e = r.recent.entry(p); e != nil && p > spared {
+		return e, r.recent.settlement(p), nil
+	}
+	e, err = read(r, func(v *archive.View) (*entry.Entry, error) {
+		e, err := v.Entry(p)
+		if err == nil {
+			note = v.Settlement(e)
+		}
+		return e, err
+	})
+	return e, note, err
 }
 
 // lookUp answers from an archive that is long enough, and has all that was in memory when the request came.

@@ -4,11 +4,12 @@
 // input may come from anywhere because it is a pure function of the log.
 //
 // A Graph does no I/O. Its caller adds the group's entries in log order, and
-// after each call takes Ready and Needs. It runs each ready task, on any core,
+// after each call takes Ready, Needs and Urged. It runs each ready task, on any core,
 // and calls Finish. It meets each need with Learn or, if nobody answers, with
 // Recompute. Now and then it stores Prefix and calls Stored and Forget.
-// An entry whose outcome is expected from elsewhere is added with Hold, and then
-// either finished with that outcome or, after all, started.
+//
+// Only one host has to Start an entry and collect its inputs: the one in the lead
+// group that the gateway asks. The others hold it until the log brings those inputs to Settle.
 package schedule
 
 import (
@@ -31,6 +32,9 @@ type Task struct {
 	Outcome *entry.Outcome // nil until Finish
 	slot    *slot
 	missing int
+	stage   stage
+	noted   bool // its settlement has come
+	since   int  // the generation in which it came
 }
 
 // Waiters is how many inputs of other tasks wait for this one.
@@ -41,9 +45,6 @@ type Need struct {
 	Position entry.Position
 	Group    entry.Group // a participant that keeps the wanted part
 	Lead     entry.Group // the participant that is likeliest to have it first, if it still has all
-	// Since is before Position. If it is far before, a task that is itself being
-	// recomputed has the need, and may well need more of the entries in between.
-	Since entry.Position
 }
 
 // A slot is all that is known or wanted about one position.
@@ -70,6 +71,7 @@ type Graph struct {
 
 	slots      map[entry.Position]*slot
 	own        []*Task               // not yet stored, in log order
+	unsettled  []*Task               // those of them that may lack inputs
 	executed   int                   // how many of them, from the first, are known to be finished
 	versions   map[entry.Key][]*Task // those of them that claim to write each of the group's keys
 	published  map[entry.Key][]entry.Witness
@@ -78,6 +80,7 @@ type Graph struct {
 	recomputed int // the last generation in which anything was
 
 	ready []*Task
+	urged []*Task
 	needs []Need
 }
 
@@ -98,41 +101,14 @@ func (g *Graph) Mark() entry.Position { return g.mark }
 // Advance notes that the group has no further entry up to mark.
 func (g *Graph) Advance(mark entry.Position) { g.mark = max(g.mark, mark) }
 
-// Add takes the group's next entry. It ignores one that is not beyond the mark.
-func (g *Graph) Add(e *entry.Entry, data any) {
-	if t := g.Hold(e, data); t != nil {
-		g.Start(t)
-	}
-}
-
-// Start looks for the inputs of a held task, whose outcome nobody has told after all.
-func (g *Graph) Start(t *Task) { g.start(t) }
-
-// Hold is Add for an entry that another participant runs: the caller calls Finish with that one's outcome.
-func (g *Graph) Hold(e *entry.Entry, data any) *Task {
-	if e.Position <= g.mark {
-		return nil
-	}
-	g.mark = e.Position
-	t := &Task{Entry: e, Data: data}
-	g.own = append(g.own, t)
-	for i := range e.Claims {
-		if c := &e.Claims[i]; c.Write && c.Group == g.group {
-			g.versions[c.Key] = append(g.versions[c.Key], t)
-		}
-	}
-	t.slot = g.slot(e.Position)
-	t.slot.task = t
-	return t
-}
-
-// Recompute takes an entry of other groups that is to be run here, from the log.
-func (g *Graph) Recompute(e *entry.Entry, data any) {
+// Recompute takes an entry of other groups that is to be run here, from the log, and its settlement if it has one.
+func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
 	s := g.slot(e.Position)
 	if s.task != nil {
 		return
 	}
-	t := &Task{Entry: e, Data: data, Depth: 1}
+	t := &Task{Entry: e, Data: data, Depth: 1, slot: s, stage: urged}
+	s.task = t
 	for _, w := range s.waiters {
 		t.Depth = max(t.Depth, w.task.Depth+1)
 		if w.task.Depth == 0 {
@@ -141,7 +117,10 @@ func (g *Graph) Recompute(e *entry.Entry, data any) {
 	}
 	g.publish(e)
 	g.recomputed = g.generation
-	g.start(t)
+	if note != nil {
+		g.Settle(note)
+	}
+	g.Start(t)
 }
 
 // publish remembers an entry's witnesses and its anchor. They are where recomputation stops:
@@ -170,11 +149,13 @@ func (g *Graph) slot(p entry.Position) *slot {
 	return s
 }
 
-// start looks for each of a task's inputs, and waits for those not at hand.
-func (g *Graph) start(t *Task) {
+// Start looks for each input of a task that has none yet, and waits for those not at hand.
+func (g *Graph) Start(t *Task) {
+	if t.stage >= started {
+		return
+	}
 	e := t.Entry
-	t.slot = g.slot(e.Position)
-	t.slot.task = t
+	t.stage = started
 	t.Inputs = make([]common.Hash, len(e.Claims))
 	for i := range e.Claims {
 		c := &e.Claims[i]
@@ -182,17 +163,15 @@ func (g *Graph) start(t *Task) {
 		case c.Writer == 0:
 			t.Inputs[i] = c.Value
 		case t.Depth == 0:
-			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead, c.Writer - 1})
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
 		case !g.fromPublished(t, i):
-			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead, c.AsOf})
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
 		}
 	}
 	if e.Previous != 0 && !g.anchored[e.Position] {
-		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup, e.Previous - 1})
+		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup})
 	}
-	if t.missing == 0 {
-		g.ready = append(g.ready, t)
-	}
+	g.release(t)
 }
 
 // fromPublished uses any witness taken between the claim's writer and its entry.
@@ -222,6 +201,9 @@ func (g *Graph) await(w waiter, need Need) {
 	}
 	w.task.missing++
 	s.waiters = append(s.waiters, w)
+	if s.task != nil {
+		g.Urge(s.task)
+	}
 }
 
 // awaits reports whether anyone waits for the part that a group keeps.
@@ -271,8 +253,9 @@ func (g *Graph) offer(s *slot, o *entry.Outcome) {
 	for _, w := range s.waiters {
 		if !w.take(o) {
 			still = append(still, w)
-		} else if w.task.missing--; w.task.missing == 0 {
-			g.ready = append(g.ready, w.task)
+		} else {
+			w.task.missing--
+			g.release(w.task)
 		}
 	}
 	s.waiters = still

@@ -86,7 +86,7 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 	case "add":
 		g.Add(e, nil)
 	case "recompute":
-		g.Recompute(e, nil)
+		g.Recompute(e, nil, nil)
 	case "learn":
 		for _, c := range claims(d, "values") {
 			o.Changes = append(o.Changes, entry.Change{Key: c.Key, After: c.Value})

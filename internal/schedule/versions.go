@@ -104,6 +104,7 @@ func (g *Graph) Stored(n int) {
 // previous one. They can be asked for or recomputed again.
 func (g *Graph) Forget() {
 	g.generation++
+	g.urgeOld()
 	unstored := g.mark + 1
 	if len(g.own) > 0 {
 		unstored = g.own[0].Entry.Position

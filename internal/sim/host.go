@@ -187,7 +187,7 @@ func (h *host) meet(need schedule.Need) {
 		h.w.mark("host has an input from another participant", h, need.Position)
 		return
 	}
-	h.graph.Recompute(e, nil)
+	h.graph.Recompute(e, nil, nil)
 	h.work()
 }
 
@@ -238,7 +238,7 @@ func (h *host) recompute(p entry.Position) (*entry.Outcome, status) {
 		return h.outcome(p)
 	}
 	h.spawn(func() {
-		h.graph.Recompute(h.fetchEntry(p), nil)
+		h.graph.Recompute(h.fetchEntry(p), nil, nil)
 		h.work()
 	})
 	return nil, busy

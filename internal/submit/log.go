@@ -108,7 +108,7 @@ func (c *logClient) settle(s entry.Settlement) {
 		time.AfterFunc(settleWithin, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			if len(c.settled) > 0 && c.settled[0] == s {
+			if len(c.settled) > 0 && c.settled[0].Position == s.Position {
 				c.nudge()
 			}
 		})

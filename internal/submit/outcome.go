@@ -54,7 +54,7 @@ func (p *Pipeline) recompute(place *entry.Place) (*entry.Outcome, error) {
 }
 
 func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome) {
-	p.log.settle(entry.Settlement{Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed})
+	p.log.settle(o.Settlement(sender, nonce))
 }
 
 // await follows a placed attempt to its end. claims is nil if they are not known here.

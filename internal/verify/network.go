@@ -179,7 +179,7 @@ func (a *auditor) replay(b batch) error {
 		a.replayEntry(e, b.messages[i], outcomes)
 	}
 	for _, got := range b.Settled {
-		if want := a.unsettled[got.Position]; got != want {
+		if want := a.unsettled[got.Position]; got.Sender != want.Sender || got.Nonce != want.Nonce || got.Verdict != want.Verdict || got.GasUsed != want.GasUsed {
 			a.Mismatches.Addf("the log notes %+v, but the hosts' outcome is %+v", got, want)
 		}
 		delete(a.unsettled, got.Position)

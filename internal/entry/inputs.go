@@ -1,0 +1,51 @@
+package entry
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// Exact reports whether the entry needs nothing but its own witnesses.
+func (e *Entry) Exact() bool {
+	return e.Previous == 0 && !slices.ContainsFunc(e.Claims, func(c Claim) bool { return c.Writer != 0 })
+}
+
+// PackInputs returns, out of a value for each claim, those that the witnesses do not
+// give. It returns none if one of them is code, which the log may not have yet.
+func (e *Entry) PackInputs(inputs []common.Hash) (packed []byte) {
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		switch {
+		case c.Writer == 0:
+			continue
+		case c.Kind == Code && inputs[i] != (common.Hash{}):
+			return nil
+		case packed == nil:
+			packed = make([]byte, 0, 128)
+		}
+		packed = appendWord(binary.AppendUvarint(packed, uint64(i)), &inputs[i])
+	}
+	return packed
+}
+
+// UnpackInputs returns a value for each claim, unless packed lacks some.
+func (e *Entry) UnpackInputs(packed []byte) (inputs []common.Hash, ok bool) {
+	inputs, r := make([]common.Hash, len(e.Claims)), reader{b: packed}
+	for i := range e.Claims {
+		if c := &e.Claims[i]; c.Writer == 0 {
+			inputs[i] = c.Value
+		} else if r.uvarint() != uint64(i) {
+			return nil, false
+		} else {
+			r.word(&inputs[i])
+		}
+	}
+	return inputs, !r.failed && len(r.b) == 0
+}
+
+// Settlement returns the note in the log of the outcome of a sender's attempt.
+func (o *Outcome) Settlement(sender common.Address, nonce uint64) Settlement {
+	return Settlement{Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed, Inputs: o.Inputs}
+}

@@ -1,0 +1,100 @@
+package network
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+)
+
+// silence is how long a node may leave a ping unanswered and still count as alive.
+const silence = 50 * time.Millisecond
+
+// Silent reports whether none of the members is of any use now: each has failed
+// lately or does not answer a ping. It may take a moment. Being wrong costs only work.
+func Silent(members []*Member) bool {
+	failing := func(m *Member) bool { return m.Suspect() && m.failing.Load() }
+	heard := func(m *Member) bool { return !failing(m) && m.Peer.HeardWithin(silence/2) }
+	if slices.ContainsFunc(members, heard) {
+		return false
+	}
+	alive := make(chan bool, len(members))
+	for _, m := range members {
+		if failing(m) {
+			alive <- false
+		} else {
+			m.Peer.Ping(func(err error) { alive <- err == nil })
+		}
+	}
+	timeout := time.NewTimer(silence)
+	defer timeout.Stop()
+	for range members {
+		select {
+		case ok := <-alive:
+			if ok {
+				return false
+			}
+		case <-timeout.C:
+			return !slices.ContainsFunc(members, heard)
+		}
+	}
+	return true
+}
+
+// How long a verdict on a group is in force.
+const (
+	aliveFor  = silence / 2
+	silentFor = 4 * silence
+)
+
+// verdicts are on the health of groups. All who wait for a group share one.
+type verdicts struct {
+	mu     sync.Mutex
+	groups map[entry.Group]*verdict
+}
+
+type verdict struct {
+	ready  chan struct{}
+	silent bool
+	until  time.Time
+}
+
+// current returns the verdict that is in force or under way, if any. The lock is held.
+func (vs *verdicts) current(g entry.Group) *verdict {
+	if v := vs.groups[g]; v != nil && (v.until.IsZero() || time.Now().Before(v.until)) {
+		return v
+	}
+	return nil
+}
+
+// KnownSilent reports, without waiting, whether the group has just been found silent.
+func (n *Network) KnownSilent(g entry.Group) bool {
+	n.verdicts.mu.Lock()
+	defer n.verdicts.mu.Unlock()
+	v := n.verdicts.current(g)
+	return v != nil && v.silent
+}
+
+// GroupSilent is Silent for a group's hosts.
+func (n *Network) GroupSilent(g entry.Group) bool {
+	vs := &n.verdicts
+	vs.mu.Lock()
+	if v := vs.current(g); v != nil {
+		vs.mu.Unlock()
+		<-v.ready
+		return v.silent
+	}
+	v := &verdict{ready: make(chan struct{})}
+	vs.groups[g] = v
+	vs.mu.Unlock()
+
+	silent := Silent(n.Hosts(g))
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if v.silent, v.until = silent, time.Now().Add(aliveFor); silent {
+		v.until = time.Now().Add(silentFor)
+	}
+	close(v.ready)
+	return silent
+}
