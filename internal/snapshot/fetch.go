@@ -24,6 +24,7 @@ import (
 const (
 	// Each stream has one chunk under way. Together that fills a fast link, yet
 	// is only about 10 ms of one, so other calls do not queue long behind it.
+	// Each has a connection of its own, because one would be encrypted on one core.
 	chunkBytes = 192 << 10
 	streams    = 12
 
@@ -176,14 +177,22 @@ func (r *receiver) copyFiles(ctx context.Context, peer *wire.Peer, p *plan) erro
 	}
 	// Largest first, so that the streams end together.
 	slices.SortFunc(missing, func(a, b protocol.SnapshotFile) int { return int(b.Bytes - a.Bytes) })
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(streams)
+	queue := make(chan protocol.SnapshotFile, len(missing))
 	for _, f := range missing {
+		queue <- f
+	}
+	close(queue)
+	group, ctx := errgroup.WithContext(ctx)
+	for range streams {
 		group.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
+			link := peer.Apart()
+			defer link.Close()
+			for f := range queue {
+				if err := WriteFile(r.fs, r.path(f.Name), func(w io.Writer) error { return r.copyFile(ctx, link, p.ID, f, w) }); err != nil {
+					return err
+				}
 			}
-			return WriteFile(r.fs, r.path(f.Name), func(w io.Writer) error { return r.copyFile(ctx, peer, p.ID, f, w) })
+			return nil
 		})
 	}
 	return group.Wait()
