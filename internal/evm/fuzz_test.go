@@ -21,6 +21,8 @@ type grammar struct {
 	*rand.Rand
 	*program.Program
 	self int
+	// immutables is apart from Rand, so that one seed can make contracts that differ in little else.
+	immutables *rand.Rand
 }
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -73,7 +75,13 @@ func (g grammar) address() {
 func (g grammar) expression(depth int) {
 	switch choice := g.IntN(4 + 12*min(depth, 1)); choice {
 	case 0, 1:
-		g.Push(randomWord(g.Rand))
+		if g.IntN(3) > 0 {
+			g.Push(randomWord(g.Rand))
+		} else {
+			word := randomWord(g.immutables).Bytes32()
+			word[0] = pick[byte](g.Rand, 0, 0, 0, 1)
+			g.Op(vm.PUSH32).Append(word[:])
+		}
 	case 2:
 		g.Push(pick(g.Rand, 4, 36, 68, g.IntN(110))).Op(vm.CALLDATALOAD)
 	case 3:
@@ -177,13 +185,16 @@ func (g grammar) end() {
 // shakeRandomContracts compares runs of the contracts that a seed makes.
 func (tw twins) shakeRandomContracts(seed uint64) {
 	r, state := rand.New(rand.NewPCG(seed, 0)), newMemory()
-	for i, address := range contracts {
-		g := grammar{r, program.New(), i}
-		for range 1 + r.IntN(10) {
+	deploy := func(i int) {
+		g := grammar{rand.New(rand.NewPCG(seed, uint64(1+i))), program.New(), i, r}
+		for range 1 + g.IntN(10) {
 			g.statement(2)
 		}
 		g.end()
-		state.deploy(address, g.Bytes())
+		state.deploy(contracts[i], g.Bytes())
+	}
+	for i, address := range contracts {
+		deploy(i)
 		state.values[entry.Key{Address: address, Kind: entry.Balance}] = common.Hash{31: byte(r.IntN(8))}
 	}
 	for i := range 6 {
@@ -196,6 +207,8 @@ func (tw twins) shakeRandomContracts(seed uint64) {
 			tw.sweepGas(r, Env{}, *msg, state, 20)
 		}
 		state.apply(tw.shake(r, Env{r.Uint64(), r.Uint64()}, msg, state, 8))
+		deploy(r.IntN(len(contracts)))
+		tw.run(Env{}, msg, state, 0)
 	}
 }
 

@@ -67,7 +67,7 @@ func TestChainsShareNoProgram(t *testing.T) {
 	programs, state := straight.NewCache(reckless), newMemory(program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE))
 	for _, chainID := range []uint64{1, 2} {
 		tw := twins{t, NewMachine(chainID), NewMachine(chainID)}
-		tw.quick.programs = programs
+		tw.quick.use(programs)
 		tw.run(Env{}, &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}, state, 0)
 	}
 }
@@ -94,7 +94,7 @@ func TestAWrongProgramIsCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			programs := straight.NewCache(straight.Careful)
 			tw, msg := newTwins(t, programs), &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}
-			key := straight.KeyOf(1, crypto.Keccak256Hash(right().Bytes()), nil)
+			key := straight.KeyOf(1, programs.Code(crypto.Keccak256Hash(right().Bytes()), right().Bytes()), nil)
 			programs.Record(key, &straight.Call{From: sender, To: a}, &tw.plain.world, func(hooks *tracing.Hooks) bool {
 				return !tw.plain.Trace(Env{}, msg, newMemory(wrong), hooks).Aborted
 			})
@@ -120,5 +120,47 @@ func TestASenderCannotMakeRecordingTheMainCost(t *testing.T) {
 	}
 	if n := programs.Recorded.Load(); n == 0 || n > calls/40 {
 		t.Errorf("recorded %d of %d calls", n, calls)
+	}
+}
+
+// Each case records one contract, and then runs another that differs in the last byte of a word.
+func TestContractsShareAProgramOnlyIfJustTheirImmutablesDiffer(t *testing.T) {
+	push32 := func(first, last byte) *program.Program {
+		return program.New().Op(vm.PUSH32).Append(common.Hash{0: first, 31: last}.Bytes())
+	}
+	store := func(p *program.Program) *program.Program { return p.Op(vm.PUSH0, vm.SSTORE) }
+	copying := func(from, size int) func(byte) *program.Program {
+		return func(n byte) *program.Program {
+			return store(push32(0, n).Push(size).Push(from).Op(vm.PUSH0, vm.CODECOPY).Push(64).Op(vm.PUSH0, vm.KECCAK256))
+		}
+	}
+	for name, c := range map[string]struct {
+		code   func(byte) *program.Program
+		shared bool
+	}{
+		"an immutable":   {func(n byte) *program.Program { return store(push32(0, n)) }, true},
+		"copied whole":   {copying(0, 64), true},
+		"copied in part": {copying(32, 1), true},
+		"a literal":      {func(n byte) *program.Program { return store(push32(1, n)) }, false},
+		"within a push": {func(n byte) *program.Program {
+			return store(program.New().Push(0x7f00).Push(n)).Append(make([]byte, 32))
+		}, false},
+		"a jump's target": {func(n byte) *program.Program {
+			return push32(0, 33+n).Op(vm.JUMP, vm.JUMPDEST, vm.JUMPDEST).Sstore(1, 1)
+		}, false},
+	} {
+		for _, to := range []common.Address{a, b} { // through a caller, and directly
+			t.Run(name, func(t *testing.T) {
+				programs := straight.NewCache(reckless)
+				tw := newTwins(t, programs)
+				for _, n := range []byte{1, 2} {
+					state := newMemory(program.New().Call(nil, b, 0, 0, 0, 0, 0), c.code(n))
+					tw.run(Env{}, &Message{From: sender, To: &to, Nonce: 1, Gas: 100_000}, state, 0)
+				}
+				if shared := programs.Hits.Load() == 1; shared != c.shared {
+					t.Errorf("shared is %v", shared)
+				}
+			})
+		}
 	}
 }

@@ -104,7 +104,8 @@ var jumpDests = core.NewJumpDestCache()
 
 // NewMachine returns a Machine for the given chain.
 func NewMachine(chainID uint64) *Machine {
-	m := &Machine{chainID: chainID, programs: Programs}
+	m := &Machine{chainID: chainID}
+	m.use(Programs)
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
 		Transfer:    core.Transfer,
@@ -119,6 +120,8 @@ func NewMachine(chainID uint64) *Machine {
 	m.evm.SetJumpDestCache(jumpDests)
 	return m
 }
+
+func (m *Machine) use(programs *straight.Cache) { m.programs, m.world.programs = programs, programs }
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)

@@ -152,13 +152,17 @@ func (m *Machine) runProgram(msg *Message) (result *Result, check bool) {
 			m.programs.Fault(s.key, fmt.Errorf("running a program: %v", r))
 		}
 	}()
+	s.key = straight.Key{}
 	w.reset(msg, &m.answers, nil)
 	if !w.admit(msg) {
 		return nil, false
 	}
 	w.Prepare(osaka, msg.From, common.Address{}, msg.To, nil, msg.AccessList)
-	w.GetCode(*msg.To)
-	s.key = straight.KeyOf(m.chainID, w.GetCodeHash(*msg.To), msg.Data)
+	code := w.CodeAt(*msg.To)
+	if code == nil {
+		return nil, false
+	}
+	s.key = straight.KeyOf(m.chainID, code, msg.Data)
 	program := m.programs.Find(s.key)
 	if program == nil || isPrecompile(*msg.To) {
 		return nil, false

@@ -37,7 +37,7 @@ type twins struct {
 
 func newTwins(t *testing.T, programs *straight.Cache) twins {
 	tw := twins{t, NewMachine(1), NewMachine(1)}
-	tw.quick.programs = programs
+	tw.quick.use(programs)
 	return tw
 }
 
@@ -229,7 +229,7 @@ func BenchmarkPrograms(b *testing.B) {
 			config.Rate, config.Duration, config.Senders, config.Contracts = 10_000, time.Hour, 100_000, 1000
 			state, stream := setUp(b, config)
 			machine, programs := NewMachine(1), straight.NewCache(straight.Careful)
-			machine.programs = programs
+			machine.use(programs)
 			var quick, plain time.Duration
 			for b.Loop() {
 				d := stream.Next()
@@ -258,11 +258,7 @@ func TestProgramsOnWorkloads(t *testing.T) {
 			}
 			state.apply(tw.shake(r, env, msg, state, 6))
 		}
-		switch {
-		case strings.Contains(t.Name(), "factory"): // a run that creates is not recorded
-		case strings.Contains(t.Name(), "routes_on_Uniswap"): // it has the most paths
-			tw.wantHits(0.45)
-		default:
+		if !strings.Contains(t.Name(), "factory") { // a run that creates is not recorded
 			tw.wantHits(0.5)
 		}
 	})

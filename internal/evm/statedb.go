@@ -15,6 +15,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm/straight"
 )
 
 var _ vm.StateDB = (*world)(nil)
@@ -177,7 +178,7 @@ func (w *world) AddRefund(gas uint64)                    { w.refund += gas }
 func (w *world) SubRefund(gas uint64)                    { w.refund -= gas }
 func (w *world) GetRefund() uint64                       { return w.refund }
 
-// These three serve straight-line programs.
+// These four serve straight-line programs.
 
 func (w *world) WarmSlot(a common.Address, key common.Hash) (current, original common.Hash, wasCold bool) {
 	i := w.slots.find(slotKey{key, a})
@@ -188,6 +189,18 @@ func (w *world) WarmSlot(a common.Address, key common.Hash) (current, original c
 
 func (w *world) Log(from common.Address, topics []common.Hash, data []byte) {
 	w.logs = append(w.logs, entry.Log{Address: from, Topics: topics, Data: data})
+}
+
+// CodeAt is never asked in a run that creates, so its answer can't go stale.
+func (w *world) CodeAt(a common.Address) *straight.Code {
+	row := w.accounts.row(a)
+	if row.parts == nil {
+		bytecode := w.GetCode(a)
+		if _, delegated := types.ParseDelegation(bytecode); !delegated {
+			row.parts = w.programs.Code(w.GetCodeHash(a), bytecode)
+		}
+	}
+	return row.parts
 }
 
 func (w *world) IsPrecompile(a common.Address) bool { return isPrecompile(a) }

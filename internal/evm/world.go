@@ -9,14 +9,16 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm/straight"
 )
 
 // A world is the state of one run, as the EVM sees it (statedb.go). Each key is
 // fetched on first use into accesses, whose After is its current value. A
 // journal undoes the changes of reverted frames; the accesses themselves stay.
 type world struct {
-	state State
-	hooks *tracing.Hooks
+	state    State
+	programs *straight.Cache // for CodeAt
+	hooks    *tracing.Hooks
 
 	sender      common.Address
 	senderNonce uint64
@@ -40,7 +42,8 @@ type ref int32
 type account struct {
 	balance, nonce, code ref
 	flags                flags
-	bytecode             []byte // behind the Code key, if that is not zero and has been asked for
+	bytecode             []byte         // behind the Code key, if that is not zero and has been asked for
+	parts                *straight.Code // of the bytecode, once a program has asked
 }
 
 type flags uint8

@@ -4,27 +4,27 @@ import (
 	"errors"
 	"hash/maphash"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/holiman/uint256"
 )
 
 const selectorBytes = 4
 
 // A Key is all that a program takes for granted without a guard.
 type Key struct {
-	code      common.Hash
+	shape     uint256.Int
 	chainID   uint64
 	selector  [selectorBytes]byte
 	dataBytes uint32
 }
 
-// KeyOf returns the key of a call to a contract with the given code hash.
-func KeyOf(chainID uint64, code common.Hash, data []byte) Key {
-	key := Key{code: code, chainID: chainID, dataBytes: uint32(len(data))}
+// KeyOf returns the key of a call to a contract with the given code.
+func KeyOf(chainID uint64, code *Code, data []byte) Key {
+	key := Key{shape: code.shape, chainID: chainID, dataBytes: uint32(len(data))}
 	copy(key.selector[:], data)
 	return key
 }
@@ -59,6 +59,7 @@ type Cache struct {
 	// misses counts by hash, so that calls to ever new keys take no memory.
 	misses [4096]atomic.Int32
 	seed   maphash.Seed
+	codes  codes
 
 	mu    sync.RWMutex
 	trees map[Key]*tree
@@ -86,8 +87,11 @@ func (c *Cache) Fault(key Key, err error) {
 	c.TurnOff()
 	c.Faults.Add(1)
 	slog.Error("straight-line programs are at fault, and are now off", "error", err,
-		"code", key.code, "selector", common.Bytes2Hex(key.selector[:]), "calldata_bytes", key.dataBytes)
+		"shape", key.shape.Hex(), "selector", common.Bytes2Hex(key.selector[:]), "calldata_bytes", key.dataBytes)
 }
+
+// Code takes bytecode apart, unless it belies its hash: then it returns nil.
+func (c *Cache) Code(hash common.Hash, bytecode []byte) *Code { return c.codes.get(hash, bytecode) }
 
 // Find returns nil if there is no program.
 func (c *Cache) Find(key Key) *Program {
@@ -147,7 +151,7 @@ func (c *Cache) add(key Key, path []instruction) bool {
 	}
 	if t == nil || t.paths == maxPathsPerKey { // starting afresh makes room for the paths of today
 		c.drop(key)
-		added = &Program{code: slices.Clone(path)}
+		added = newProgram(0, path)
 		t = &tree{root: added}
 		c.trees[key] = t
 	}

@@ -3,7 +3,6 @@ package straight
 import (
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 )
@@ -20,7 +19,7 @@ func pathFor(n, length int) []instruction {
 func TestCacheStaysWithinItsBytes(t *testing.T) {
 	c := NewCache(Careful)
 	for i := range 1000 {
-		c.add(KeyOf(uint64(i%300), common.Hash{}, nil), pathFor(i, 4000))
+		c.add(KeyOf(uint64(i%300), new(Code), nil), pathFor(i, 4000))
 	}
 	held := 0
 	for _, tree := range c.trees {

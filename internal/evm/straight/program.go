@@ -20,7 +20,7 @@ import (
 // the stack, jumps, and copies arguments through memory from frame to frame. Record
 // watches one run and keeps only what depends on its inputs: arithmetic on registers,
 // effects on the World, and guards. A guard stands wherever the run's course
-// depended on a value: a branch, a jump target, a memory offset, a callee's code hash.
+// depended on a value: a branch, a jump target, a memory offset, the shape of a callee's Code.
 // While the guards hold, the interpreter would execute the very same opcodes, so
 // the gas of all those with a fixed price is one number for each effect.
 //
@@ -62,11 +62,37 @@ type extra struct {
 // Instructions go by the names of the opcodes that they stand for. These have no use for theirs.
 const (
 	opConstant   = vm.PUSH32
-	opGuardWord  = vm.JUMP   // a equals word
-	opGuardTruth = vm.JUMPI  // a is zero if and only if n is
-	opLeave      = vm.STOP   // ends an inner frame, and reverts it if n is 1
-	opJoin       = vm.MSTORE // only while recording: a word made of bytes of others
+	opGuardWord  = vm.JUMP     // a equals word
+	opGuardTruth = vm.JUMPI    // a is zero if and only if n is
+	opImmutable  = vm.CODECOPY // number n&0xffff of the code of the run's frame number n>>16
+	opLeave      = vm.STOP     // ends an inner frame, and reverts it if n is 1
+	opJoin       = vm.MSTORE   // only while recording: a word made of bytes of others
 )
+
+// newProgram copies code into three blocks of memory, which a run reads from front to back.
+// A program that is seldom run has left the processor's caches, and that order lets them fetch ahead.
+func newProgram(start int, code []instruction) *Program {
+	p := &Program{start: start, code: slices.Clone(code)}
+	var extraCount, registerCount int
+	for _, in := range code {
+		if in.extra != nil {
+			extraCount, registerCount = extraCount+1, registerCount+len(in.topics)+len(in.data)
+		}
+	}
+	extras, registers := make([]extra, extraCount), make([]register, registerCount)
+	move := func(from []register) (to []register) {
+		n := copy(registers, from)
+		to, registers = registers[:n], registers[n:]
+		return to
+	}
+	for i, in := range code {
+		if in.extra != nil {
+			extras[0] = extra{word: in.word, topics: move(in.topics), data: move(in.data)}
+			p.code[i].extra, extras = &extras[0], extras[1:]
+		}
+	}
+	return p
+}
 
 func (in *instruction) isGuard() bool { return in.op == opGuardWord || in.op == opGuardTruth }
 
@@ -87,7 +113,7 @@ func (p *Program) graft(path []instruction) *Program {
 		case in.branch.Load() != nil:
 			p = in.branch.Load()
 		default:
-			branch := &Program{start: i, code: slices.Clone(path[i:])}
+			branch := newProgram(i, path[i:])
 			in.branch.Store(branch)
 			return branch
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
@@ -33,6 +32,7 @@ type recorder struct {
 	call     *Call
 	world    World
 	frames   []*frame
+	entered  uint32 // frames so far
 	verified map[common.Hash]bool
 	work     int
 	// busy is set within a hook. A hook that finds it set is being called by a panic's unwinding.
@@ -42,6 +42,8 @@ type recorder struct {
 type frame struct {
 	self, caller, value id
 	static              bool
+	code                *Code
+	number              uint32 // among the run's frames
 	stack               []id
 	memory              []cell
 	input, output       []cell
@@ -79,9 +81,6 @@ func (r *recorder) spend(work int) {
 func (r *recorder) onEnter(depth int, _ byte, _, to common.Address, _ []byte, _ uint64, _ *big.Int) {
 	r.busy = true
 	code, hash := r.world.GetCode(to), r.world.GetCodeHash(to)
-	if _, delegated := types.ParseDelegation(code); delegated || r.world.IsPrecompile(to) {
-		panic(unrecordable("a precompile or a delegation"))
-	}
 	// Programs are shared, so one run's State must not be trusted about what a hash stands for.
 	if !r.verified[hash] {
 		r.spend(len(code) / 64)
@@ -92,7 +91,34 @@ func (r *recorder) onEnter(depth int, _ byte, _, to common.Address, _ []byte, _ 
 	if depth == 0 {
 		r.frames = append(r.frames, r.outermost())
 	}
+	f := r.frames[depth]
+	f.code, f.number = r.codeAt(to), r.entered
+	r.entered++
 	r.busy = false
+}
+
+func (r *recorder) codeAt(address common.Address) *Code {
+	code := r.world.CodeAt(address)
+	if code == nil || r.world.IsPrecompile(address) || len(code.immutables) > 1<<16 {
+		panic(unrecordable("a precompile, a delegation or odd code"))
+	}
+	return code
+}
+
+func (r *recorder) immutable(f *frame, i int) id {
+	return r.define(formula{op: opImmutable, n: f.number<<16 | uint32(i)}, f.code.immutables[i], 31)
+}
+
+// copyCode fills to with the frame's bytecode from an offset within it.
+func (r *recorder) copyCode(f *frame, to []cell, bytecode []byte, from int) {
+	for i := range min(len(to), len(bytecode)-from) {
+		to[i] = cell(bytecode[from+i])
+	}
+	first, _ := slices.BinarySearch(f.code.offsets, uint32(max(0, from-31)))
+	for i := first; i < len(f.code.offsets) && int(f.code.offsets[i]) < from+len(to); i++ {
+		cells, at := r.split(r.immutable(f, i)), int(f.code.offsets[i])-from
+		copy(to[max(0, at):], cells[max(0, -at):])
+	}
 }
 
 // outermost takes the selector and the length of the calldata for constants: they are in the Key.
@@ -147,7 +173,7 @@ func (r *recorder) withData(f formula, topics []id, data []cell) {
 }
 
 // onOpcode is called after an opcode has been paid for, and before it runs.
-func (r *recorder) onOpcode(_ uint64, op byte, _, cost uint64, scope tracing.OpContext, _ []byte, _ int, err error) {
+func (r *recorder) onOpcode(pc uint64, op byte, _, cost uint64, scope tracing.OpContext, _ []byte, _ int, err error) {
 	if r.busy {
 		return
 	}
@@ -167,7 +193,7 @@ func (r *recorder) onOpcode(_ uint64, op byte, _, cost uint64, scope tracing.OpC
 			panic("the recorder's stack is not the interpreter's")
 		}
 	}
-	r.step(f, vm.OpCode(op), cost, scope)
+	r.step(f, pc, vm.OpCode(op), cost, scope)
 	r.busy = false
 }
 
@@ -181,7 +207,7 @@ func (f *frame) pop() id {
 	return x
 }
 
-func (r *recorder) step(f *frame, op vm.OpCode, cost uint64, scope tracing.OpContext) {
+func (r *recorder) step(f *frame, pc uint64, op vm.OpCode, cost uint64, scope tracing.OpContext) {
 	// With its sizes and offsets pinned, any other opcode costs in every run what it did in this one.
 	switch op {
 	case vm.SLOAD, vm.SSTORE:
@@ -192,6 +218,12 @@ func (r *recorder) step(f *frame, op vm.OpCode, cost uint64, scope tracing.OpCon
 	}
 
 	switch top := len(f.stack) - 1; {
+	case op == vm.PUSH32:
+		if i, found := slices.BinarySearch(f.code.offsets, uint32(pc+1)); found {
+			f.push(r.immutable(f, i))
+		} else {
+			f.await(0)
+		}
 	case op.IsPush():
 		f.await(0)
 	case vm.DUP1 <= op && op <= vm.DUP16:
@@ -290,9 +322,8 @@ func (r *recorder) stepOther(f *frame, op vm.OpCode, scope tracing.OpContext) {
 		case vm.RETURNDATACOPY:
 			copy(to, after(f.returned, from))
 		default:
-			code := after(scope.ContractCode(), from)
-			for i := range min(len(to), len(code)) {
-				to[i] = cell(code[i])
+			if bytecode := scope.ContractCode(); from.LtUint64(uint64(len(bytecode))) {
+				r.copyCode(f, to, bytecode, int(from.Uint64()))
 			}
 		}
 	default:
@@ -352,7 +383,7 @@ func (r *recorder) enter(f *frame, op vm.OpCode) {
 	}
 	r.frames = append(r.frames, callee)
 
-	hash := r.effect(formula{op: vm.CALL, a: to, b: sent, c: gas}, &extra{data: []register{r.place(f.self)}})
-	r.values[hash].word.SetBytes32(r.world.GetCodeHash(r.values[to].word.Bytes20()).Bytes())
-	r.pin(hash)
+	shape := r.effect(formula{op: vm.CALL, a: to, b: sent, c: gas}, &extra{data: []register{r.place(f.self)}})
+	r.values[shape].word = r.codeAt(r.values[to].word.Bytes20()).shape
+	r.pin(shape)
 }

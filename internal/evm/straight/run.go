@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
@@ -22,6 +21,8 @@ type World interface {
 	// Log is AddLog.
 	Log(from common.Address, topics []common.Hash, data []byte)
 	IsPrecompile(common.Address) bool
+	// CodeAt is GetCode, taken apart. It is nil for a delegation, and for code that belies its hash.
+	CodeAt(common.Address) *Code
 }
 
 // A Call is the inputs of a transaction's outermost frame.
@@ -47,6 +48,7 @@ type Runner struct {
 	world     World
 	gas       uint64 // of the running frame
 	frames    []caller
+	codes     []*Code // of every frame so far
 	registers []uint256.Int
 	buffer    []byte
 	hasher    crypto.KeccakState
@@ -70,6 +72,7 @@ type hashed struct {
 func (r *Runner) Run(p *Program, call *Call, world World) (exit Exit, ok bool) {
 	r.world, r.gas = world, call.Gas
 	r.frames = append(r.frames[:0], caller{snapshot: world.Snapshot()})
+	r.codes = append(r.codes[:0], world.CodeAt(call.To))
 	if !r.transfer(call.From, call.To, &call.Value) {
 		return Exit{}, false
 	}
@@ -111,6 +114,8 @@ func (r *Runner) follow(p *Program, call *Call) *instruction {
 			if a.IsZero() != (in.n == 0) {
 				return in
 			}
+		case opImmutable:
+			*z = r.codes[in.n>>16].immutables[in.n&0xffff]
 		case vm.CALLDATALOAD:
 			*z = wordAt(call.Data, int(in.n))
 		case vm.ORIGIN:
@@ -187,12 +192,11 @@ func (r *Runner) effect(in *instruction, z, a, b *uint256.Int) bool {
 			topics[i] = r.registers[topic].Bytes32()
 		}
 		w.Log(address, topics, r.copyData(in))
-	case vm.CALL: // of any kind; its result is the callee's code hash
+	case vm.CALL: // of any kind; its result is the shape of the callee's code
 		if !r.enter(r.registers[in.data[0]].Bytes20(), address, b, &r.registers[in.c]) {
 			return false
 		}
-		hash := w.GetCodeHash(address)
-		z.SetBytes32(hash[:])
+		*z = r.codes[len(r.codes)-1].shape
 	case opLeave:
 		caller := r.frames[len(r.frames)-1]
 		r.frames, r.gas = r.frames[:len(r.frames)-1], r.gas+caller.gas
@@ -260,9 +264,11 @@ func (r *Runner) enter(from, to common.Address, value, gasLimit *uint256.Int) bo
 	if !value.IsZero() && (!r.pay(params.CallValueTransferGas) || w.Empty(to) && !r.pay(params.CallNewAccountGas)) {
 		return false
 	}
-	if _, delegated := types.ParseDelegation(w.GetCode(to)); delegated {
+	code := w.CodeAt(to)
+	if code == nil {
 		return false
 	}
+	r.codes = append(r.codes, code)
 	given := r.gas - r.gas/64 // EIP-150
 	if gasLimit.LtUint64(given) {
 		given = gasLimit.Uint64()
