@@ -194,14 +194,19 @@ func (o *Outcome) Keep(g Group) *Outcome {
 			continue
 		}
 		kept.Changes = append(kept.Changes, c)
+	}
+	// Hashing code is slow, and usually all of it is the group's.
+	foreign := func(c Change) bool { return c.Key.Kind == Code && c.Group != g }
+	if len(o.Code) == 0 || o.Verdict != Void && !slices.ContainsFunc(o.Changes, foreign) {
+		kept.Code = o.Code
+		return &kept
+	}
+	for _, c := range kept.Changes {
 		if c.Key.Kind != Code {
 			continue
 		}
-		for _, code := range o.Code {
-			if crypto.Keccak256Hash(code) == c.After {
-				kept.Code = append(kept.Code, code)
-				break
-			}
+		if i := slices.IndexFunc(o.Code, func(code []byte) bool { return crypto.Keccak256Hash(code) == c.After }); i >= 0 {
+			kept.Code = append(kept.Code, o.Code[i])
 		}
 	}
 	return &kept

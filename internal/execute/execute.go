@@ -84,6 +84,7 @@ type state struct {
 	inputs  []common.Hash
 	index   map[entry.Key]int // only if there are too many claims to search
 	brought [][]byte
+	hashes  []common.Hash // of the first so many of those
 	library Library
 	gaveUp  bool
 }
@@ -121,8 +122,11 @@ func (s *state) Get(k entry.Key) (common.Hash, bool) {
 }
 
 func (s *state) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
-	for _, code := range s.brought {
-		if crypto.Keccak256Hash(code) == hash {
+	for i, code := range s.brought {
+		if i == len(s.hashes) {
+			s.hashes = append(s.hashes, crypto.Keccak256Hash(code))
+		}
+		if s.hashes[i] == hash {
 			return code, true
 		}
 	}
