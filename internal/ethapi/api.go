@@ -26,7 +26,7 @@ import (
 
 // A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
 type Pipeline interface {
-	Send(context.Context, *evm.Tx) (submit.Result, error)
+	Go(ctx context.Context, tx *evm.Tx, done func(submit.Result, error))
 	Pending(common.Hash) *evm.Tx
 }
 

@@ -32,63 +32,78 @@ const (
 )
 
 // sendRaw is eth_sendRawTransaction.
-func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, reply []byte) ([]byte, error) {
+func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 1)
-	if err != nil {
-		return nil, err
+	var tx *evm.Tx
+	if err == nil {
+		tx, err = evm.Check(raw, b.chainID)
 	}
-	tx, err := evm.Check(raw, b.chainID)
 	if err != nil {
-		return nil, err
+		done(nil, err)
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, sendWait)
-	defer cancel()
-	result, err := b.pipeline.Send(ctx, tx)
-	if refusal, ok := errors.AsType[*submit.Refusal](err); ok {
-		if refusal.Retry {
-			return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", refusal.Message)
+	b.send(ctx, tx, sendWait, func(result submit.Result, err error) {
+		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+		case refused && refusal.Retry:
+			done(nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", refusal.Message))
+		case refused:
+			done(nil, refusal)
+		case err != nil && !result.Saved:
+			done(nil, unknown(tx, result, err))
+		default:
+			done(func(reply []byte) []byte { return appendBytes(reply, tx.Hash[:]) }, nil)
 		}
-		return nil, refusal
-	}
-	if err != nil && !result.Saved {
-		return nil, unknown(tx, result, err)
-	}
-	return appendBytes(reply, tx.Hash[:]), nil
+	})
 }
 
 // sendRawSync is eth_sendRawTransactionSync.
-func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, reply []byte) ([]byte, error) {
+func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 2)
-	if err != nil {
-		return nil, err
+	var wait time.Duration
+	if err == nil {
+		wait, err = patience(params[1:])
 	}
-	wait := syncWait
-	if len(params) > 1 && params[1].Type != gjson.Null {
-		var ms math.HexOrDecimal64
-		if err := ms.UnmarshalJSON([]byte(params[1].Raw)); err != nil {
-			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 1: want a timeout in milliseconds")
-		}
-		if ms > 0 {
-			wait = time.Duration(min(uint64(ms), uint64(maxSyncWait.Milliseconds()))) * time.Millisecond
-		}
+	if err != nil {
+		done(nil, err)
+		return
 	}
 	tx, err := evm.Check(raw, b.chainID)
 	if err != nil {
-		return nil, jsonrpc.Errorf(codeRefused, "%v", err)
+		done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	result, err := b.pipeline.Send(ctx, tx)
-	if refusal, ok := errors.AsType[*submit.Refusal](err); ok {
-		if refusal.Gap {
-			return nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)}
+	b.send(ctx, tx, wait, func(result submit.Result, err error) {
+		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+		case refused && refusal.Gap:
+			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)})
+		case refused:
+			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: tx.Hash})
+		case err != nil:
+			done(nil, unknown(tx, result, err))
+		default:
+			done(receipt{tx, &result.Place, result.Outcome}.append, nil)
 		}
-		return nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: tx.Hash}
+	})
+}
+
+func (b *backend) send(ctx context.Context, tx *evm.Tx, wait time.Duration, done func(submit.Result, error)) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	b.pipeline.Go(ctx, tx, func(result submit.Result, err error) {
+		cancel()
+		done(result, err)
+	})
+}
+
+// patience reads the optional time-out of eth_sendRawTransactionSync.
+func patience(params []gjson.Result) (time.Duration, error) {
+	var ms math.HexOrDecimal64
+	if len(params) > 0 && params[0].Type != gjson.Null && ms.UnmarshalJSON([]byte(params[0].Raw)) != nil {
+		return 0, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 1: want a timeout in milliseconds")
 	}
-	if err != nil {
-		return nil, unknown(tx, result, err)
+	if ms == 0 {
+		return syncWait, nil
 	}
-	return receipt{tx, &result.Place, result.Outcome}.append(reply), nil
+	return time.Duration(min(uint64(ms), uint64(maxSyncWait.Milliseconds()))) * time.Millisecond, nil
 }
 
 // unknown is the answer to a send that has neither a receipt nor a refusal.

@@ -27,6 +27,9 @@ import (
 const (
 	// storeEvery gathers writes, so that a busy key reaches the disk once for many entries.
 	storeEvery = 50 * time.Millisecond
+	// A few entries wait longer, unless somebody waits for them: a write costs much the same however small.
+	fewEntries     = 32
+	fewStoredEvery = 300 * time.Millisecond
 	// forgetEvery is how long, at least, whole outcomes stay in memory for others to ask for.
 	forgetEvery = 500 * time.Millisecond
 	// maxWait bounds how long a caller is kept waiting for a position.
@@ -46,6 +49,7 @@ type engine struct {
 	follower  follower
 	rescuer   rescuer
 	unstored  signal
+	storeNow  signal
 	shared    atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
 	mu       sync.Mutex
@@ -76,7 +80,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		host: h, store: s,
 		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
-		unstored: make(signal, 1),
+		unstored: make(signal, 1), storeNow: make(signal, 1),
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: map[entry.Position][]watcher{},
 	}
@@ -272,7 +276,16 @@ func (e *engine) storeResults() error {
 		e.metrics.backlog.Set(float64(e.graph.Backlog()))
 		e.mu.Unlock()
 		e.metrics.stored.Set(float64(through))
-		time.Sleep(storeEvery)
+		if len(tasks) >= fewEntries {
+			time.Sleep(storeEvery)
+			continue
+		}
+		select {
+		case <-time.After(fewStoredEvery):
+		case <-e.storeNow:
+			time.Sleep(storeEvery / 5)
+		case <-e.ctx.Done():
+		}
 	}
 }
 
@@ -341,6 +354,9 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 				e.advanced = make(chan struct{})
 			}
 			progress = e.advanced
+			if missing <= e.graph.Mark() {
+				e.storeNow.raise()
+			}
 			if e.follower.busy.Load() {
 				e.expect(missing)
 			} else {

@@ -22,7 +22,10 @@ const (
 	busyReplies  = 20
 
 	standbyAfter = 100 * time.Millisecond
-	standbyEvery = 50 * time.Millisecond
+	// A host that stands by rests for about as long as a batch takes to gather.
+	standbyBatch = 200
+	shortestRest = 40 * time.Millisecond
+	longestRest  = 350 * time.Millisecond
 
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
@@ -41,6 +44,7 @@ type follower struct {
 	last      atomic.Uint64
 	busy      atomic.Bool // entries keep coming
 	deaf      atomic.Bool // no relay answers
+	resting   atomic.Bool // it stands by, so entries may be waiting at the relay
 	hurry     signal
 	overtaken signal
 	called    signal
@@ -61,7 +65,7 @@ func (e *engine) current() bool {
 
 // followLog keeps one request for the group's next entries open at a relay.
 func (e *engine) followLog() error {
-	for streak, ready := 0, false; ; {
+	for streak, ready, rest := 0, false, shortestRest; ; {
 		request, patience := e.followRequest(), idlePatience
 		if streak >= busyReplies {
 			patience = busyPatience
@@ -74,11 +78,11 @@ func (e *engine) followLog() error {
 			e.env.SetReady()
 		}
 		ctx, cancel := context.WithCancel(e.ctx)
-		sent, done := time.Now(), make(chan func() (bool, error), 1)
+		sent, done := time.Now(), make(chan func() (int, error), 1)
 		network.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
-			done <- func() (bool, error) { return e.receive(sent, reply, err) }
+			done <- func() (int, error) { return e.receive(sent, reply, err) }
 		})
-		var got bool
+		var got int
 		var err error
 		select {
 		case receive := <-done:
@@ -91,13 +95,15 @@ func (e *engine) followLog() error {
 		if err != nil {
 			return err
 		}
-		if streak++; !got || time.Since(sent) > busyPatience/2 {
+		if streak++; got == 0 || time.Since(sent) > busyPatience/2 {
 			streak = 0
 		}
 		e.follower.busy.Store(streak >= busyReplies)
-		if e.current() && e.standingBy() {
+		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.mark()
+		if e.follower.resting.Store(resting); resting {
+			rest = min(max(rest*standbyBatch/time.Duration(got+1), shortestRest), longestRest)
 			select {
-			case <-time.After(standbyEvery):
+			case <-time.After(rest):
 			case <-e.follower.called:
 			}
 		}
@@ -119,6 +125,12 @@ func (e *engine) called() {
 	}
 }
 
+func (e *engine) mark() entry.Position {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.graph.Mark()
+}
+
 func (e *engine) followRequest() *protocol.FollowRequest {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -133,10 +145,10 @@ func (e *engine) followRequest() *protocol.FollowRequest {
 	}
 }
 
-// receive adds a reply's entries, and reports whether any was new.
-func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error) (got bool, _ error) {
+// receive adds a reply's entries, and returns how many were new.
+func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error) (got int, _ error) {
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	e.follower.deaf.Store(false)
 	e.env.Network.LearnPlacements(reply.Placements)
@@ -157,7 +169,10 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			for i, en := range entries {
 				t := e.graph.Hold(en, messages[i])
 				settleUpTo(en.Position)
-				if got = got || t != nil; t != nil && (e.watchers[en.Position] != nil || leading && en.Groups[0] == e.env.Self.Group) {
+				if t == nil {
+					continue
+				}
+				if got++; e.watchers[en.Position] != nil || leading && en.Groups[0] == e.env.Self.Group {
 					e.graph.Urge(t)
 				}
 			}
@@ -168,6 +183,9 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	e.graph.Advance(reply.Mark)
 	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Mark()
 	e.announce()
+	if e.graph.Backlog() > 8*fewEntries {
+		e.storeNow.raise()
+	}
 	e.unlockAndStart()
 	e.unstored.raise()
 	e.metrics.mark.Set(float64(reply.Mark))
@@ -231,7 +249,7 @@ func (e *engine) fetchMarks() error {
 		if wire.CodeOf(err) == wire.Pruned {
 			return err
 		}
-		if got && time.Since(sent) > network.Patience/2 {
+		if got > 0 && time.Since(sent) > network.Patience/2 {
 			e.follower.overtaken.raise()
 		}
 	}

@@ -118,7 +118,7 @@ func (e *engine) version(placed *placement.Map, want protocol.Want) (v schedule.
 	// A busy group is about to hear of the position anyway. A quiet one would have
 	// to ask, and has probably missed nothing.
 	at := want.Near
-	if !e.follower.busy.Load() {
+	if !e.follower.busy.Load() && !e.follower.resting.Load() {
 		at = min(at, e.graph.Mark())
 	}
 	return e.graph.Answer(placed, want.Key, max(at, want.After), want.Near == 0)

@@ -39,6 +39,8 @@ type coalescer struct {
 }
 
 func (c *coalescer) awaitRoom() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for len(c.waiting) >= backlogBytes && !c.closed {
 		c.changed.Wait()
 	}
@@ -46,16 +48,13 @@ func (c *coalescer) awaitRoom() {
 
 // Read takes no more requests from a client that does not take its replies.
 func (c *coalescer) Read(b []byte) (int, error) {
-	c.mu.Lock()
 	c.awaitRoom()
-	c.mu.Unlock()
 	return c.Conn.Read(b)
 }
 
 func (c *coalescer) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.awaitRoom()
 	if c.closed {
 		return 0, net.ErrClosed
 	}

@@ -51,9 +51,17 @@ type call struct {
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
 
-// answer runs a request and calls deliver once, with a reply that it must not keep.
-func (e *exchange) answer(ctx context.Context, request []byte, deliver func(reply []byte)) {
+// parse returns nothing unless the request is JSON.
+func parse(request []byte) gjson.Result {
 	if tooDeep(request) || !gjson.ValidBytes(request) {
+		return gjson.Result{}
+	}
+	return gjson.ParseBytes(request)
+}
+
+// answer runs a request and calls deliver once, with a reply that it must not keep.
+func (e *exchange) answer(ctx context.Context, parsed gjson.Result, deliver func(reply []byte)) {
+	if !parsed.Exists() {
 		deliver(appendFailure(nil, nullID, Errorf(ParseError, "parse error")))
 		return
 	}
@@ -66,13 +74,16 @@ func (e *exchange) answer(ctx context.Context, request []byte, deliver func(repl
 			e.heldReplyBytes.Release(held)
 		}
 	}()
-	parsed := gjson.ParseBytes(request)
 	if parsed.IsArray() {
 		deliver(e.batch(ctx, parsed))
 		return
 	}
+	withBuffer(func(b []byte) []byte { return e.run(ctx, parsed, b) }, deliver)
+}
+
+func withBuffer(fill func([]byte) []byte, deliver func([]byte)) {
 	buffer := replies.Get().(*[]byte)
-	reply := e.run(ctx, parsed, (*buffer)[:0])
+	reply := fill((*buffer)[:0])
 	deliver(reply)
 	if cap(reply) <= 64<<10 {
 		*buffer = reply
@@ -115,7 +126,22 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 	if err != nil {
 		return appendFailure(b, c.id, err)
 	}
-	reply, err := e.dispatch(ctx, &c, b)
+	var reply []byte
+	if send := e.api.Sends[c.method]; send != nil {
+		done := make(chan struct{})
+		e.send(ctx, &c, send, func(answer []byte) {
+			reply = append(b, answer...)
+			close(done)
+		})
+		<-done
+		return reply
+	}
+	reply, err = e.dispatch(ctx, &c, b)
+	return c.conclude(b, reply, err)
+}
+
+// conclude returns what the client is to get, in the empty buffer b unless it is the reply.
+func (c *call) conclude(b, reply []byte, err error) []byte {
 	switch {
 	case c.id == "":
 		return b
@@ -125,24 +151,47 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 	return reply
 }
 
-func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byte, err error) {
-	defer func() {
-		if crash := recover(); crash != nil { // one client's input must not end everyone's calls
-			e.log.Error("a call crashed", "method", c.method, "panic", crash, "stack", string(debug.Stack()))
-			err = Errorf(Internal, "method handler crashed")
+// send starts a send. deliver is called once, with a reply that it must not keep, and must not block.
+func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]byte)) {
+	var over atomic.Bool
+	admitted := false
+	done := func(result Result, err error) {
+		if over.Swap(true) {
+			return
 		}
-	}()
+		if admitted {
+			e.sends.Release(1)
+		}
+		withBuffer(func(b []byte) (reply []byte) {
+			if err == nil {
+				reply = append(result(appendReply(b, c.id, "result")), '}')
+			}
+			return c.conclude(b, reply, err)
+		}, deliver)
+	}
+	defer e.survive(c, func(err error) { done(nil, err) })
+	if !e.from.Allow() {
+		done(nil, e.exceeded("rate"))
+	} else if admitted = e.sends.TryAcquire(1); !admitted {
+		done(nil, e.exceeded("sends in flight"))
+	} else {
+		e.calls.WithLabelValues("send").Inc()
+		send(ctx, first(c.params, maxParams), done)
+	}
+}
+
+// survive is deferred: one client's input must not end everyone's calls.
+func (e *exchange) survive(c *call, fail func(error)) {
+	if crash := recover(); crash != nil {
+		e.log.Error("a call crashed", "method", c.method, "panic", crash, "stack", string(debug.Stack()))
+		fail(Errorf(Internal, "method handler crashed"))
+	}
+}
+
+func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byte, err error) {
+	defer e.survive(c, func(crashed error) { err = crashed })
 	if !e.from.Allow() {
 		return nil, e.exceeded("rate")
-	}
-	if send := e.api.Sends[c.method]; send != nil {
-		if !e.sends.TryAcquire(1) {
-			return nil, e.exceeded("sends in flight")
-		}
-		defer e.sends.Release(1)
-		e.calls.WithLabelValues("send").Inc()
-		reply, err = send(ctx, first(c.params, maxParams), appendReply(b, c.id, "result"))
-		return append(reply, '}'), err
 	}
 	if e.turns != nil {
 		if err := e.turns.Acquire(ctx, 1); err != nil {

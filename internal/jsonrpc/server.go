@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -33,8 +34,11 @@ import (
 // stall is how long a client may take to send a request or to accept a write.
 const stall = 30 * time.Second
 
-// A Send appends its result, as JSON, to reply. It bounds its own wait.
-type Send func(ctx context.Context, params []gjson.Result, reply []byte) ([]byte, error)
+// A Send starts a call without waiting for it, and later calls done once, which does not block. It bounds its own wait.
+type Send func(ctx context.Context, params []gjson.Result, done func(Result, error))
+
+// A Result appends itself as JSON.
+type Result func([]byte) []byte
 
 // A Feed emits a subscription's events until the context ends. If it gives up
 // first, the connection is closed, so that the client cannot miss events unawares.
@@ -56,6 +60,8 @@ type Server struct {
 	log     *slog.Logger
 	clients *clients
 
+	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
+	starting                    chan struct{}
 	sends, reads, subscriptions *semaphore.Weighted
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *semaphore.Weighted
@@ -76,6 +82,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		limits:         limits,
 		log:            log,
 		clients:        newClients(limits),
+		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
 		sends:          semaphore.NewWeighted(int64(limits.Sends)),
 		reads:          semaphore.NewWeighted(int64(limits.Reads)),
 		subscriptions:  semaphore.NewWeighted(int64(limits.Subscriptions)),
@@ -152,7 +159,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 	}
 	defer s.release(request)
 	_ = control.SetReadDeadline(time.Time{})
-	(&exchange{Server: s, from: from}).answer(r.Context(), request, func(reply []byte) {
+	(&exchange{Server: s, from: from}).answer(r.Context(), parse(request), func(reply []byte) {
 		_ = control.SetWriteDeadline(time.Now().Add(stall))
 		respond(w, http.StatusOK, reply)
 	})

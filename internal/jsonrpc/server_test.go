@@ -84,9 +84,11 @@ func exchangeOn(t testing.TB, conn *websocket.Conn, message string) gjson.Result
 	return gjson.ParseBytes(reply)
 }
 
+func raw(json string) Result { return func(b []byte) []byte { return append(b, json...) } }
+
 var simpleSends = map[string]Send{
-	"send": func(_ context.Context, params []gjson.Result, reply []byte) ([]byte, error) {
-		return append(reply, params[0].Raw...), nil // crashes if there is none
+	"send": func(_ context.Context, params []gjson.Result, done func(Result, error)) {
+		done(raw(params[0].Raw), nil) // crashes if there is none
 	},
 }
 
@@ -148,10 +150,10 @@ func TestABatchsSendsRunTogether(t *testing.T) {
 	const n = 200
 	var arrived sync.WaitGroup
 	arrived.Add(n)
-	s := newServer(t, cluster.Limits{}, map[string]Send{"send": func(_ context.Context, params []gjson.Result, reply []byte) ([]byte, error) {
+	s := newServer(t, cluster.Limits{}, map[string]Send{"send": func(_ context.Context, params []gjson.Result, done func(Result, error)) {
 		arrived.Done()
 		arrived.Wait()
-		return append(reply, params[0].Raw...), nil
+		done(raw(params[0].Raw), nil)
 	}})
 	var calls []string
 	for i := range n {
@@ -166,10 +168,10 @@ func TestABatchsSendsRunTogether(t *testing.T) {
 
 func TestWaitingSendsAreBoundedAndLeaveReadsAlone(t *testing.T) {
 	started, finish := make(chan bool), make(chan bool)
-	conn := dial(t, newServer(t, cluster.Limits{Sends: 1}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, reply []byte) ([]byte, error) {
+	conn := dial(t, newServer(t, cluster.Limits{Sends: 1}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
 		started <- true
 		<-finish
-		return append(reply, "true"...), nil
+		done(raw("true"), nil)
 	}}))
 	conn.WriteMessage(websocket.TextMessage, []byte(request(1, "send", "")))
 	<-started
@@ -187,7 +189,7 @@ func TestWaitingSendsAreBoundedAndLeaveReadsAlone(t *testing.T) {
 
 func TestRepliesInMemoryAreBounded(t *testing.T) {
 	s, large := newServer(t, cluster.Limits{HeldBytes: 50_000}, nil), request(1, "test_pad", "30000")
-	(&exchange{Server: s}).answer(t.Context(), []byte(large), func([]byte) { // a client that is slow to read
+	(&exchange{Server: s}).answer(t.Context(), parse([]byte(large)), func([]byte) { // a client that is slow to read
 		if _, reply := post(s, "/", large); !strings.Contains(reply, "no room") {
 			t.Errorf("a second large reply: %.80s", reply)
 		}
@@ -267,8 +269,8 @@ func BenchmarkSend(b *testing.B) {
 	message := []byte(request(1, "test_send", `"`+strings.Repeat("0", 750)+`"`))
 	plain := rpc.NewServer()
 	plain.RegisterName("test", receipts{receipt})
-	direct := newServer(b, cluster.Limits{}, map[string]Send{"test_send": func(_ context.Context, _ []gjson.Result, reply []byte) ([]byte, error) {
-		return append(reply, receipt...), nil
+	direct := newServer(b, cluster.Limits{}, map[string]Send{"test_send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+		done(raw(receipt), nil)
 	}})
 	for name, handler := range map[string]http.Handler{"rpc": plain.WebsocketHandler(nil), "direct": direct} {
 		b.Run(name, func(b *testing.B) {

@@ -33,6 +33,7 @@ type socket struct {
 	hangUp context.CancelFunc
 	conn   *websocket.Conn
 
+	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
 	feeds   sync.Map // subscription id → context.CancelFunc
 }
@@ -47,7 +48,6 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	context.AfterFunc(ctx, func() { conn.Close() })
 	k := &socket{ctx: ctx, hangUp: cancel, conn: conn}
 	go k.ping()
-	deliver := k.write
 	for {
 		_, message, err := conn.NextReader()
 		if err != nil {
@@ -60,15 +60,37 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			}
 			return
 		}
-		crew.Go(func() {
-			defer s.release(request)
-			(&exchange{Server: s, from: from, socket: k}).answer(ctx, request, deliver)
-		})
+		s.starting <- struct{}{}
+		crew.Go(func() { (&exchange{Server: s, from: from, socket: k}).start(request) })
 	}
+}
+
+// start answers a socket's request. A lone send, which is most of the traffic, waits without a goroutine.
+func (e *exchange) start(request []byte) {
+	k, parsed := e.socket, parse(request)
+	if c, err := parseCall(parsed); err == nil && e.api.Sends[c.method] != nil {
+		e.send(k.ctx, &c, e.api.Sends[c.method], func(reply []byte) {
+			k.push(reply)
+			e.release(request)
+		})
+		<-e.starting
+		return
+	}
+	<-e.starting
+	defer e.release(request)
+	e.answer(k.ctx, parsed, k.write)
 }
 
 // write waits while the client is behind.
 func (k *socket) write(message []byte) {
+	k.queue.Lock()
+	defer k.queue.Unlock()
+	k.conn.NetConn().(*coalescer).awaitRoom()
+	k.push(message)
+}
+
+// push does not wait. A client that is behind is not read from, so it can be owed only so much.
+func (k *socket) push(message []byte) {
 	if len(message) == 0 {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/cluster"
@@ -51,8 +52,8 @@ func afterEachCollection(f func()) {
 }
 
 // shareCores limits a host that shares its machine with others. Every core that
-// it may use costs memory and wakes to look for work, yet a hot group needs more
-// than an equal share. Setting GOMAXPROCS turns this off.
+// it may use costs memory and wakes to look for work, so only a busy host gets more
+// than a small share. Setting GOMAXPROCS turns this off.
 func shareCores(self cluster.Node, file *cluster.File) {
 	if self.Role != cluster.Host || os.Getenv("GOMAXPROCS") != "" {
 		return
@@ -63,5 +64,22 @@ func shareCores(self cluster.Node, file *cluster.File) {
 			hosts++
 		}
 	}
-	runtime.GOMAXPROCS(min(cores, max(2, 4*cores/hosts)))
+	share := min(cores, max(2, 4*cores/hosts))
+	runtime.GOMAXPROCS(share)
+	used, last := cpuTime(), time.Now()
+	afterEachCollection(func() {
+		if since := time.Since(last); since > collectEvery/4 {
+			wanted := min(cores, max(share, 1+int(4*(cpuTime()-used)/since)))
+			if now := runtime.GOMAXPROCS(0); wanted > now || wanted <= now/2 {
+				runtime.GOMAXPROCS(wanted)
+			}
+			used, last = cpuTime(), time.Now()
+		}
+	})
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

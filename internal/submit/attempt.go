@@ -52,6 +52,9 @@ func (s *sender) attempt(run []*job) {
 	for _, p := range predictions {
 		cost += p.Cost
 	}
+	if cost > 2*runBudget {
+		s.rest(heavyRest * cost)
+	}
 	// A transaction that is counted on in a lane and then does not run upsets all that
 	// follow it there. So a gap is probed directly, and earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
@@ -62,24 +65,15 @@ func (s *sender) attempt(run []*job) {
 	default:
 		s.awaitEarlier()
 	}
-	if cost > 2*runBudget {
-		time.Sleep(heavyRest * cost)
-	}
 }
 
 // predict returns claims for as many of the run's first jobs as can go now. If
 // that is none, it has dealt with the reason.
 func (s *sender) predict(run []*job) []*dryrun.Prediction {
-	if s.late {
-		s.catchUp <- struct{}{}
-	}
 	predictions, err := s.dryRun(run)
-	if s.late {
-		<-s.catchUp
-	}
 	if err != nil {
 		s.env.Log.Warn("a dry run failed", "tx", run[0].tx.Hash, "err", err)
-		time.Sleep(100 * time.Millisecond)
+		s.rest(retryPause)
 		return nil
 	}
 	for i, p := range predictions {
@@ -144,49 +138,6 @@ func (s *sender) unfinished() map[entry.Key]entry.Position {
 	return maps.Clone(s.after)
 }
 
-// waitFor parks the sender until a group is back.
-func (s *sender) waitFor(j *job, g entry.Group) {
-	back := s.hosts.Down(g)
-	if back == nil || s.turnsOutUsed(j) {
-		return
-	}
-	s.late, s.queued, s.runLength = true, true, 2
-	defer s.stats.stopWaiting(g)
-	if s.stats.startWaiting(g) > maxGroupJobs && !j.saved.Load() {
-		s.refuse(j, &Refusal{Message: fmt.Sprintf("group %d is down and too many transactions wait for it: try again later", g), Retry: true})
-		return
-	}
-	for {
-		select {
-		case <-back:
-		case <-s.ctx.Done():
-		case <-s.wake:
-			if run, _ := s.nextRun(); run[0] == j {
-				continue
-			} // an earlier nonce has come, or needs a retry
-		}
-		return
-	}
-}
-
-// turnsOutUsed deals with a job whose nonce the log already has. Such a duplicate needs
-// no group, wherever a dry run on today's state leads, and must not hold up later nonces.
-func (s *sender) turnsOutUsed(j *job) bool {
-	if j.saved.Load() || s.knowNext && j.tx.Nonce >= s.next {
-		return false
-	}
-	head := s.log.news.Load().head
-	request := &protocol.SenderRequest{Seq: head.Seq, Address: s.address, At: head.Position}
-	known, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Sender, request, network.Patience)
-	// The empty request brings the news up to whatever that relay knew.
-	if err != nil || known.Pending <= j.tx.Nonce || s.log.send(&part{}) != nil {
-		return false
-	}
-	s.markPlaced(j)
-	go s.findOriginal(j, known.Pending)
-	return true
-}
-
 // unfunded reports whether the job should be refused for want of funds, if the prediction is right.
 func (j *job) unfunded(p *dryrun.Prediction) bool {
 	return errors.Is(p.Result.Err, evm.ErrInsufficientFunds) && !j.funded && !j.doubt && !j.saved.Load()
@@ -197,9 +148,10 @@ func (j *job) unfunded(p *dryrun.Prediction) bool {
 // this asks the end of the log about both.
 func (s *sender) checkFunds(j *job) {
 	if s.first() != j { // an earlier transaction may yet bring the money
-		s.sleep(time.After(10 * time.Millisecond))
+		s.rest(10 * time.Millisecond)
 		return
 	}
+	s.turn.end()
 	head, err := s.env.Network.Latest(s.ctx)
 	if err != nil {
 		return
@@ -228,27 +180,46 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 		s.awaitEarlier()
 		return
 	}
-	if !s.gate.enter(first, s.late) {
+	first.wake = s.wake
+	switch s.gate.enter(first, s.late) {
+	case turnedAway:
 		s.refuse(run[0], &Refusal{Message: "a contract that this transaction uses is overloaded: try again later", Retry: true})
-		return
+	case letIn:
+		s.queued = false
+		s.throughGate(first, run, predictions)
+	case inLine:
+		s.queued, s.inLine = true, &placeInLine{first, run, predictions, time.Now()}
+		// The backlog waits in its turns, and not at the gate, where its predictions would go stale.
+		if s.late {
+			s.inLine.await(predictionLife)
+		}
 	}
-	if s.queued = first.admitted != nil; s.queued {
-		since := time.Now()
-		select {
-		case <-first.admitted:
-		case <-s.ctx.Done():
+}
+
+// A placeInLine is an attempt that waits at the gate.
+type placeInLine struct {
+	*ticket
+	run         []*job
+	predictions []*dryrun.Prediction
+	since       time.Time
+}
+
+// resume goes on with an attempt that the gate has let in at last.
+func (s *sender) resume(p *placeInLine) {
+	waited, envs := time.Since(p.since), p.predictions[0].Envs
+	if s.late = s.late || waited > lateAfter; waited > predictionLife || s.log.second() > envs[len(envs)-1].Time {
+		var err error
+		// Not through predict, which might wait for a group with the ticket in hand.
+		if p.predictions, err = s.dryRun(p.run); err != nil || p.predictions[0].Claims == nil {
+			s.gate.leave(p.ticket)
 			return
 		}
-		s.late = s.late || time.Since(since) > lateAfter
-		if envs := predictions[0].Envs; time.Since(since) > predictionLife || s.log.second() > envs[len(envs)-1].Time {
-			var err error
-			// Not through predict, which might wait for a group with the ticket in hand.
-			if predictions, err = s.dryRun(run); err != nil || predictions[0].Claims == nil {
-				s.gate.leave(first)
-				return
-			}
-		}
 	}
+	s.throughGate(p.ticket, p.run, p.predictions)
+}
+
+// throughGate submits the job that has a ticket, and as many after it as the gate has room for.
+func (s *sender) throughGate(first *ticket, run []*job, predictions []*dryrun.Prediction) {
 	tickets := []*ticket{first}
 	for i, p := range predictions[1:] {
 		if p.Claims == nil || run[1+i].unfunded(p) {
@@ -318,12 +289,13 @@ func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictio
 	for i, j := range run {
 		j.timeline.Admitted, j.timeline.Leased = time.Since(j.timeline.Arrived), true
 		request.Candidates = append(request.Candidates, protocol.Candidate{
-			Transaction: j.transaction(), Replaces: j.replaces, Voids: j.voids, Alone: digests(predictions[i].Claims),
+			Transaction: *transaction(j.tx), Replaces: j.replaces, Voids: j.voids, Alone: digests(predictions[i].Claims),
 		})
 	}
 	for k, p := range s.unfinished() {
 		request.After = append(request.After, protocol.Want{Key: k, After: p})
 	}
+	s.turn.end() // a lane has a queue of its own
 	reply, err := s.lane.place(holder, request)
 	if err != nil {
 		reply = &protocol.PlaceReply{Doubt: true}
@@ -339,7 +311,7 @@ func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictio
 		s.lane.note(holder, []entry.Key{key})
 	}
 	if len(reply.Placings) == 0 {
-		time.Sleep(5 * time.Millisecond)
+		s.rest(5 * time.Millisecond)
 	}
 	s.admitted(run, reply.Placings, nil, reply.Doubt)
 }

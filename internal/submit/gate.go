@@ -28,6 +28,9 @@ func limitsFor(roundTrip time.Duration, gateways int) limits {
 
 func (l limits) times(n, d time.Duration) limits { return limits{l.work * n / d, l.age * n / d} }
 
+// forBacklog leaves half the room to those on time.
+func (l limits) forBacklog() limits { return limits{l.work / 2, l.age} }
+
 // A gate keeps transactions outside the log, where they hold nothing, while a key
 // that they claim is congested.
 //
@@ -65,7 +68,34 @@ type ticket struct {
 	reads, writes []uint64
 	cost          time.Duration
 	admitted      chan struct{} // nil if it did not have to wait
+	wake          func()        // is called after admitted closes, and must not block
 }
+
+// await reports whether a waiting ticket is admitted within some time.
+func (t *ticket) await(d time.Duration) bool {
+	select {
+	case <-t.admitted:
+		return true
+	default:
+	}
+	if d == 0 {
+		return false
+	}
+	select {
+	case <-t.admitted:
+		return true
+	case <-time.After(d):
+		return false
+	}
+}
+
+type entrance int
+
+const (
+	letIn entrance = iota
+	inLine
+	turnedAway // too many wait
+)
 
 func newGate(limits func() limits) *gate {
 	return &gate{limits: limits, seed: maphash.MakeSeed(), loads: map[uint64]load{}}
@@ -99,29 +129,31 @@ func (g *gate) congested(t *ticket, within limits, now time.Time) (digest uint64
 	return digest
 }
 
-// enter admits the ticket now, or has it wait for t.admitted. It fails if too many wait.
-func (g *gate) enter(t *ticket, late bool) bool {
+// enter admits the ticket now, or has it wait for t.admitted.
+func (g *gate) enter(t *ticket, late bool) entrance {
 	limits, now := g.limits(), time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	congested := g.congested(t, limits.times(1, 4), now)
 	i := slices.IndexFunc(g.lines, func(l *line) bool { return l.congested == congested && l.late == late })
-	if i < 0 && !late {
+	if late {
+		limits = limits.forBacklog()
+	} else if i < 0 {
 		limits = limits.times(2, 1)
 	}
 	switch {
 	case congested == 0 || g.congested(t, limits, now) == 0:
 		g.hold(t, now)
-		return true
+		return letIn
 	case i < 0:
 		i, g.lines = len(g.lines), append(g.lines, &line{congested: congested, late: late})
 	case g.waiting >= maxGateJobs && len(g.lines[i].tickets) > maxGateJobs/100:
-		return false
+		return turnedAway
 	}
 	t.admitted = make(chan struct{})
 	g.lines[i].tickets = append(g.lines[i].tickets, t)
 	g.waiting++
-	return true
+	return inLine
 }
 
 // busy reports whether one of the keys has many attempts under way.
@@ -180,12 +212,13 @@ func (g *gate) leave(t *ticket) {
 	for i := 0; i < len(g.lines); {
 		l := g.lines[i]
 		next := l.tickets[0]
-		if g.congested(next, limits, now) != 0 {
+		if l.late && g.congested(next, limits.forBacklog(), now) != 0 || g.congested(next, limits, now) != 0 {
 			i++
 			continue
 		}
 		g.hold(next, now)
 		close(next.admitted)
+		next.wake()
 		g.waiting--
 		g.lines = slices.Delete(g.lines, i, i+1)
 		if l.tickets = l.tickets[1:]; len(l.tickets) > 0 {

@@ -30,7 +30,7 @@ func newGateRig(t *testing.T) gateRig {
 
 func (r gateRig) arrive(letters string) *ticket {
 	t := r.ticket(claiming(letters), time.Millisecond)
-	if !r.enter(t, false) {
+	if t.wake = func() {}; r.enter(t, false) == turnedAway {
 		r.t.Fatalf("%s was refused", letters)
 	}
 	return t
@@ -131,7 +131,7 @@ func TestAFullGateRefusesOnlyTheLongLine(t *testing.T) {
 	for r.backlog() < maxGateJobs {
 		r.arrive("P")
 	}
-	if r.enter(r.ticket(claiming("P"), time.Millisecond), false) {
+	if r.enter(r.ticket(claiming("P"), time.Millisecond), false) != turnedAway {
 		t.Error("the long line grew past the bound")
 	}
 	r.arrive("Q")

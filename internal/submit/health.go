@@ -29,9 +29,7 @@ func (p *Pipeline) describe(health *protocol.HealthReply) {
 	for i, count := range s.waits {
 		health.Waits = append(health.Waits, protocol.Bucket{UpToMs: shortestWaitMs * math.Exp2(float64(i)/bucketsToTwice), Count: count})
 	}
-	for g, count := range s.waiting {
-		health.Waiting = append(health.Waiting, protocol.GroupCount{Group: g, Count: count})
-	}
+	health.Waiting = p.absences.counts()
 }
 
 func (p *Pipeline) steps(_ context.Context, request *protocol.FindRequest) (*protocol.TimelineReply, error) {

@@ -6,7 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/evm"
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/order"
 	"weft.dev/weft/internal/protocol"
@@ -18,14 +19,22 @@ const (
 	goneAfter  = 500 * time.Millisecond
 	// handOverFor bounds one call; the caller asks again if its client still waits.
 	// It outlasts the wait for a nonce gap, whose refusal a second call could not give.
-	handOverFor = 6 * time.Second
+	handOverFor  = 6 * time.Second
+	scatteredFor = 300 * time.Millisecond
 )
 
-// homes sends each transaction to one gateway for its sender, so that nonces
-// which arrive through several meet in one queue.
+// errGoHome ends a guest's job that is to be handed over after all.
+var errGoHome = errors.New("the transaction goes to its sender's home")
+
+// homes gives each sender one gateway, so that nonces which arrive through several
+// can meet in one queue. Most never have to: a transaction is attempted as a guest
+// where it arrives, unless its sender is scattered over gateways or it may have to wait.
 type homes struct {
 	*Pipeline
-	live atomic.Pointer[neighbours]
+	live    atomic.Pointer[neighbours]
+	crowded atomic.Bool
+	// scattered has when each sender was last seen to be. Senders share cells, which costs only a hop.
+	scattered [1 << 16]atomic.Int64
 }
 
 // neighbours are the gateways that both the sequencer and this one can hear.
@@ -48,6 +57,7 @@ func newHomes(p *Pipeline) *homes {
 
 func (h *homes) watch() {
 	for ; h.ctx.Err() == nil; time.Sleep(watchEvery) {
+		h.crowded.Store(h.troubled() || h.gate.backlog()+h.turns.backlog() > 0)
 		names, old := h.log.gateways(), h.live.Load()
 		heard := make(chan *network.Member, len(names))
 		for _, name := range names {
@@ -90,65 +100,49 @@ func (h *homes) neighbour(name string) *neighbour {
 	return h.live.Load().peers[name]
 }
 
+// of returns the sender's home, or nil if that is here.
+func (h *homes) of(sender common.Address) *neighbour {
+	return h.neighbour(order.Home(sender, h.live.Load().names))
+}
+
+// mustGoHome is asked once for each transaction, so a scattered sender stays so while it keeps sending.
+func (h *homes) mustGoHome(sender common.Address) bool {
+	if time.Since(time.Unix(0, h.scattered[cellOf(sender)].Load())).Abs() < scatteredFor {
+		h.noteScattered(sender)
+		return true
+	}
+	return h.crowded.Load()
+}
+
+func (h *homes) noteScattered(sender common.Address) {
+	h.scattered[cellOf(sender)].Store(time.Now().UnixNano())
+}
+
 // call is a call to a neighbour that ends when the neighbour does.
-func call[Request, Reply any](ctx context.Context, n *neighbour, method *wire.Method[Request, Reply], request *Request) (*Reply, error) {
-	var reply *Reply
-	done := make(chan error, 1)
-	method.Go(n.peer, request, func(r *Reply, err error) { reply = r; done <- err })
-	select {
-	case err := <-done:
-		return reply, err
-	case <-n.ctx.Done():
-		return nil, wire.Errorf(wire.Unreachable, "%s has gone quiet", n.peer.Name)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+func call[Request, Reply any](n *neighbour, method *wire.Method[Request, Reply], request *Request, done func(*Reply, error)) {
+	stop := context.AfterFunc(n.ctx, func() { done(nil, wire.Errorf(wire.Unreachable, "%s has gone quiet", n.peer.Name)) })
+	method.Go(n.peer, request, func(reply *Reply, err error) {
+		if stop() {
+			done(reply, err)
+		}
+	})
 }
 
-// handOver returns neither an outcome nor an error if the transaction is to be
-// handled here. doubt then says whether another gateway may have it too.
-func (h *homes) handOver(ctx context.Context, tx *evm.Tx) (result Result, doubt bool, err error) {
-	for {
-		n := h.neighbour(order.Home(tx.From, h.live.Load().names))
-		if n == nil {
-			return result, doubt, nil
-		}
-		reply, err := call(ctx, n, protocol.HandOver, &protocol.Transaction{Hash: tx.Hash, Sender: tx.From, Raw: tx.Raw})
-		switch {
-		case ctx.Err() != nil:
-			return result, true, ctx.Err()
-		case err != nil:
-			return result, true, nil
-		case reply.Outcome != nil:
-			return Result{reply.Place, reply.Outcome, true}, false, nil
-		case reply.Refusal != nil:
-			// Asking again may have started anew what an earlier call left in doubt.
-			return result, false, verdictOn(reply.Refusal, doubt)
-		}
-		result.Saved, doubt = result.Saved || reply.Saved, true
-	}
-}
-
-func (h *homes) takeOver(ctx context.Context, t *protocol.Transaction) (*protocol.HandOverReply, error) {
+func (h *homes) takeOver(ctx context.Context, t *protocol.Transaction, reply func(*protocol.HandOverReply, error)) {
 	tx, err := decode(t)
 	if err != nil {
-		return nil, err
+		reply(nil, err)
+		return
 	}
-	var result Result
-	j, err := h.enqueue(tx, false, nil)
-	if err == nil {
-		timer := time.NewTimer(handOverFor)
-		defer timer.Stop()
-		select {
-		case <-j.done:
-			result, err = j.result, j.err
-		case <-timer.C:
-			result.Saved = j.saved.Load()
+	ctx, cancel := context.WithTimeout(ctx, handOverFor)
+	s := h.newSend(ctx, tx, func(result Result, err error) {
+		r := &protocol.HandOverReply{Saved: result.Saved, Place: result.Place, Outcome: result.Outcome}
+		if errors.Is(err, context.DeadlineExceeded) || errors.As(err, &r.Refusal) {
+			err = nil
 		}
-	}
-	reply := &protocol.HandOverReply{Saved: result.Saved, Place: result.Place, Outcome: result.Outcome}
-	if err != nil && !errors.As(err, &reply.Refusal) {
-		return nil, err
-	}
-	return reply, nil
+		cancel()
+		reply(r, err)
+	})
+	s.arrived = true
+	s.stay(false)
 }

@@ -1,7 +1,8 @@
 package submit
 
 import (
-	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,14 +11,15 @@ import (
 	"weft.dev/weft/internal/protocol"
 )
 
-// A job is one transaction at its sender's home.
+// A job is one transaction in its sender's queue.
 //
-// It belongs to its sender's goroutine, except while it is placed: then it belongs
-// to the goroutine that waits for the outcome. The sender's lock guards placed.
+// It belongs to its sender's turns, except while it is placed: then it belongs
+// to whoever waits for the outcome. The sender's lock guards placed.
 type job struct {
 	tx      *evm.Tx
 	placed  bool
 	adopted bool // it is an orphan
+	guest   bool // its sender's home is another gateway
 
 	doubt    bool           // a submission of it may be applied without our hearing
 	funded   bool           // the sender was seen to have the value
@@ -29,27 +31,47 @@ type job struct {
 	cost     time.Duration  // of one run
 	timeline Timeline
 
-	saved  atomic.Bool
-	done   chan struct{}
+	saved atomic.Bool
+
+	mu     sync.Mutex
+	sends  []*send
+	over   bool
 	result Result
 	err    error
 }
 
-func newJob(tx *evm.Tx, doubt bool) *job {
-	return &job{tx: tx, doubt: doubt, done: make(chan struct{}), timeline: Timeline{Arrived: time.Now()}}
+// join has the send hear of the job's end, unless that is past.
+func (j *job) join(s *send) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if !j.over {
+		j.sends = append(j.sends, s)
+	}
+	return !j.over
 }
 
-func (j *job) wait(ctx context.Context) (Result, error) {
-	select {
-	case <-j.done:
-		return j.result, j.err
-	case <-ctx.Done():
-		return Result{Saved: j.saved.Load()}, ctx.Err()
+func (j *job) leave(s *send) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.sends = slices.DeleteFunc(j.sends, func(other *send) bool { return other == s })
+}
+
+// end tells the sends, once result and err are set.
+func (j *job) end() {
+	j.mu.Lock()
+	sends := j.sends
+	j.sends, j.over = nil, true
+	j.mu.Unlock()
+	for _, s := range sends {
+		s.hear(j)
 	}
 }
 
-func (j *job) transaction() protocol.Transaction {
-	return protocol.Transaction{Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw}
+// mayGoHome reports whether nothing would be lost if this gateway forgot the job.
+func (j *job) mayGoHome() bool { return j.guest && !j.placed && !j.doubt && !j.saved.Load() }
+
+func transaction(tx *evm.Tx) *protocol.Transaction {
+	return &protocol.Transaction{Hash: tx.Hash, Sender: tx.From, Raw: tx.Raw}
 }
 
 func submission(tx *evm.Tx, claims entry.Claims, replaces entry.Position) protocol.Submission {

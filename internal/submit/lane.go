@@ -107,13 +107,13 @@ func (l *lane) granted(keys []entry.Key, grant protocol.LeaseReply) {
 	l.note(grant.Holder, keys)
 }
 
-// heard notes a lease that stopped a submission.
-func (l *lane) heard(holder string, keys []entry.Key) {
+// heard notes a lease that stopped a submission, and returns how long that should wait.
+func (l *lane) heard(holder string, keys []entry.Key) time.Duration {
 	if holder != l.env.Self.Name && l.homes.neighbour(holder) == nil {
-		time.Sleep(leaseFor / 20) // the holder seems dead: its lease will run out
-		return
+		return leaseFor / 20 // the holder seems dead: its lease will run out
 	}
 	l.note(holder, keys)
+	return 0
 }
 
 func (l *lane) note(holder string, keys []entry.Key) {
@@ -182,7 +182,7 @@ func (l *lane) place(holder string, request *protocol.PlaceRequest) (*protocol.P
 		return wire.Wait(l.ctx, func(done func(*protocol.PlaceReply, error)) { l.enqueue(l.ctx, request, done) })
 	}
 	if n := l.homes.neighbour(holder); n != nil {
-		return call(l.ctx, n, protocol.Place, request)
+		return wire.Wait(l.ctx, func(done func(*protocol.PlaceReply, error)) { call(n, protocol.Place, request, done) })
 	}
 	return &protocol.PlaceReply{}, nil
 }

@@ -34,17 +34,6 @@ const (
 	maxVoidRest  = 250 * time.Millisecond
 )
 
-// outcome waits for as long as it takes, unless the gateway stops or the entry is forgotten.
-func (p *Pipeline) outcome(place *entry.Place) (*entry.Outcome, error) {
-	for {
-		outcome, err := p.env.Network.Outcome(p.ctx, place)
-		if err == nil || p.ctx.Err() != nil || wire.CodeOf(err) == wire.Pruned {
-			return outcome, err
-		}
-		time.Sleep(retryPause)
-	}
-}
-
 // recompute has an attempt run again. Relays keep what that takes for as long as it is unsettled.
 func (p *Pipeline) recompute(place *entry.Place) (*entry.Outcome, error) {
 	ctx, cancel := context.WithTimeout(p.ctx, recomputeFor)
@@ -57,21 +46,35 @@ func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome)
 	p.log.settle(o.Settlement(sender, nonce))
 }
 
-// await follows a placed attempt to its end. claims is nil if they are not known here.
+// await follows a placed attempt to its end, for as long as that takes. It does not
+// block. claims is nil if they are not known here.
 func (s *sender) await(j *job, a protocol.Admission, claims entry.Claims, t *ticket) {
-	place := a.Place
-	var outcome *entry.Outcome
-	var err error
+	place := &a.Place
 	if a.Exact {
-		outcome = s.runExact(j, place, claims)
+		if outcome := s.runExact(j, *place, claims); outcome != nil {
+			s.conclude(j, *place, claims, t, outcome, nil)
+			return
+		}
+		a.Exact = false
 	}
-	if outcome == nil {
-		outcome, err = s.outcome(&place)
-		s.runner.Finished(place.Position)
-	}
-	if wire.CodeOf(err) == wire.Pruned && j.adopted { // no gateway ran for a long time
-		outcome, err = s.recompute(&place)
-	}
+	s.env.Network.GoOutcome(s.ctx, place, func(outcome *entry.Outcome, err error) {
+		switch pruned := wire.CodeOf(err) == wire.Pruned; {
+		case pruned && j.adopted: // no gateway ran for a long time
+			go func() {
+				outcome, err := s.recompute(place)
+				s.conclude(j, *place, claims, t, outcome, err)
+			}()
+		case err != nil && !pruned && s.ctx.Err() == nil:
+			time.AfterFunc(retryPause, func() { s.await(j, a, claims, t) })
+		default:
+			s.runner.Finished(place.Position)
+			s.conclude(j, *place, claims, t, outcome, err)
+		}
+	})
+}
+
+// conclude ends a job, or prepares its next attempt. It does not block.
+func (s *sender) conclude(j *job, place entry.Place, claims entry.Claims, t *ticket, outcome *entry.Outcome, err error) {
 	s.gate.leave(t)
 	s.lastRunOf(s.address).Store(uint64(place.Position))
 	s.mu.Lock()
@@ -92,14 +95,19 @@ func (s *sender) await(j *job, a protocol.Admission, claims entry.Claims, t *tic
 	}
 	s.metrics.voids.Inc()
 	j.replaces = place.Position
-	s.diagnose(j, place, claims, outcome)
-	if j.voids > 4 { // it defeats leases too, so it must not be allowed to take much
-		time.Sleep(min(time.Duration(j.voids)*10*time.Millisecond, maxVoidRest))
-	}
-	s.mu.Lock()
-	j.placed = false
-	s.mu.Unlock()
-	s.nudge()
+	s.turns.take(false, func(*turn) {
+		s.diagnose(j, place, claims, outcome)
+		var rest time.Duration
+		if j.voids > 4 { // it defeats leases too, so it must not be allowed to take much
+			rest = min(time.Duration(j.voids)*10*time.Millisecond, maxVoidRest)
+		}
+		time.AfterFunc(rest, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			j.placed = false
+			s.wakeLocked()
+		})
+	})
 }
 
 // runExact computes the outcome of an entry that needs no input but its own
@@ -223,7 +231,7 @@ func (p *Pipeline) adoptOrphans() {
 			if _, known := p.byHash.Load(e.Hash); known || err != nil {
 				continue
 			}
-			if _, err := p.enqueue(tx, true, e); err == nil {
+			if _, err := p.enqueue(tx, true, false, e); err == nil {
 				p.metrics.adopted.Inc()
 			}
 		}

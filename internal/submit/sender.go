@@ -11,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
 )
@@ -26,18 +25,19 @@ const (
 	longGapPatience = time.Minute
 )
 
-// A sender is a queue of one account's jobs, and the goroutine that submits them
-// in nonce order. It exists only while there are any.
+// A sender is a queue of one account's jobs, which it submits in nonce order, in its
+// turns. It exists only while there are any.
 type sender struct {
 	*Pipeline
 	address common.Address
-	wake    chan struct{}
 
-	mu    *sync.Mutex // its shard's
-	jobs  []*job      // by nonce
-	after map[entry.Key]entry.Position
+	mu     *sync.Mutex // its shard's
+	jobs   []*job      // by nonce
+	after  map[entry.Key]entry.Position
+	active bool // it has a turn, or has asked for one
 
-	// Only its own goroutine uses these.
+	// Only its turns use these, and whoever holds the lock while it is not active.
+	turn      *turn
 	next      uint64 // the first nonce without a live attempt, as last heard
 	knowNext  bool
 	runLength int  // shrinks while much of each run is predicted in vain
@@ -46,77 +46,111 @@ type sender struct {
 	busy      bool // it has had many jobs at once
 	gapSince  time.Time
 	probeAt   time.Time
-}
 
-func newSender(p *Pipeline, address common.Address, mu *sync.Mutex) *sender {
-	return &sender{Pipeline: p, address: address, mu: mu, runLength: 16, wake: make(chan struct{}, 1)}
+	// These keep it from its next attempt.
+	inLine    *placeInLine
+	hold      func(first *job) bool // is given the first job that needs an attempt, with the lock held
+	restUntil time.Time
+	alarm     *time.Timer
 }
 
 // add is called with the lock held.
 func (s *sender) add(j *job) {
 	i := sort.Search(len(s.jobs), func(i int) bool { return s.jobs[i].tx.Nonce > j.tx.Nonce })
 	s.jobs = slices.Insert(s.jobs, i, j)
-	s.nudge()
+	s.wakeLocked()
 }
 
 func (p *Pipeline) lastRunOf(sender common.Address) *atomic.Uint64 {
-	return &p.lastRun[binary.BigEndian.Uint16(sender[1:])]
+	return &p.lastRun[cellOf(sender)]
 }
 
-func (s *sender) nudge() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
+func cellOf(sender common.Address) uint16 { return binary.BigEndian.Uint16(sender[1:]) }
+
+// wake has the sender take a turn if it has something to do.
+func (s *sender) wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeLocked()
+}
+
+func (s *sender) wakeLocked() {
+	switch senders := s.shards[s.address[0]].senders; {
+	case s.active:
+	case s.inLine != nil:
+		if s.active = s.inLine.await(0); s.active {
+			s.turns.take(false, s.takeTurn) // its ticket is keeping others out
+		}
+	case len(s.jobs) == 0:
+		if senders[s.address] == s {
+			delete(senders, s.address)
+		}
+	case s.nextRun() != nil:
+		s.active = true
+		s.turns.take(s.late, s.takeTurn)
 	}
 }
 
-func (s *sender) run() {
+func (s *sender) takeTurn(t *turn) {
 	select {
 	case <-s.log.heard:
 	case <-s.ctx.Done():
 	}
-	for s.ctx.Err() == nil {
-		run, alive := s.nextRun()
-		switch {
-		case !alive:
-			return
-		case len(run) == 0:
-			s.sleep(nil)
-		case s.knowNext && run[0].tx.Nonce > s.next && time.Now().Before(s.probeAt):
-			s.sleep(time.After(time.Until(s.probeAt)))
-		default:
+	if s.turn = t; s.ctx.Err() != nil {
+		return
+	}
+	if s.inLine == nil {
+		s.mu.Lock()
+		run := s.nextRun()
+		s.mu.Unlock()
+		if run != nil {
 			s.attempt(run)
 		}
 	}
-}
-
-func (s *sender) sleep(until <-chan time.Time) {
-	select {
-	case <-s.wake:
-	case <-until:
-	case <-s.ctx.Done():
+	if p := s.inLine; p != nil && p.await(0) {
+		s.inLine = nil
+		s.resume(p)
 	}
-}
-
-// nextRun returns the first jobs that need an attempt and have consecutive nonces.
-func (s *sender) nextRun() (run []*job, alive bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.jobs) == 0 {
-		delete(s.shards[s.address[0]].senders, s.address)
-		return nil, false
-	}
+	s.active = false
+	s.wakeLocked()
+}
+
+// nextRun returns the first jobs that need an attempt and have consecutive nonces,
+// unless they are to wait. Whatever they wait for wakes the sender. The lock is held.
+func (s *sender) nextRun() []*job {
 	first := slices.IndexFunc(s.jobs, func(j *job) bool { return !j.placed })
-	if first < 0 {
-		return nil, true
+	if first < 0 || s.hold != nil && s.hold(s.jobs[first]) {
+		return nil
 	}
-	for _, j := range s.jobs[first:] {
-		if j.placed || len(run) == s.runLength || j.tx.Nonce != s.jobs[first].tx.Nonce+uint64(len(run)) {
+	s.hold = nil
+	until := s.restUntil
+	if s.knowNext && s.jobs[first].tx.Nonce > s.next && s.probeAt.After(until) {
+		until = s.probeAt
+	}
+	if wait := time.Until(until); wait > 0 {
+		if s.alarm == nil {
+			s.alarm = time.AfterFunc(wait, s.wake)
+		}
+		s.alarm.Reset(wait)
+		return nil
+	}
+	n := 1
+	for _, j := range s.jobs[first+1:] {
+		if j.placed || n == s.runLength || j.tx.Nonce != s.jobs[first].tx.Nonce+uint64(n) {
 			break
 		}
-		run = append(run, j)
+		n++
 	}
-	return run, true
+	return slices.Clone(s.jobs[first : first+n])
+}
+
+// rest puts the next attempt off.
+func (s *sender) rest(d time.Duration) {
+	if until := time.Now().Add(d); until.After(s.restUntil) {
+		s.restUntil = until
+	}
 }
 
 // first returns the job with the lowest nonce. There is one while the sender has a run.
@@ -126,21 +160,29 @@ func (s *sender) first() *job {
 	return s.jobs[0]
 }
 
-// awaitEarlier returns once the first job is one that needs an attempt.
+// awaitEarlier puts the next attempt off until no job before it is in the log.
 func (s *sender) awaitEarlier() {
-	placed := func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.jobs[0].placed
+	s.hold = func(*job) bool { return s.jobs[0].placed }
+}
+
+// goHome sends a guest, and those after it, to the sender's home, where all that have to wait meet.
+func (s *sender) goHome(j *job) bool {
+	s.mu.Lock()
+	var leaving []*job
+	if j.mayGoHome() {
+		leaving = slices.DeleteFunc(slices.Clone(s.jobs), func(k *job) bool { return !k.mayGoHome() || k.tx.Nonce < j.tx.Nonce })
+		s.homes.noteScattered(s.address)
 	}
-	for placed() && s.ctx.Err() == nil {
-		s.sleep(nil)
+	s.mu.Unlock()
+	for _, k := range leaving {
+		s.finish(k, Result{}, errGoHome)
 	}
+	return leaving != nil
 }
 
 // admitted acts on the sequencer's answers to the start of a run.
 func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ticket, doubt bool) {
-	inOrder, placed := true, 0
+	inOrder, placed, missing := true, 0, func() {}
 	defer func() {
 		if placed < len(run) || placed == s.runLength {
 			s.runLength = min(max(2*placed, 2), maxRun)
@@ -167,15 +209,16 @@ func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ti
 			continue
 		case !inOrder: // it only followed one that was turned down
 		case a.Status == protocol.NonceGap:
-			s.gap(j, a.Next)
+			missing = func() { s.gap(j, a.Next) }
 		case a.Status == protocol.Leased:
 			s.knowNext = false // whatever was missing has come
-			s.lane.heard(a.Holder, a.Keys)
+			s.rest(s.lane.heard(a.Holder, a.Keys))
 		case a.Status == protocol.Stale:
-			time.Sleep(10 * time.Millisecond) // until a fresher witness is to be had
+			s.rest(10 * time.Millisecond) // until a fresher witness is to be had
 		}
 		inOrder = false
 	}
+	missing() // it may end jobs, so every job's doubt has to be known first
 }
 
 func (s *sender) markPlaced(j *job) {
@@ -204,19 +247,22 @@ func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *tic
 		}
 	}
 	s.mu.Unlock()
-	crew.Go(func() { s.await(j, a, claims, t) })
+	s.await(j, a, claims, t)
 }
 
 // gap waits for a missing nonce, asking the sequencer ever more rarely whether it
 // came through another gateway, and in the end gives up on all that follow it.
 func (s *sender) gap(j *job, next uint64) {
+	if s.goHome(j) {
+		return
+	}
 	if s.gapSince.IsZero() || next != s.next {
 		s.gapSince = time.Now()
 	}
 	waited := time.Since(s.gapSince)
 	s.next, s.knowNext = next, true
 	s.probeAt = time.Now().Add(min(10*time.Millisecond+waited/2, time.Second))
-	if waited < gapPatience || waited < longGapPatience && s.stats.troubled() {
+	if waited < gapPatience || waited < longGapPatience && s.troubled() {
 		return
 	}
 	s.mu.Lock()
@@ -240,8 +286,10 @@ func (s *sender) refuse(j *job, r *Refusal) {
 
 func (s *sender) finish(j *job, result Result, err error) {
 	j.result, j.err = result, err
-	s.metrics.finished(j)
-	s.stats.finished(j)
+	if err != errGoHome {
+		s.metrics.finished(j)
+		s.stats.finished(j)
+	}
 	s.mu.Lock()
 	if i := slices.Index(s.jobs, j); i == 0 {
 		s.jobs[0], s.jobs = nil, s.jobs[1:]
@@ -249,9 +297,9 @@ func (s *sender) finish(j *job, result Result, err error) {
 		s.jobs = slices.Delete(s.jobs, i, i+1)
 	}
 	s.byHash.Delete(j.tx.Hash)
+	s.wakeLocked()
 	s.mu.Unlock()
 	s.Pipeline.jobs.Add(-1)
 	s.jobBytes.Add(-int64(len(j.tx.Raw)))
-	close(j.done)
-	s.nudge()
+	j.end()
 }

@@ -14,7 +14,7 @@ import (
 
 const keptTimelines = 1 << 16
 
-// A Timeline says where a transaction's time went at its sender's home gateway.
+// A Timeline says where a transaction's time went at the gateway that made its attempts.
 // The steps are counted from its arrival, and are those of its last attempt.
 type Timeline struct {
 	Arrived   time.Time
@@ -28,7 +28,6 @@ type Timeline struct {
 
 type stats struct {
 	mu         sync.Mutex
-	waiting    map[entry.Group]int
 	troubledAt time.Time
 	waits      [waitBuckets]uint64
 	timelines  []keptTimeline // a ring
@@ -40,30 +39,16 @@ type keptTimeline struct {
 	Timeline
 }
 
-func (s *stats) startWaiting(g entry.Group) int {
+func (s *stats) trouble() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting == nil {
-		s.waiting = map[entry.Group]int{}
-	}
-	s.waiting[g]++
-	return s.waiting[g]
-}
-
-func (s *stats) stopWaiting(g entry.Group) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting[g]--; s.waiting[g] == 0 {
-		delete(s.waiting, g)
-	}
 	s.troubledAt = time.Now()
 }
 
-// troubled reports whether transactions have lately been held up for long.
-func (s *stats) troubled() bool {
+func (s *stats) troubledWithin(d time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.waiting) > 0 || time.Since(s.troubledAt) < gapPatience
+	return time.Since(s.troubledAt) < d
 }
 
 func (s *stats) finished(j *job) {
@@ -84,7 +69,7 @@ func (s *stats) finished(j *job) {
 	}
 }
 
-// Timeline returns that of a transaction which ended here lately. Only its sender's home has it.
+// Timeline returns that of a transaction which ended here lately.
 func (p *Pipeline) Timeline(hash common.Hash) (Timeline, bool) {
 	s := &p.stats
 	s.mu.Lock()
@@ -112,7 +97,8 @@ func newMetrics(f promauto.Factory, p *Pipeline) *metrics {
 	}
 	gauge("in_progress", "Transactions that have no final outcome yet.", func() float64 { return float64(p.jobs.Load()) })
 	gauge("at_gate", "Senders that wait for a congested key.", func() float64 { return float64(p.gate.backlog()) })
-	ends := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_transactions_total", Help: "Transactions ended at this gateway, their senders' home."}, []string{"result"})
+	gauge("awaiting_turn", "Senders that wait for the gateway itself.", func() float64 { return float64(p.turns.backlog()) })
+	ends := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_transactions_total", Help: "Transactions ended at this gateway."}, []string{"result"})
 	steps := f.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from arrival to outcome.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),

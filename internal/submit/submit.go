@@ -8,15 +8,14 @@ package submit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
@@ -55,13 +54,12 @@ type Pipeline struct {
 	executors sync.Pool
 	stats     stats
 
-	log   *logClient
-	homes *homes
-	gate  *gate
-	lane  *lane
-	// catchUp limits how many delayed transactions are predicted at once, so that
-	// a backlog leaves the cores to those that are on time.
-	catchUp chan struct{}
+	log      *logClient
+	homes    *homes
+	gate     *gate
+	lane     *lane
+	turns    *turns
+	absences absences
 
 	jobs, jobBytes atomic.Int64
 	// lastRun bounds where each sender's last attempt ran, so that its next is not
@@ -78,7 +76,7 @@ type Pipeline struct {
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
-		catchUp: make(chan struct{}, 128),
+		turns: newTurns(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
 	}
 	for i := range p.shards {
 		p.shards[i].senders = map[common.Address]*sender{}
@@ -88,7 +86,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), len(p.log.gateways())) })
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
-	protocol.HandOver.Handle(env.Server, p.homes.takeOver)
+	protocol.HandOver.HandleInline(env.Server, p.homes.takeOver)
 	protocol.Place.HandleInline(env.Server, p.lane.enqueue)
 	protocol.Timeline.Handle(env.Server, p.steps)
 	env.OnHealth(p.describe)
@@ -97,25 +95,6 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	go p.adoptOrphans()
 	go runner.Track(ctx)
 	return p
-}
-
-// Send returns a transaction's final place and outcome; a duplicate gets the
-// original's. A *Refusal means that this submission never executes. Any other
-// error means that the context ended first, and the transaction may yet run.
-func (p *Pipeline) Send(ctx context.Context, tx *evm.Tx) (Result, error) {
-	result, doubt, err := p.homes.handOver(ctx, tx)
-	if result.Outcome != nil || err != nil {
-		return result, err
-	}
-	j, err := p.enqueue(tx, doubt, nil)
-	if err != nil {
-		return result, err
-	}
-	result, err = j.wait(ctx)
-	if refusal, ok := errors.AsType[*Refusal](err); ok { // the job may be an earlier submission's, which had no doubt
-		err = verdictOn(refusal, doubt)
-	}
-	return result, err
 }
 
 // Pending returns a transaction that is in progress here, or nil.
@@ -149,7 +128,7 @@ func decode(t *protocol.Transaction) (*evm.Tx, error) {
 
 // enqueue adds a transaction to its sender's queue, or finds it there. If it is an
 // orphan, its attempt is awaited first: that needs no dry run, and so no group.
-func (p *Pipeline) enqueue(tx *evm.Tx, doubt bool, orphan *entry.Entry) (*job, error) {
+func (p *Pipeline) enqueue(tx *evm.Tx, doubt, guest bool, orphan *entry.Entry) (*job, error) {
 	shard := &p.shards[tx.From[0]]
 	shard.Lock()
 	defer shard.Unlock()
@@ -163,11 +142,10 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt bool, orphan *entry.Entry) (*job, e
 	case s != nil && len(s.jobs) >= maxSenderJobs && tx.Nonce > s.jobs[0].tx.Nonce:
 		return nil, p.turnAway(doubt, fmt.Sprintf("too many transactions of %s are waiting", tx.From))
 	case s == nil:
-		s = newSender(p, tx.From, &shard.Mutex)
+		s = &sender{Pipeline: p, address: tx.From, mu: &shard.Mutex, runLength: 16}
 		shard.senders[tx.From] = s
-		crew.Go(s.run)
 	}
-	j := newJob(tx, doubt)
+	j := &job{tx: tx, doubt: doubt, guest: guest, timeline: Timeline{Arrived: time.Now()}}
 	p.byHash.Store(tx.Hash, j)
 	p.jobs.Add(1)
 	p.jobBytes.Add(int64(len(tx.Raw)))
@@ -178,6 +156,11 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt bool, orphan *entry.Entry) (*job, e
 	}
 	s.add(j)
 	return j, nil
+}
+
+// troubled reports whether transactions have lately been held up for long.
+func (p *Pipeline) troubled() bool {
+	return p.stats.troubledWithin(gapPatience) || len(p.absences.counts()) > 0
 }
 
 func (p *Pipeline) turnAway(doubt bool, why string) error {

@@ -1,0 +1,102 @@
+package submit
+
+import (
+	"fmt"
+	"sync"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/network"
+	"weft.dev/weft/internal/protocol"
+)
+
+// absences lists the senders that wait for each group that is down.
+type absences struct {
+	mu      sync.Mutex
+	waiting map[<-chan struct{}]*absence // by the channel that closes when it is over
+}
+
+type absence struct {
+	group   entry.Group
+	senders []*sender
+}
+
+// add has the sender woken when back closes.
+func (a *absences) add(g entry.Group, back <-chan struct{}, s *sender) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.waiting[back] == nil {
+		a.waiting[back] = &absence{group: g}
+		go func() {
+			select {
+			case <-back:
+			case <-s.ctx.Done():
+			}
+			s.stats.trouble()
+			for _, waiting := range a.take(back) {
+				waiting.wake()
+			}
+		}()
+	}
+	a.waiting[back].senders = append(a.waiting[back].senders, s)
+}
+
+func (a *absences) take(back <-chan struct{}) []*sender {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	defer delete(a.waiting, back)
+	return a.waiting[back].senders
+}
+
+func (a *absences) full(back <-chan struct{}) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.waiting[back] != nil && len(a.waiting[back].senders) >= maxGroupJobs
+}
+
+func (a *absences) counts() (counts []protocol.GroupCount) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, waiting := range a.waiting {
+		counts = append(counts, protocol.GroupCount{Group: waiting.group, Count: len(waiting.senders)})
+	}
+	return counts
+}
+
+// waitFor holds the sender's job back until a group has returned.
+func (s *sender) waitFor(j *job, g entry.Group) {
+	back := s.hosts.Down(g)
+	switch {
+	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
+	case s.absences.full(back) && !j.saved.Load():
+		s.refuse(j, &Refusal{Message: fmt.Sprintf("group %d is down and too many transactions wait for it: try again later", g), Retry: true})
+	default:
+		s.late, s.queued, s.runLength = true, true, 2
+		s.absences.add(g, back, s)
+		s.hold = func(first *job) bool {
+			select {
+			case <-back:
+				return false
+			default:
+				return first == j // or else an earlier nonce has come, or needs a retry
+			}
+		}
+	}
+}
+
+// turnsOutUsed deals with a job whose nonce the log already has. Such a duplicate needs
+// no group, wherever a dry run on today's state leads, and must not hold up later nonces.
+func (s *sender) turnsOutUsed(j *job) bool {
+	if j.saved.Load() || s.knowNext && j.tx.Nonce >= s.next {
+		return false
+	}
+	head := s.log.news.Load().head
+	request := &protocol.SenderRequest{Seq: head.Seq, Address: s.address, At: head.Position}
+	known, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Sender, request, network.Patience)
+	// The empty request brings the news up to whatever that relay knew.
+	if err != nil || known.Pending <= j.tx.Nonce || s.log.send(&part{}) != nil {
+		return false
+	}
+	s.markPlaced(j)
+	go s.findOriginal(j, known.Pending)
+	return true
+}

@@ -1,0 +1,125 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/protocol"
+)
+
+// Send returns a transaction's final place and outcome; a duplicate gets the
+// original's. A *Refusal means that this submission never executes. Any other
+// error means that the context ended first, and the transaction may yet run.
+func (p *Pipeline) Send(ctx context.Context, tx *evm.Tx) (result Result, err error) {
+	done := make(chan struct{})
+	p.Go(ctx, tx, func(r Result, e error) {
+		result, err = r, e
+		close(done)
+	})
+	<-done
+	return result, err
+}
+
+// Go is Send with a callback, which is called once and must not block.
+func (p *Pipeline) Go(ctx context.Context, tx *evm.Tx, done func(Result, error)) {
+	p.newSend(ctx, tx, done).route(p.homes.mustGoHome(tx.From))
+}
+
+// A send is one caller's wait for a transaction. It takes no goroutine, since a pause leaves many waiting.
+type send struct {
+	*Pipeline
+	tx *evm.Tx
+
+	// Only whoever routes it uses these.
+	arrived bool // it was handed over to this gateway, and goes no further
+	doubt   bool // another gateway may have it too
+
+	mu    sync.Mutex
+	done  func(Result, error) // nil once called
+	stop  func() bool
+	job   *job
+	saved bool
+}
+
+func (p *Pipeline) newSend(ctx context.Context, tx *evm.Tx, done func(Result, error)) *send {
+	s := &send{Pipeline: p, tx: tx, done: done}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stop = context.AfterFunc(ctx, func() { s.end(Result{}, ctx.Err()) })
+	return s
+}
+
+// route hands the transaction to its sender's home, if that is asked for and is
+// another gateway, and otherwise to the sender's queue here.
+func (s *send) route(homeward bool) {
+	home := s.homes.of(s.tx.From)
+	if s.arrived {
+		home = nil
+	}
+	if home == nil || !homeward {
+		s.stay(home != nil)
+		return
+	}
+	call(home, protocol.HandOver, transaction(s.tx), func(reply *protocol.HandOverReply, err error) {
+		switch {
+		case err != nil:
+			s.doubt = true
+			s.stay(false)
+		case reply.Outcome != nil:
+			s.end(Result{reply.Place, reply.Outcome, true}, nil)
+		case reply.Refusal != nil:
+			s.end(Result{}, verdictOn(reply.Refusal, s.doubt))
+		default:
+			s.mu.Lock()
+			s.saved, s.doubt = s.saved || reply.Saved, true // asking again may start anew what this call left in doubt
+			waiting := s.done != nil
+			s.mu.Unlock()
+			if waiting {
+				s.route(true)
+			}
+		}
+	})
+}
+
+func (s *send) stay(guest bool) {
+	j, err := s.enqueue(s.tx, s.doubt, guest, nil)
+	if err != nil {
+		s.end(Result{}, err)
+		return
+	}
+	s.mu.Lock()
+	s.job = j
+	joined := s.done == nil || j.join(s)
+	s.mu.Unlock()
+	if !joined {
+		s.hear(j)
+	}
+}
+
+// hear takes the end of a job.
+func (s *send) hear(j *job) {
+	switch refusal, refused := errors.AsType[*Refusal](j.err); {
+	case j.err == errGoHome:
+		s.route(true)
+	case refused: // the job may be an earlier submission's, which had no doubt
+		s.end(j.result, verdictOn(refusal, s.doubt))
+	default:
+		s.end(j.result, j.err)
+	}
+}
+
+func (s *send) end(result Result, err error) {
+	s.mu.Lock()
+	done, j := s.done, s.job
+	s.done, result.Saved = nil, result.Saved || s.saved || j != nil && j.saved.Load()
+	s.mu.Unlock()
+	if done == nil {
+		return
+	}
+	if s.stop(); j != nil {
+		j.leave(s)
+	}
+	done(result, err)
+}
