@@ -33,24 +33,19 @@ type Contradiction struct {
 	Found, Stored common.Hash
 }
 
-// A write is what one Apply does to one key.
+// A write is what one Apply, or all since a spill, did to one key.
 type write struct {
 	key      entry.Key
 	before   common.Hash
 	newest   version
-	changed  bool
-	versions []byte
+	versions []version // each change's position, and the value that it found
 }
 
 // scratch is the writer's working space, reused so that Apply hardly allocates.
 type scratch struct {
 	index   map[entry.Key]int
 	writes  []write
-	changed []*write
-	loggers map[common.Address][]byte // to the keys of their packs
-	unfiled []common.Address          // the loggers of the open pack
-	pack    []byte
-	key     []byte
+	results []protocol.Result // as they are stored
 	value   []byte
 }
 
@@ -75,23 +70,28 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 	}
 	w := &s.scratch
 	w.reset()
-	batch := s.db.NewBatch()
+	defer func() { clear(w.results) }()
 	for i := range results {
-		if err := s.add(batch, &h, &results[i]); err != nil {
-			batch.Close()
+		if err := s.add(&results[i]); err != nil {
 			return err
 		}
 	}
-	w.closePack(batch, h.lastResult)
 	if err := s.verify(w.writes[:min(len(w.writes), checkedKeys)]); err != nil {
-		batch.Close()
 		return err
 	}
-	w.finish(batch, &h)
-	if s.inEpoch += len(results); s.inEpoch >= epochResults {
-		s.startEpoch(&h)
+	for i := range w.results {
+		s.addToPack(&h, &w.results[i])
 	}
-	return s.commit(batch, &h)
+	s.buffer.absorb(w.writes)
+	s.head.Store(&h)
+	s.unsaved = true
+	if s.inEpoch += len(results); s.inEpoch >= epochResults {
+		return s.startEpoch()
+	}
+	if s.buffer.bytes >= s.maxBufferBytes {
+		return s.spill()
+	}
+	return nil
 }
 
 func (h *head) advance(results []protocol.Result, through entry.Position) error {
@@ -111,16 +111,16 @@ func (h *head) advance(results []protocol.Result, through entry.Position) error 
 
 func (w *scratch) reset() {
 	if w.index == nil || len(w.writes) > keptWrites {
-		*w = scratch{index: map[entry.Key]int{}, loggers: map[common.Address][]byte{}}
+		*w = scratch{index: map[entry.Key]int{}}
 	}
 	clear(w.index)
-	clear(w.loggers)
-	w.writes, w.changed, w.unfiled, w.pack = w.writes[:0], w.changed[:0], w.unfiled[:0], w.pack[:0]
+	w.writes, w.results = w.writes[:0], w.results[:0]
 }
 
-func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
+// add does the part of an Apply that can fail, and changes nothing that a reader can see but code.
+func (s *Store) add(r *protocol.Result) error {
 	w, p := &s.scratch, r.Record.Position
-	stored, err := s.extractCode(batch, r.Outcome)
+	stored, err := s.extractCode(r.Outcome)
 	if err != nil {
 		return err
 	}
@@ -129,12 +129,7 @@ func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
 		return err
 	}
 	packed := protocol.Result{Record: r.Record, Outcome: stored, Moved: moved}
-	if p > 0 {
-		if err := s.addToPack(batch, h.tally, packed); err != nil {
-			return err
-		}
-	}
-	count(&h.tally, &packed)
+	w.results = append(w.results, packed)
 	changes := effects(&packed)
 	for i := range changes {
 		c := &changes[i]
@@ -143,8 +138,10 @@ func (s *Store) add(batch *pebble.Batch, h *head, r *protocol.Result) error {
 			s.contradicted(Contradiction{c.Key, c.Before, k.newest.value})
 		}
 		if c.Before != c.After {
-			k.newest, k.changed = version{p, c.After}, true
-			k.versions = appendItem(k.versions, p, common.TrimLeftZeroes(c.Before[:]))
+			if len(k.versions) == 0 || k.newest.position != p { // a move may change a key again
+				k.versions = append(k.versions, version{p, c.Before})
+			}
+			k.newest = version{p, c.After}
 		}
 	}
 	return nil
@@ -155,10 +152,12 @@ func (s *Store) fillBefore(moved []entry.Change) ([]entry.Change, error) {
 	w := &s.scratch
 	moved = slices.Clone(moved)
 	for i := range moved {
-		var newest version
 		if j, ok := w.index[moved[i].Key]; ok {
-			newest = w.writes[j].newest
-		} else if _, err := s.lookup(newestKey(nil, &moved[i].Key), newest.decode); err != nil {
+			moved[i].Before = w.writes[j].newest.value
+			continue
+		}
+		newest, err := s.version(&moved[i].Key, entry.Forever)
+		if err != nil {
 			return nil, err
 		}
 		moved[i].Before = newest.value
@@ -175,7 +174,7 @@ func effects(r *protocol.Result) []entry.Change {
 }
 
 // extractCode stores an outcome's code, and returns it with hashes in place of the code.
-func (s *Store) extractCode(batch *pebble.Batch, o *entry.Outcome) (*entry.Outcome, error) {
+func (s *Store) extractCode(o *entry.Outcome) (*entry.Outcome, error) {
 	if len(o.Code) == 0 {
 		return o, nil
 	}
@@ -185,48 +184,46 @@ func (s *Store) extractCode(batch *pebble.Batch, o *entry.Outcome) (*entry.Outco
 		hash := crypto.Keccak256Hash(code)
 		stored.Code = append(stored.Code, hash[:])
 		found, err := s.lookup(codeKey(hash), func([]byte) error { return nil })
+		if err == nil && !found {
+			err = s.db.Set(codeKey(hash), code, pebble.NoSync)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if !found {
-			put(batch, codeKey(hash), code)
 		}
 	}
 	return &stored, nil
 }
 
-func (s *Store) addToPack(batch *pebble.Batch, before protocol.Tally, r protocol.Result) (err error) {
-	w := &s.scratch
-	if len(w.pack) == 0 {
-		w.pack = appendTally(w.pack, before)
-	}
-	if w.value, err = r.MarshalMsg(w.value[:0]); err != nil {
-		return err
-	}
-	w.pack = appendItem(w.pack, r.Record.Position, w.value)
-	for i := range r.Outcome.Logs {
-		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(w.unfiled, log.Address) {
-			w.unfiled = append(w.unfiled, log.Address)
-		}
-	}
-	if len(w.pack) >= packBytes {
-		w.closePack(batch, r.Record.Position)
-	}
-	return nil
-}
-
-func (w *scratch) closePack(batch *pebble.Batch, last entry.Position) {
-	if len(w.pack) == 0 {
+// addToPack only appends to what h refers to, so readers of an older head are not disturbed.
+func (s *Store) addToPack(h *head, r *protocol.Result) {
+	w, p := &s.scratch, &h.open
+	before := h.tally
+	if count(&h.tally, r); r.Record.Position == 0 {
 		return
 	}
-	w.key = packKey(w.key[:0], last)
-	// Pebble would compress it too, but only after it had filled a memtable.
-	w.value = s2.Encode(w.value[:cap(w.value)], w.pack)
-	put(batch, w.key, w.value)
-	for _, address := range w.unfiled {
-		w.loggers[address] = appendPosition(w.loggers[address], last)
+	if len(p.plain) == 0 {
+		p.plain = appendTally(p.plain, before)
 	}
-	w.pack, w.unfiled = w.pack[:0], w.unfiled[:0]
+	w.value, _ = r.MarshalMsg(w.value[:0]) // a result always encodes
+	p.plain, p.last = appendItem(p.plain, r.Record.Position, w.value), r.Record.Position
+	for i := range r.Outcome.Logs {
+		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(p.loggers, log.Address) {
+			p.loggers = append(p.loggers, log.Address)
+		}
+	}
+	if len(p.plain) >= packBytes {
+		s.closePack(h)
+		p.plain = make([]byte, 0, packBytes+packBytes/4)
+	}
+}
+
+func (s *Store) closePack(h *head) {
+	if w := &s.scratch; len(h.open.plain) > 0 {
+		w.value = s2.Encode(w.value[:cap(w.value)], h.open.plain)
+		h.packs = append(h.packs, pack{last: h.open.last, loggers: h.open.loggers, compressed: slices.Clone(w.value)})
+		h.open = pack{}
+		s.buffer.bytes += len(w.value)
+	}
 }
 
 func (w *scratch) writeOf(c *entry.Change) *write {
@@ -240,47 +237,11 @@ func (w *scratch) writeOf(c *entry.Change) *write {
 	return &w.writes[i]
 }
 
-// finish adds the records that sum up the whole Apply. In key order each
-// insertion finds most of its way through the memtable already in the CPU's cache.
-func (w *scratch) finish(batch *pebble.Batch, h *head) {
-	epoch := h.epoch()
-	for i := range w.writes {
-		if w.writes[i].changed {
-			w.changed = append(w.changed, &w.writes[i])
-		}
-	}
-	slices.SortFunc(w.changed, func(a, b *write) int {
-		if a.key.Address != b.key.Address {
-			return a.key.Address.Cmp(b.key.Address)
-		}
-		return a.key.Slot.Cmp(b.key.Slot)
-	})
-	for _, k := range w.changed {
-		w.key = newestKey(w.key[:0], &k.key)
-		w.value = appendItem(w.value[:0], k.newest.position, common.TrimLeftZeroes(k.newest.value[:]))
-		put(batch, w.key, w.value)
-	}
-	for _, k := range w.changed {
-		if k.newest.position > 0 {
-			w.key = versionsKey(w.key[:0], epoch, &k.key, k.newest.position)
-			put(batch, w.key, k.versions)
-		}
-		if k.newest.value == zero {
-			w.key = appendKey(append(epochKey(w.key[:0], epoch), zeroSpace), &k.key)
-			put(batch, w.key, nil)
-		}
-	}
-	for address, packs := range w.loggers {
-		w.key = logsKey(w.key[:0], epoch, address, h.lastResult)
-		put(batch, w.key, packs)
-	}
-}
-
 func (s *Store) verify(writes []write) error {
 	for i := range writes {
 		k := &writes[i]
-		var stored version
-		if _, err := s.lookup(newestKey(nil, &k.key), stored.decode); err != nil {
+		stored, err := s.version(&k.key, entry.Forever)
+		if err != nil {
 			return err
 		}
 		if stored.value != k.before {

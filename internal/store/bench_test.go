@@ -62,6 +62,9 @@ func BenchmarkSwaps(b *testing.B) {
 		making += time.Since(start)
 		start = time.Now()
 		must(b, s.Apply(results, w.position))
+		if w.position%75_000 == 0 {
+			must(b, s.Sync())
+		}
 		applying += time.Since(start)
 	}
 	must(b, s.Sync())
@@ -80,4 +83,23 @@ func BenchmarkSwaps(b *testing.B) {
 		must(b, err)
 	}
 	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(len(keys)), "µs/get")
+}
+
+// BenchmarkQuiet applies four results at a time, and syncs as often as a host would at that rate.
+func BenchmarkQuiet(b *testing.B) {
+	s, err := store.Open(vfs.Default, b.TempDir(), store.Options{})
+	must(b, err)
+	defer s.Close()
+	w := new(swaps)
+	results := w.next(4 * b.N)
+	b.ReportAllocs()
+	b.ResetTimer()
+	began := processCPU()
+	for i := range b.N {
+		must(b, s.Apply(results[4*i:4*i+4], entry.Position(4*i+4)))
+		if i%100 == 99 {
+			must(b, s.Sync())
+		}
+	}
+	b.ReportMetric(float64((processCPU()-began).Microseconds())/float64(b.N), "cpu-µs/op")
 }

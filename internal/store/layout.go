@@ -15,14 +15,14 @@ import (
 // "last" is the highest position that a record speaks of.
 //
 //	c hash                    code
-//	h epoch l address last    the packs in which the address logged, in one Apply
-//	h epoch v key last        the key's changes in one Apply: position and value before
+//	h epoch l address last    the packs in which the address logged, in one spill
+//	h epoch v key last        the key's changes in one spill: position and value before
 //	h epoch z key             the key became zero
 //	n key                     the newest version: position and value
 //	r last                    a pack: the tally so far, then a few results
 //	s                         the head
 //
-// So the present costs one point lookup, a hot key two records for each Apply,
+// So the present costs one point lookup, a changed key two records for each spill,
 // and everything that expires lies in two spans that a range deletion removes.
 const (
 	codeSpace    = 'c'
@@ -87,6 +87,18 @@ type head struct {
 	lastResult entry.Position
 	tally      protocol.Tally
 	epochs     []entry.Position // ascending, never empty
+
+	// The database is as of position spilled. The results since are in memory.
+	spilled entry.Position
+	packs   []pack
+	open    pack
+}
+
+// A pack is the tally so far, and then a few results. It is plain while it is open.
+type pack struct {
+	last              entry.Position
+	loggers           []common.Address
+	plain, compressed []byte
 }
 
 func (h *head) epoch() entry.Position { return h.epochs[len(h.epochs)-1] }
@@ -113,7 +125,7 @@ func (h *head) decode(b []byte) error {
 	if err != nil || len(ps) < 4 {
 		return errMalformed
 	}
-	*h = head{true, ps[0], ps[1], ps[2], parseTally(b), ps[3:]}
+	*h = head{started: true, position: ps[0], oldest: ps[1], lastResult: ps[2], tally: parseTally(b), epochs: ps[3:], spilled: ps[0]}
 	return nil
 }
 
@@ -163,6 +175,10 @@ func cutItem(b []byte) (p entry.Position, body, rest []byte, err error) {
 type version struct {
 	position entry.Position
 	value    common.Hash
+}
+
+func (v *version) append(b []byte) []byte {
+	return appendItem(b, v.position, common.TrimLeftZeroes(v.value[:]))
 }
 
 func (v *version) decode(b []byte) error {

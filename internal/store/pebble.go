@@ -17,9 +17,12 @@ const defaultCacheBytes = 256 << 20
 // tune returns Pebble's options. journal/store.md has the numbers behind them.
 func tune(disk vfs.FS, options Options, corrupt func(error)) *pebble.Options {
 	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))
-	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
 	o := database.Options(disk, log, corrupt)
-	o.CacheSize, o.MemTableSize, o.LBaseMaxBytes = cacheBytes, uint64(cacheBytes/8), 256<<20
+	o.Cache, o.LBaseMaxBytes = pebble.NewCache(options.CacheBytes), 256<<20
+	// A spill of over half this size is flushed as it is, without entering a memtable.
+	o.MemTableSize = uint64(max(options.CacheBytes/64, 256<<10))
+	// Most reads never reach Pebble, so it can afford more tables between compactions.
+	o.L0CompactionThreshold = 16
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

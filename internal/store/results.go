@@ -34,7 +34,8 @@ func (s *Store) Results(after, last entry.Position, maxBytes int) (results []pro
 		return nil, 0, err
 	}
 	defer s.leave()
-	through = s.head.Load().position
+	h := s.head.Load()
+	through = h.position
 	if last != 0 {
 		through = min(through, last)
 	}
@@ -42,7 +43,7 @@ func (s *Store) Results(after, last entry.Position, maxBytes int) (results []pro
 		return nil, after, nil
 	}
 	size := 0
-	err = s.packs(after+1, func(pack []byte) (bool, error) {
+	err = s.packs(h, after+1, func(pack []byte) (bool, error) {
 		err := unpack(pack, after+1, through, func(r protocol.Result, bytes int) (err error) {
 			if r.Record.Position > through {
 				return nil
@@ -91,7 +92,7 @@ func (s *Store) Logs(request *protocol.LogsRequest) ([]protocol.Event, error) {
 	}
 	var err error
 	if len(request.Filter.Addresses) == 0 {
-		err = s.packs(request.First, search)
+		err = s.packs(h, request.First, search)
 	} else {
 		err = s.packsWithLogs(h, request, search)
 	}
@@ -127,15 +128,47 @@ func matches(filter *protocol.Filter, log *entry.Log) bool {
 type packVisitor func(pack []byte) (more bool, err error)
 
 // packs visits the packs that have a position from first on.
-func (s *Store) packs(first entry.Position, visit packVisitor) error {
-	return s.iterate(packKey(nil, first), []byte{packSpace + 1}, func(it *pebble.Iterator) error {
+func (s *Store) packs(h *head, first entry.Position, visit packVisitor) error {
+	more := true
+	err := s.spilledPacks(h, first, func(it *pebble.Iterator) (err error) {
 		for ok := it.First(); ok; ok = it.Next() {
-			if more, err := visitPack(it, visit); err != nil || !more {
+			if more, err = visitPack(it, visit); err != nil || !more {
 				return err
 			}
 		}
 		return nil
 	})
+	if err != nil || !more {
+		return err
+	}
+	return s.check(h.bufferedPacks(first, nil, visit))
+}
+
+// spilledPacks leaves out what was spilled after h, which h still has in memory.
+func (s *Store) spilledPacks(h *head, first entry.Position, visit func(*pebble.Iterator) error) error {
+	if first > h.spilled {
+		return nil
+	}
+	return s.iterate(packKey(nil, first), packKey(nil, h.spilled+1), visit)
+}
+
+// bufferedPacks visits the packs in memory in which one of the loggers logged, or all if there are none.
+func (h *head) bufferedPacks(first entry.Position, loggers []common.Address, visit packVisitor) (err error) {
+	for _, p := range append(slices.Clip(h.packs), h.open) {
+		logged := func(a common.Address) bool { return slices.Contains(p.loggers, a) }
+		if p.last == 0 || p.last < first || len(loggers) > 0 && !slices.ContainsFunc(loggers, logged) {
+			continue
+		}
+		if p.compressed != nil {
+			if p.plain, err = s2.Decode(nil, p.compressed); err != nil {
+				return errMalformed
+			}
+		}
+		if more, err := visit(p.plain); err != nil || !more {
+			return err
+		}
+	}
+	return nil
 }
 
 // packsWithLogs visits the packs in which the request's addresses logged.
@@ -161,7 +194,7 @@ func (s *Store) packsWithLogs(h *head, request *protocol.LogsRequest, visit pack
 		slices.Sort(packs)
 		packs = slices.Compact(packs)
 	}
-	return s.iterate(packKey(nil, request.First), []byte{packSpace + 1}, func(it *pebble.Iterator) error {
+	err := s.spilledPacks(h, request.First, func(it *pebble.Iterator) error {
 		for _, last := range packs {
 			if last < request.First {
 				continue
@@ -175,6 +208,10 @@ func (s *Store) packsWithLogs(h *head, request *protocol.LogsRequest, visit pack
 		}
 		return nil
 	})
+	if err != nil || request.Last <= h.spilled {
+		return err
+	}
+	return s.check(h.bufferedPacks(request.First, request.Filter.Addresses, visit))
 }
 
 func visitPack(it *pebble.Iterator, visit packVisitor) (more bool, err error) {

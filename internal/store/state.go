@@ -22,8 +22,11 @@ func (s *Store) Get(key entry.Key, at entry.Position) (common.Hash, error) {
 		return zero, err
 	}
 	defer s.leave()
-	var newest version
-	if _, err := s.lookup(newestKey(make([]byte, 0, 1+maxKeyBytes), &key), newest.decode); err != nil {
+	if s.gets.Add(1); key.Kind != entry.Storage {
+		key.Slot = zero // as on disk
+	}
+	newest, err := s.version(&key, at)
+	if err != nil {
 		return zero, err
 	}
 	value, err := s.rewind(&key, newest, at)
@@ -92,6 +95,11 @@ func (s *Store) Scan(request *protocol.ScanRequest) (*protocol.ScanReply, error)
 	if err := s.head.Load().holds(request.At); err != nil {
 		return nil, err
 	}
+	if request.At >= s.head.Load().spilled {
+		if _, err := s.save(); err != nil {
+			return nil, err
+		}
+	}
 	reply := &protocol.ScanReply{}
 	err := s.iterate(newestKey(nil, &request.Start), []byte{newestSpace + 1}, func(it *pebble.Iterator) error {
 		for seen, ok := 0, it.First(); ok; seen, ok = seen+1, it.Next() {
@@ -140,7 +148,7 @@ func (s *Store) Tally(at entry.Position) (protocol.Tally, error) {
 	if at >= h.lastResult {
 		return tally, s.retained(at)
 	}
-	err := s.packs(at+1, func(pack []byte) (bool, error) {
+	err := s.packs(h, at+1, func(pack []byte) (bool, error) {
 		tally = parseTally(pack)
 		return false, unpack(pack, 0, at, func(r protocol.Result, _ int) error {
 			count(&tally, &r)

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ var (
 	errClosed = wire.Errorf(wire.NotReady, "the store is closed")
 )
 
+// idleGets is how many reads between two syncs are too few to keep a cache for.
+const idleGets = 256
+
 // Options may all be left out.
 type Options struct {
 	// Group says whose events Logs returns: an outcome also has those of other groups' contracts.
@@ -46,21 +50,26 @@ type Options struct {
 
 // A Store is an open folder.
 type Store struct {
-	db           *pebble.DB
-	contradicted func(Contradiction)
-	group        entry.Group
-	head         atomic.Pointer[head]
-	durable      atomic.Uint64
-	broken       context.Context
-	fail         context.CancelCauseFunc
+	db             *pebble.DB
+	blocks         *pebble.Cache
+	buffer         buffer
+	maxBufferBytes int
+	contradicted   func(Contradiction)
+	group          entry.Group
+	head           atomic.Pointer[head]
+	durable        atomic.Uint64
+	synced, gets   atomic.Uint64 // Count at the last Sync, and calls of Get since
+	broken         context.Context
+	fail           context.CancelCauseFunc
 
 	open   sync.RWMutex // read-held by every use of db
 	closed bool
 
-	writing sync.Mutex
-	unsaved bool // head is ahead of its record
-	inEpoch int  // results since the epoch began, or the store was opened
-	scratch scratch
+	writing    sync.Mutex
+	unsaved    bool // head is ahead of its record
+	inEpoch    int  // results since the epoch began, or the store was opened
+	scratch    scratch
+	unsurveyed []byte // the first key that the filter has yet to be told of
 }
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
@@ -70,16 +79,24 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		s.contradicted = func(Contradiction) {}
 	}
 	s.broken, s.fail = context.WithCancelCause(context.Background())
-	db, err := pebble.Open(dir, tune(fs, options, func(err error) { s.corrupt(err) }))
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	tuned := tune(fs, options, func(err error) { s.corrupt(err) })
+	defer tuned.Cache.Unref()
+	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/8)
+	db, err := pebble.Open(dir, tuned)
 	if err != nil {
 		return nil, classify(err)
 	}
 	s.db = db
 	h := &head{epochs: []entry.Position{0}}
-	if _, err := s.lookup(headKey, h.decode); err != nil {
+	if _, err = s.lookup(headKey, h.decode); err == nil {
+		err = s.survey()
+	}
+	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.head.Store(h)
+	s.buffer.after = h.position
 	s.durable.Store(uint64(h.position))
 	return s, nil
 }
@@ -132,13 +149,14 @@ func (s *Store) Err() error { return context.Cause(s.broken) }
 // Condemn breaks the store because its owner has learned that it is wrong.
 func (s *Store) Condemn(why error) { s.fail(fmt.Errorf("%w: %w", ErrDiverged, why)) }
 
-// Sync makes everything applied so far durable. It does not hold up Apply.
+// Sync makes everything applied so far durable. Apply does not wait for the disk meanwhile.
 func (s *Store) Sync() error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
-	position, err := s.saveHead()
+	s.rest()
+	position, err := s.save()
 	if err != nil {
 		return err
 	}
@@ -157,14 +175,26 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-func (s *Store) saveHead() (entry.Position, error) {
+// save spills the buffer, and returns the position that the database has then reached.
+func (s *Store) save() (entry.Position, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	h := s.head.Load()
-	if !s.unsaved {
-		return h.position, nil
+	if err := s.spill(); err != nil {
+		return 0, err
 	}
-	return h.position, s.commit(s.db.NewBatch(), h)
+	return s.head.Load().position, s.survey()
+}
+
+// rest gives back the memory of a store that has been idle since the last Sync.
+func (s *Store) rest() {
+	if count, gets := s.Count(), s.gets.Swap(0); s.synced.Swap(count) != count || gets > idleGets {
+		return
+	}
+	s.blocks.Reserve(int(s.blocks.MaxSize()))() // which evicts everything
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.scratch = scratch{}
+	s.buffer.shrink()
 }
 
 // Checkpoint makes dir, which must not exist, a store of its own that holds
@@ -202,31 +232,37 @@ func (s *Store) Prune(before entry.Position) error {
 func (s *Store) expire(before entry.Position) (*pebble.IterOptions, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	old := s.head.Load()
-	h := *old
-	h.oldest = max(h.oldest, min(before, h.position))
-	if h.lastResult > h.epoch() {
-		s.startEpoch(&h)
+	if h := s.head.Load(); h.lastResult > h.epoch() {
+		if err := s.startEpoch(); err != nil {
+			return nil, err
+		}
 	}
+	h := *s.head.Load()
+	h.oldest = max(h.oldest, min(before, h.position))
 	var expired *pebble.IterOptions
-	batch := s.db.NewBatch()
 	for len(h.epochs) > 1 && h.epochs[1] < h.oldest {
 		h.epochs = h.epochs[1:]
 		expired = &pebble.IterOptions{LowerBound: epochKey(nil, 0), UpperBound: epochKey(nil, h.epochs[0])}
 	}
-	if expired != nil {
-		_ = batch.DeleteRange(packKey(nil, 0), packKey(nil, h.oldest), nil) // fails only if indexed
-	}
 	s.head.Store(&h) // first, so that a reader who misses a record learns why
 	if s.unsaved = h.started; expired == nil {
-		return nil, batch.Close()
+		return nil, nil
 	}
-	return expired, s.commit(batch, &h)
+	if err := s.spill(); err != nil { // and so that one who comes after a crash does
+		return nil, err
+	}
+	return expired, s.db.DeleteRange(packKey(nil, 0), packKey(nil, h.oldest), pebble.NoSync)
 }
 
-// startEpoch takes effect with the next Apply, so readers know an epoch before it has records.
-func (s *Store) startEpoch(h *head) {
+// startEpoch takes effect with the next spill, so readers know an epoch before it has records.
+func (s *Store) startEpoch() error {
+	if err := s.spill(); err != nil {
+		return err
+	}
+	h := *s.head.Load()
 	h.epochs, s.inEpoch = append(slices.Clip(h.epochs), h.position), 0
+	s.head.Store(&h)
+	return nil
 }
 
 // dropZeros removes the keys that became zero in the expired epochs and stayed
@@ -257,18 +293,6 @@ func (s *Store) dropZero(key []byte) error {
 		return err
 	}
 	return s.db.Delete(key, pebble.NoSync)
-}
-
-// commit writes the batch together with the head, and then shows the head to readers.
-func (s *Store) commit(batch *pebble.Batch, h *head) error {
-	defer batch.Close()
-	put(batch, headKey, h.encode())
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	s.head.Store(h)
-	s.unsaved = false
-	return nil
 }
 
 // enter admits a use of the database, which leave ends.

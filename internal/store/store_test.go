@@ -216,8 +216,8 @@ func TestAgreesWithAModelThroughCrashes(t *testing.T) {
 					must(t, s.Apply(m.grow(m.IntN(40)), m.through))
 				}
 				a, b := max(recent(), 1), max(recent(), 1)
+				m.checkResults(t, s, min(a, b), max(a, b)) // first, because a scan empties the buffer
 				m.checkState(t, s, a)
-				m.checkResults(t, s, min(a, b), max(a, b))
 			}
 		})
 	}
@@ -241,6 +241,10 @@ func TestReadsAreRightWhileWritingAndPruning(t *testing.T) {
 					t.Errorf("at %d: %x, %v", at, v, err)
 					return
 				}
+				if results, _, err := s.Results(at, p, 1<<20); wire.CodeOf(err) != wire.Pruned && p > 0 && (err != nil || len(results) != int(p-at)) {
+					t.Errorf("%d results from %d to %d: %v", len(results), at, p, err)
+					return
+				}
 			}
 		})
 	}
@@ -250,6 +254,8 @@ func TestReadsAreRightWhileWritingAndPruning(t *testing.T) {
 		must(t, s.Apply(count(k, p), p))
 		if p%50 == 0 {
 			must(t, s.Prune(p-min(p, 70)))
+		} else if p%7 == 0 {
+			must(t, s.Sync())
 		}
 	}
 }
@@ -358,4 +364,54 @@ func readBack(t *testing.T, fs vfs.FS, m *model) error {
 		}
 	}
 	return nil
+}
+
+// A hot key has many versions in one spill, and a key that was read is cached when it changes.
+func TestAHotKeysPastIsRightBeforeAndAfterASpill(t *testing.T) {
+	s, k := open(t, vfs.NewMem()), entry.Key{Kind: entry.Balance}
+	check := func(last entry.Position) {
+		for at := range last + 2 {
+			if v, err := s.Get(k, at); err != nil || v != word(uint64(min(at, last))) {
+				t.Fatalf("at %d of %d: %x, %v", at, last, v, err)
+			}
+		}
+	}
+	for p := entry.Position(1); p <= 1800; p++ {
+		must(t, s.Apply(count(k, p), p))
+		if p%600 == 0 {
+			check(p)
+			must(t, s.Sync())
+			check(p)
+		}
+	}
+}
+
+// The store is reopened with more keys than it surveys at once, and gains others during the survey.
+func TestNoKeyIsTakenForAbsent(t *testing.T) {
+	fs, through, keys := vfs.NewMem(), entry.Position(0), uint64(0)
+	key := func(i uint64) entry.Key { return entry.Key{Kind: entry.Storage, Slot: word(i * 0x9e3779b97f4a7c15)} }
+	write := func(s *store.Store, n uint64) {
+		through++
+		o := &entry.Outcome{Position: through, Verdict: entry.Committed}
+		for ; n > 0; n, keys = n-1, keys+1 {
+			o.Changes = append(o.Changes, entry.Change{Key: key(keys), After: word(1)})
+		}
+		must(t, s.Apply([]protocol.Result{{Record: protocol.Record{Position: through}, Outcome: o}}, through))
+	}
+	s := open(t, fs)
+	write(s, 140_000)
+	must(t, s.Close())
+	s = open(t, fs)
+	for round := range uint64(4) {
+		write(s, 100)
+		for i := uint64(0); i < keys+100; i++ {
+			if round < 3 && i%16 != 0 {
+				continue
+			}
+			if v, err := s.Get(key(i), through); err != nil || (v == word(1)) != (i < keys) {
+				t.Fatalf("key %d of %d in round %d: %x, %v", i, keys, round, v, err)
+			}
+		}
+		must(t, s.Sync())
+	}
 }
