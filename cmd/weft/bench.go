@@ -76,9 +76,10 @@ func benchCommand() *cobra.Command {
 	f.Float64Var(&b.fillGB, "fill-gb", 1, "how much state the fill workload adds")
 	f.IntVar(&b.fillGroup, "fill-group", 0, "and to which group")
 
-	f.BoolVar(&b.CheckLive, "check-live", false, "replay during the load, on one more core")
+	f.BoolVar(&b.CheckLive, "check-live", false, "replay during the load, on half the cores")
+	f.BoolVar(&b.Release, "release", false, "read the state back before the replay, so that the network can be stopped once bench says so")
 	f.IntVar(&b.StateChecks, "state-checks", b.StateChecks, "read about this many values back, drawn at random if the load wrote more")
-	f.BoolVar(&b.verify, "verify", true, "with --dir or --cluster, end with weft verify")
+	f.BoolVar(&b.verify, "verify", true, "with --dir or --cluster, and without --release, end with weft verify")
 	f.DurationVar(&b.Patience, "patience", b.Patience, "give up on the transactions in flight when no receipt has come for this long")
 	f.IntVar(&b.Sockets, "sockets", b.Sockets, "WebSockets to each endpoint")
 	f.BoolVar(&b.Sync, "sync", false, "on a node that is not Weft, wait in eth_sendRawTransactionSync instead of watching blocks")
@@ -95,7 +96,7 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	if !cmd.Flags().Changed("seed") {
 		b.Load.Seed = uint64(rand.Uint32())
 	}
-	b.Progress = text
+	b.Progress, b.Loaded = text, func(r *bench.Report) { r.PrintLoad(text) }
 	if err := b.complete(); err != nil {
 		return err
 	}
@@ -114,11 +115,11 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	if report == nil {
 		return err
 	}
-	report.Print(text)
+	report.PrintCheck(text)
 	err = cmp.Or(report.Mismatches.Err(), err)
 
 	var audit *verify.Audit
-	if b.verify && b.path() != "" {
+	if b.verify && !b.Release && b.path() != "" {
 		var failure error
 		if audit, failure = b.audit(cmd.Context()); failure == nil {
 			printAudit(text, audit)

@@ -12,9 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/bench/pipe"
@@ -40,11 +43,13 @@ type Config struct {
 	Event Event
 	Watch Watch
 
-	CheckLive   bool // replay during the load, which takes a core
+	CheckLive   bool // replay during the load, on half the cores
+	Release     bool // be done with the network before the replay
 	StateChecks int  // at most about this many values are read back
 
 	Nodes    []cluster.Node // whose metrics to report
 	Progress io.Writer
+	Loaded   func(*Report) // if set, it gets what is known before the check: all but Split, Checked and Mismatches
 }
 
 // Defaults returns a short and light run.
@@ -55,10 +60,14 @@ func Defaults() Config {
 	}
 }
 
+// leastSleep lets what is due at a high rate leave in a few writes. The waits include it.
+const leastSleep = 300 * time.Microsecond
+
 type bench struct {
 	Config
 	node     *endpoint
 	oracle   *verify.Oracle
+	guesser  *workload.Guesser
 	found    verify.Mismatches
 	position uint64 // the last of the setup
 }
@@ -70,6 +79,9 @@ func (b *bench) sayf(format string, args ...any) { fmt.Fprintf(b.Progress, forma
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Load.Check(); err != nil {
 		return nil, err
+	}
+	if config.Release && config.Split != "" && config.Split != SplitPoolOnly {
+		return nil, errors.New("a split by group asks the network during the replay, so it cannot be released")
 	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -88,10 +100,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	b.sayf("setting up %s with seed %d: %d contracts, %d senders", plan.Workload, plan.Seed, plan.Contracts, plan.Senders)
+	b.guesser = plan.Guesser(b.oracle)
 	for _, stage := range plan.Setup {
 		if err := b.deploy(ctx, stage); err != nil {
 			return nil, fmt.Errorf("setup: %w", err)
 		}
+		b.sayf("%6.1f s  %d transactions done", time.Since(began).Seconds(), len(stage))
 	}
 	b.sayf("set up in %.1f s", time.Since(began).Seconds())
 
@@ -108,6 +122,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if b.Loaded != nil {
+		early := *report
+		early.Split = nil
+		early.measure(replay.courier.records, b.Event.At+b.Event.For)
+		b.Loaded(&early)
+	}
 	err = b.check(ctx, replay, report)
 	report.measure(replay.courier.records, b.Event.At+b.Event.For)
 	report.Mismatches = b.found
@@ -120,15 +140,20 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 
 // load offers the load and waits for its answers. It returns the replay, which has yet to finish.
 func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report *Report) (*replay, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	signing, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ahead := b.signAhead(ctx, plan.Stream().Next)
+	expected := plan.Rate*plan.Duration.Seconds() + plan.Attack.Rate*plan.Attack.For.Seconds()
+	next, coming := plan.Stream().Next, new(sampler)
+	if b.Release {
+		next = coming.from(next, float64(b.StateChecks)/2/expected)
+	}
+	ahead := b.signAhead(signing, next)
 	ahead.awaitFull(ctx)
 	if !b.StartAt.IsZero() && time.Now().After(b.StartAt) {
 		return nil, fmt.Errorf("the setup ended %v after the time to start", time.Since(b.StartAt).Round(time.Millisecond))
 	}
 	pipe.Sleep(ctx, time.Until(b.StartAt.Add(-time.Second)))
-	before := scrapeAll(ctx, b.Nodes)
+	meter := newMeter(ctx, b.Nodes)
 
 	watching, err := b.watch(ctx, by)
 	if err != nil {
@@ -136,7 +161,6 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	defer func() { report.Watched = watching() }()
 
-	expected := plan.Rate*plan.Duration.Seconds() + plan.Attack.Rate*plan.Attack.For.Seconds()
 	tasks, taskCtx := errgroup.WithContext(ctx)
 	start := time.Now().Add(max(time.Until(b.StartAt), 0)) // on the monotonic clock
 	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, start)
@@ -148,29 +172,40 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	report.StartUnix = float64(c.start.UnixMilli()) / 1000
 	b.sayf("the load starts at %.3f", report.StartUnix)
 
-	r := b.newReplay(c, plan.Stream().Next)
+	r := b.newReplay(c, drawAhead(ctx, plan.Stream().Next))
 	r.split = by
 	if b.Calls > 0 {
 		r.reads = &reads{plan: plan, courier: c}
 	}
 	if b.CheckLive {
-		tasks.Go(r.follow)
+		tasks.Go(func() error { return r.follow(ctx) })
 	}
 	if b.Event.Fault != nil {
 		tasks.Go(func() error { return b.stage(taskCtx, c.start, by) })
 	}
-	tasks.Go(func() error { return b.showProgress(c) })
+	tasks.Go(func() error { return b.showProgress(r) })
+	tasks.Go(func() error { return meter.watch(c.ctx, c.start, plan.Duration) })
 	tasks.Go(func() error {
 		defer c.stop()
 		report.Lag = b.offer(c, ahead, r.reads)
-		if txs := len(c.records); txs > 0 {
-			report.Usage = usageByRole(b.Nodes, before, scrapeAll(ctx, b.Nodes), txs, time.Since(c.start))
-		}
 		return nil
 	})
-	err = cmp.Or(tasks.Wait(), ctx.Err())
+	if err := cmp.Or(tasks.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	r.coming = coming.shuffled()
+	meter.report(ctx, max(len(c.records), 1), report)
 	report.FellBehind = report.Lag.P99 > lagLimit
-	return r, err
+	c.mu.Lock()
+	report.Resends, report.Errors = c.resends, maps.Clone(c.reasons)
+	c.mu.Unlock()
+	if r.reads != nil {
+		waits, failure := r.reads.waits()
+		if report.Calls = &waits; failure != nil {
+			report.Errors["eth_call: "+failure.Error()] = waits.Failed
+		}
+	}
+	return r, nil
 }
 
 // offer sends everything, waits for the answers, and returns how late it sent.
@@ -191,7 +226,11 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 			}
 			f.at = time.Since(c.start)
 		}
-		if !pipe.Sleep(c.ctx, f.at-time.Since(c.start)) || len(c.records) == cap(c.records) {
+		early := f.at - time.Since(c.start)
+		if early > 0 {
+			early = max(early, leastSleep)
+		}
+		if !pipe.Sleep(c.ctx, early) || len(c.records) == cap(c.records) {
 			break
 		}
 		lag.add(uint32((time.Since(c.start) - f.at).Microseconds()), false)
@@ -202,24 +241,24 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 	return lag.summary()
 }
 
-func (b *bench) showProgress(c *courier) error {
+func (b *bench) showProgress(r *replay) error {
+	c := r.courier
 	for second := 1; pipe.Sleep(c.ctx, time.Until(c.start.Add(time.Duration(second)*time.Second))); second++ {
 		c.mu.Lock()
 		sent, flying, recent := len(c.records), len(c.flying), sample{micros: c.recent}
 		c.recent = nil
 		c.mu.Unlock()
 		waits := recent.summary()
-		b.sayf("%4d s  %8d sent  %6d in flight  %6d receipts  p50 %v ms  p99 %v ms", second, sent, flying, waits.Count, waits.P50, waits.P99)
+		b.sayf("%4d s  %8d sent  %6d in flight  %6d receipts  p50 %v ms  p99 %v ms  %d checked",
+			second, sent, flying, waits.Count, waits.P50, waits.P99, r.checked.Load())
 	}
 	return nil
 }
 
 func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error) {
 	c, checked := r.courier, &report.Checked
-	b.sayf("checking %d transactions", len(c.records))
-	c.mu.Lock()
-	report.Resends, report.Errors = c.resends, c.reasons
-	c.mu.Unlock()
+	live := int(r.checked.Load())
+	b.sayf("checking the last %d of %d transactions", len(c.records)-live, len(c.records))
 	// Digests come first: a host gives one only when it has run everything up to the position,
 	// so afterwards a transaction without a receipt is known to have no place before it.
 	if b.node.weft {
@@ -230,25 +269,48 @@ func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error
 	if err := c.settle(ctx); err != nil {
 		return err
 	}
+	var state *verify.Sample
+	if b.Release {
+		if state, err = b.readState(ctx, r, r.coming, false); err != nil {
+			return err
+		}
+		b.sayf("the network is no longer needed")
+	}
+
 	began := time.Now()
-	if err := r.finish(ctx); err != nil {
+	replaying, done := context.WithCancel(ctx)
+	var progress sync.WaitGroup
+	progress.Go(func() {
+		for pipe.Sleep(replaying, 10*time.Second) {
+			b.sayf("%d checked", r.checked.Load())
+		}
+	})
+	err = r.finish(ctx)
+	done()
+	if progress.Wait(); err != nil {
 		return err
 	}
-	if checked.Receipts = r.checked; !b.CheckLive {
-		checked.ReplayRate = float64(r.checked) / time.Since(began).Seconds()
-	}
+	checked.Receipts, checked.Live, checked.RanTwice = int(r.checked.Load()), live, r.repeated
+	checked.ReplayRate = float64(checked.Receipts-live) / time.Since(began).Seconds()
 	if r.reads != nil {
-		waits, failure := r.reads.finish(&b.found)
-		if report.Calls = &waits; failure != nil {
-			report.Errors["eth_call: "+failure.Error()] = waits.Failed
+		r.reads.compare(&b.found)
+	}
+	if state == nil {
+		if state, err = b.readState(ctx, r, nil, time.Since(began) > time.Minute); err != nil {
+			return err
 		}
 	}
+	checked.Values, checked.OfValues = b.oracle.Compare(state, &b.found), b.oracle.Values()
+	return nil
+}
+
+func (b *bench) readState(ctx context.Context, r *replay, coming []core.Message, late bool) (*verify.Sample, error) {
 	// Nobody else uses this load's accounts, so the latest state will do where the last position may be
 	// gone: after a long replay, or on a node that keeps no past.
-	state := verify.StateCheck{At: b.node.stateAt(r.last), Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
-	if !b.node.weft || time.Since(began) > time.Minute && len(c.flying) == 0 {
-		state.At = "latest"
+	check := verify.StateCheck{At: b.node.stateAt(r.courier.position), Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
+	if !b.node.weft || late && len(r.courier.flying) == 0 {
+		check.At = "latest"
 	}
-	checked.Values, checked.OfValues, err = b.oracle.CheckState(ctx, b.node, state, &b.found)
-	return err
+	state := b.oracle.Sample(check, coming, r.block)
+	return state, state.Read(ctx, b.node)
 }

@@ -50,6 +50,23 @@ func TestAnHonestNodePasses(t *testing.T) {
 	})
 }
 
+func TestAReleasedNodeIsAskedNothingMoreAndItsLieIsFound(t *testing.T) {
+	for _, lies := range []int{0, 1} {
+		toTell := lies
+		node := &fake{onValue: func(method string, value []byte) {
+			if toTell > 0 && method == "storage" {
+				value[31], toTell = value[31]^1, 0
+			}
+		}}
+		config := node.start(t, true)
+		config.Release = true
+		r := run(t, config)
+		if !node.released || node.askedSince > 0 || r.Mismatches.Count != lies || r.Checked.Receipts != r.Waits.Count || r.Checked.Values < r.Checked.OfValues*9/10 {
+			t.Errorf("%d lies, %d questions after the release: %+v, %v", lies, node.askedSince, r.Checked, r.Mismatches.First)
+		}
+	}
+}
+
 func TestOnePlantedWrongValueIsFound(t *testing.T) {
 	// Each lie reports whether it found something to change, and is told only once.
 	receipt := func(lie func(*fakeReceipt) bool) *fake {

@@ -87,13 +87,16 @@ func (e *endpoint) lastRead(position uint64) uint64 {
 	return position | (1<<indexBits - 1)
 }
 
-func (e *endpoint) sign(d *workload.Drawn) *flight {
-	raw := d.Sign(e.signer, e.gasPrice)
-	params := append(make([]byte, 0, 2*len(raw)+6), `["0x`...)
-	return &flight{
-		index: d.Index, previous: d.Previous, at: d.At, attack: d.Attack, only: d.Only,
-		hash: crypto.Keccak256Hash(raw), params: append(hex.AppendEncode(params, raw), `"]`...),
+func (e *endpoint) sign(batch []*workload.Drawn) []*flight {
+	flights := make([]*flight, len(batch))
+	for i, raw := range workload.SignAll(batch, e.chainID, e.gasPrice) {
+		d, params := batch[i], append(make([]byte, 0, 2*len(raw)+6), `["0x`...)
+		flights[i] = &flight{
+			index: d.Index, previous: d.Previous, at: d.At, attack: d.Attack, only: d.Only,
+			hash: crypto.Keccak256Hash(raw), params: append(hex.AppendEncode(params, raw), `"]`...),
+		}
 	}
+	return flights
 }
 
 // The codes of EIP-7966.

@@ -29,6 +29,9 @@ type fake struct {
 	receipts map[common.Hash]*fakeReceipt
 	conns    []net.Conn
 
+	released   bool
+	askedSince int
+
 	// The hooks run under mu, and only once the setup is over.
 	loaded     bool
 	beforeSend func(*core.Message) error
@@ -87,6 +90,7 @@ func (f *fake) Write(line []byte) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.loaded = f.loaded || string(line[:6]) == "set up"
+	f.released = f.released || string(line) == "the network is no longer needed\n"
 	return len(line), nil
 }
 
@@ -149,6 +153,9 @@ func (f *fake) GetTransactionReceipt(hash common.Hash) *fakeReceipt {
 func (f *fake) value(method string, read func() []byte) hexutil.Bytes {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.released {
+		f.askedSince++
+	}
 	value := append([]byte{}, read()...)
 	if f.loaded && f.onValue != nil {
 		f.onValue(method, value)

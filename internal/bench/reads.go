@@ -22,7 +22,7 @@ type reads struct {
 	mu       sync.Mutex
 	calls    []read // their positions never go down
 	open     int
-	expected int // how many of calls have a want
+	replayed int // how many of calls the replay has taken
 	failure  error
 }
 
@@ -78,30 +78,45 @@ func (r *reads) await(patience time.Duration) {
 	}
 }
 
-// expectBefore runs, on the oracle, the calls that read before the position that it is about to replay.
-func (r *reads) expectBefore(position uint64, oracle *verify.Oracle, block verify.Block) {
+// nextBefore returns the next call to replay, if it reads before a position. Its number is for expect.
+func (r *reads) nextBefore(position uint64) (n int, ok bool) {
 	if r == nil {
-		return
+		return 0, false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for ; r.expected < len(r.calls) && r.calls[r.expected].position < position; r.expected++ {
-		tx := r.plan.Read(r.expected)
-		output, _ := oracle.Call(tx.Message(), block) // an error shows as a different output
-		r.calls[r.expected].want = xxhash.Sum64String(hexutil.Encode(output))
+	if r.replayed == len(r.calls) || r.calls[r.replayed].position >= position {
+		return 0, false
 	}
+	r.replayed++
+	return r.replayed - 1, true
 }
 
-// finish compares the answers and returns the waits, with the last error that a call met.
-func (r *reads) finish(found *verify.Mismatches) (Waits, error) {
+// expect notes what the replay returned. An error shows as a different output.
+func (r *reads) expect(n int, output []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.calls[n].want = xxhash.Sum64String(hexutil.Encode(output))
+}
+
+// waits returns the calls' waits, with the last error that one met.
+func (r *reads) waits() (Waits, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var waits sample
 	for _, read := range r.calls {
 		waits.add(read.waitMicros, !read.answered)
+	}
+	return waits.summary(), r.failure
+}
+
+// compare is for when the replay has finished.
+func (r *reads) compare(found *verify.Mismatches) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, read := range r.calls {
 		if read.answered && read.got != read.want {
 			found.Addf("eth_call at position %d differs from the replay", read.position)
 		}
 	}
-	return waits.summary(), r.failure
 }

@@ -4,21 +4,29 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core"
 
 	"weft.dev/weft/internal/bench/pipe"
 	"weft.dev/weft/internal/verify"
 	"weft.dev/weft/internal/workload"
 )
 
+// stepsPerRound is how often the pipeline drains, so that guesses which have gone astray start from the truth again.
+const stepsPerRound = 8192
+
 // replay feeds a courier's transactions to the oracle in position order, and compares the receipts.
 // It draws the transactions again, which costs far less than keeping them.
 type replay struct {
 	*bench
 	courier *courier
-	reads   *reads // nil if there are none
-	split   *split // nil if there is none
+	reads   *reads         // nil if there are none
+	split   *split         // nil if there is none
+	coming  []core.Message // some of its transactions, if the state is to be read before they are replayed
 
 	next     draw
 	drawn    map[int]*workload.Drawn // and not yet replayed
@@ -26,7 +34,11 @@ type replay struct {
 	queue    []queued
 	last     uint64 // the position replayed last
 	block    verify.Block
-	checked  int
+
+	pipeline *verify.Pipeline
+	inRound  int
+	checked  atomic.Int64
+	repeated int
 }
 
 type queued struct {
@@ -40,9 +52,11 @@ func (b *bench) newReplay(c *courier, next draw) *replay {
 
 // follow replays during the load, until the courier stops. A transaction sent after position p was
 // confirmed comes after p. So once all that had been sent by then are confirmed, the log up to p is known.
-func (r *replay) follow() error {
+func (r *replay) follow(ctx context.Context) error {
 	c := r.courier
-	for pipe.Sleep(c.ctx, 100*time.Millisecond) {
+	r.pipeline = r.oracle.Pipeline(runtime.GOMAXPROCS(0) / 2)
+	defer r.pipeline.Close()
+	for pipe.Sleep(c.ctx, 20*time.Millisecond) {
 		c.mu.Lock()
 		position, records := c.position, c.records
 		c.mu.Unlock()
@@ -56,7 +70,7 @@ func (r *replay) follow() error {
 				return nil
 			}
 		}
-		if err := r.advance(context.WithoutCancel(c.ctx), records, position); err != nil {
+		if err := r.advance(ctx, records, position, c.ctx.Done()); err != nil {
 			return err
 		}
 	}
@@ -67,12 +81,14 @@ func (r *replay) follow() error {
 // is left out, since others that nobody has heard of may lie in between.
 func (r *replay) finish(ctx context.Context) error {
 	c := r.courier
-	if err := r.advance(ctx, c.records, r.node.lastRead(c.position)); err != nil {
+	r.pipeline = r.oracle.Pipeline(runtime.GOMAXPROCS(0))
+	defer r.pipeline.Close()
+	if err := r.advance(ctx, c.records, r.node.lastRead(c.position), nil); err != nil {
 		return err
 	}
-	r.reads.expectBefore(math.MaxUint64, r.oracle, r.block)
-	if r.split == nil {
-		return nil
+	r.addReadsBefore(math.MaxUint64)
+	if err := r.endRound(ctx); err != nil || r.split == nil {
+		return err
 	}
 	// What never ran has no call tree, so it is judged by the one that it would have now.
 	for d := r.next(); d != nil && d.Index < len(c.records); d = r.next() {
@@ -82,35 +98,38 @@ func (r *replay) finish(ctx context.Context) error {
 		if d.Attack {
 			continue
 		}
-		r.oracle.Call(d.Message(), r.block) // a revert has a call tree too
-		if err := r.classify(ctx, &c.records[d.Index]); err != nil {
-			return err
-		}
+		r.pipeline.Add(verify.Step{Message: d.Message(), Block: r.block, Call: true, Done: func(result *verify.Result) {
+			r.split.classify(&c.records[d.Index], result.Touched) // a revert has a call tree too
+		}})
 	}
-	return nil
+	return r.endRound(ctx)
 }
 
-// classify notes on which side of the split the oracle's last transaction falls.
-func (r *replay) classify(ctx context.Context, record *record) (err error) {
-	if r.split != nil {
-		record.touching, err = r.split.touches(ctx, r.oracle.Touched())
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
-// advance replays up to a position. The courier must be done with the records.
-func (r *replay) advance(ctx context.Context, records []record, through uint64) error {
+// advance replays up to a position, or until stop is closed. The courier must be done with the records.
+func (r *replay) advance(ctx context.Context, records []record, through uint64, stop <-chan struct{}) error {
 	for ; r.admitted < len(records); r.admitted++ {
 		if record := &records[r.admitted]; record.hasReceipt {
 			r.queue = append(r.queue, queued{record.Position, r.admitted})
 		}
 	}
 	slices.SortFunc(r.queue, func(a, b queued) int { return cmp.Compare(a.position, b.position) })
-	for ; len(r.queue) > 0 && r.queue[0].position <= through; r.queue = r.queue[1:] {
+	for len(r.queue) > 0 && r.queue[0].position <= through {
 		index := r.queue[0].index
-		r.check(r.take(index), &records[index].Answer)
-		if err := r.classify(ctx, &records[index]); err != nil {
+		r.queue = r.queue[1:]
+		d := r.take(index)
+		if d == nil {
+			return context.Canceled
+		}
+		if r.addTransaction(d, &records[index]); r.inRound < stepsPerRound {
+			continue
+		}
+		if err := r.endRound(ctx); err != nil {
 			return err
+		}
+		select {
+		case <-stop:
+			return nil
+		default:
 		}
 	}
 	return nil
@@ -119,24 +138,56 @@ func (r *replay) advance(ctx context.Context, records []record, through uint64) 
 func (r *replay) take(index int) *workload.Drawn {
 	for r.drawn[index] == nil {
 		d := r.next()
+		if d == nil {
+			return nil // the run was interrupted
+		}
 		r.drawn[d.Index] = d
 	}
 	defer delete(r.drawn, index)
 	return r.drawn[index]
 }
 
-func (r *replay) check(d *workload.Drawn, got *Answer) {
-	r.reads.expectBefore(got.Position, r.oracle, r.block)
+func (r *replay) addReadsBefore(position uint64) {
+	for n, ok := r.reads.nextBefore(position); ok; n, ok = r.reads.nextBefore(position) {
+		tx := r.reads.plan.Read(n)
+		r.pipeline.Add(verify.Step{
+			Message: tx.Message(), Block: r.block, Call: true, Guesses: r.guesser.Before(&tx, false, r.block.Time),
+			Done: func(result *verify.Result) { r.reads.expect(n, result.Output) },
+		})
+	}
+}
+
+func (r *replay) addTransaction(d *workload.Drawn, got *record) {
+	r.addReadsBefore(got.Position)
 	block := verify.Block{Number: uint64(got.Block), Time: uint64(got.Time)}
 	if got.Position <= r.last || block.Number < r.block.Number || block.Time < r.block.Time {
 		r.found.Addf("position %d in block %v does not come after position %d in block %v", got.Position, block, r.last, r.block)
 	}
 	r.last, r.block = got.Position, block
-	r.checked++
-	switch want, err := r.oracle.Apply(d.Message(), block); {
-	case err != nil:
-		r.found.Addf("position %d (%v, nonce %d) could not have run there: %v", got.Position, d.From.Address, d.Nonce, err)
-	case want != got.Receipt:
-		r.found.Addf("position %d (%v, nonce %d): the receipt says %v; the replay %v", got.Position, d.From.Address, d.Nonce, got.Receipt, want)
+	r.inRound++
+	r.pipeline.Add(verify.Step{
+		Message: d.Message(), Block: block, Guesses: r.guesser.Before(&d.Tx, got.OK, block.Time),
+		Done: func(want *verify.Result) { r.compare(d, want, got) },
+	})
+}
+
+func (r *replay) compare(d *workload.Drawn, want *verify.Result, got *record) {
+	r.checked.Add(1)
+	if want.RanTwice {
+		r.repeated++
 	}
+	r.split.classify(got, want.Touched)
+	switch {
+	case want.Err != nil:
+		r.found.Addf("position %d (%v, nonce %d) could not have run there: %v", got.Position, d.From.Address, d.Nonce, want.Err)
+	case want.Receipt != got.Receipt:
+		r.found.Addf("position %d (%v, nonce %d): the receipt says %v; the replay %v", got.Position, d.From.Address, d.Nonce, got.Receipt, want.Receipt)
+	}
+}
+
+func (r *replay) endRound(ctx context.Context) error {
+	r.pipeline.Drain()
+	r.guesser.Restart()
+	r.inRound = 0
+	return cmp.Or(r.split.resolve(ctx), ctx.Err())
 }

@@ -25,6 +25,7 @@ type Report struct {
 	GasPerSecond float64 `json:"gasPerSecond"`
 	Reverted     int     `json:"reverted"`
 	Waits        Waits   `json:"waits"`
+	WorstP99     Millis  `json:"worstP99Ms"`   // in any one second
 	LongestGap   Millis  `json:"longestGapMs"` // between two receipts
 
 	Split    *Split   `json:"split,omitempty"`
@@ -37,6 +38,7 @@ type Report struct {
 	Resends    int            `json:"resends"`
 	Errors     map[string]int `json:"errors,omitempty"`
 	Usage      []Usage        `json:"usage,omitempty"`
+	Own        Own            `json:"own"`
 
 	Watched *probe.Report `json:"watched,omitempty"`
 
@@ -69,7 +71,9 @@ type Second struct {
 // Checked counts what was compared with the replay.
 type Checked struct {
 	Receipts   int      `json:"receipts"`
-	ReplayRate float64  `json:"replayRate,omitempty"` // a second, if all of it came after the load
+	Live       int      `json:"live"`       // of those, during the load
+	ReplayRate float64  `json:"replayRate"` // of the rest, a second
+	RanTwice   int      `json:"ranTwice"`   // the replay's first try had a wrong input
 	Values     int      `json:"values"`
 	OfValues   int      `json:"ofValues"`
 	Digests    int      `json:"digests"`
@@ -140,6 +144,7 @@ func (r *Report) measure(records []record, eventEnd time.Duration) {
 	for n := range seconds {
 		s, t := &seconds[n], &r.Timeline[n]
 		t.Waits, t.Touching, t.Others = s.all.summary(), s.touching.summary(), s.others.summary()
+		r.WorstP99 = max(r.WorstP99, t.Waits.P99)
 	}
 	if r.Load.Attack.Kind != "" {
 		r.Attack = new(attack.summary())
@@ -152,26 +157,27 @@ func (r *Report) measure(records []record, eventEnd time.Duration) {
 	}
 }
 
-// Print writes the report for a person, all but its Summary.
-func (r *Report) Print(w io.Writer) {
-	r.printTimeline(w)
-	r.printUsage(w)
-	line := func(label, format string, args ...any) {
+func labelled(w io.Writer) func(label, format string, args ...any) {
+	return func(label, format string, args ...any) {
 		fmt.Fprintf(w, "%-10s "+format+"\n", append([]any{label}, args...)...)
 	}
+}
+
+// PrintLoad writes, for a person, what is known before the check.
+func (r *Report) PrintLoad(w io.Writer) {
+	r.printTimeline(w)
+	r.printUsage(w)
+	line := labelled(w)
 	line("load", "%d transactions, %d reverted, %.0f Mgas/s, at most %v ms between receipts", r.Waits.Count, r.Reverted, r.GasPerSecond/1e6, r.LongestGap)
-	if s := r.Split; s != nil {
-		line("split", "by %s, in group %d; the backlog was gone %v ms after the event", s.By, s.Group, s.Backlog)
-		line("touching", "%d: %v", s.Touching.Count, s.Touching)
-		line("others", "%d: %v; p99 in the worst second %v ms", s.Others.Count, s.Others, s.WorstOthersP99)
-	}
+	line("waits", "%.0f tx/s, %v; p99 in the worst second %v ms", r.Rate, r.Waits, r.WorstP99)
 	if r.Attack != nil {
 		line("attack", "%d: %v", r.Attack.Count, r.Attack)
 	}
 	if r.Calls != nil {
 		line("eth_call", "%d: %v", r.Calls.Count, r.Calls)
 	}
-	line("generator", "sent late by p50 %v ms, p99 %v ms, max %v ms; %d resends", r.Lag.P50, r.Lag.P99, r.Lag.Max, r.Resends)
+	line("generator", "sent late by p50 %v ms, p99 %v ms, max %v ms; %d resends; CPU %.0f µs/tx, %.0f MiB",
+		r.Lag.P50, r.Lag.P99, r.Lag.Max, r.Resends, r.Own.CPUMicrosPerTx, r.Own.MemoryMiB)
 	if r.FellBehind {
 		line("warning", "the generator fell behind its schedule, and the waits include that")
 	}
@@ -181,11 +187,20 @@ func (r *Report) Print(w io.Writer) {
 	if r.Watched != nil {
 		r.Watched.Print(w)
 	}
+}
+
+// PrintCheck writes the rest, but for the Summary.
+func (r *Report) PrintCheck(w io.Writer) {
+	line := labelled(w)
+	if s := r.Split; s != nil {
+		r.printTimeline(w)
+		line("split", "by %s, in group %d; the backlog was gone %v ms after the event", s.By, s.Group, s.Backlog)
+		line("touching", "%d: %v", s.Touching.Count, s.Touching)
+		line("others", "%d: %v; p99 in the worst second %v ms", s.Others.Count, s.Others, s.WorstOthersP99)
+	}
 	c := r.Checked
 	line("checked", "%d receipts, %d of %d values, %d hosts' digests", c.Receipts, c.Values, c.OfValues, c.Digests)
-	if c.ReplayRate > 0 {
-		line("replay", "%.0f tx/s", c.ReplayRate)
-	}
+	line("replay", "%d during the load, the rest at %.0f tx/s; %d ran twice", c.Live, c.ReplayRate, c.RanTwice)
 	for _, why := range c.NoDigest {
 		line("no digest", "%s", why)
 	}

@@ -15,7 +15,7 @@ import (
 	"weft.dev/weft/internal/workload"
 )
 
-const setupGasInFlight = 1_000_000_000
+const setupGasInFlight = 2_000_000_000
 
 // plan lays the load out on accounts that this network has not seen, and has its treasury funded.
 func (b *bench) plan(ctx context.Context) (*workload.Plan, error) {
@@ -86,7 +86,11 @@ func (b *bench) deploy(ctx context.Context, stage []workload.Tx) error {
 		return err
 	}
 	defer c.stop()
-	window := int(setupGasInFlight / stage[len(stage)-1].Gas)
+	var gas uint64
+	for i := range stage {
+		gas += stage[i].Gas
+	}
+	window := int(setupGasInFlight * uint64(len(stage)) / gas)
 	ok := true
 	for f := range b.signAhead(c.ctx, drawFrom(stage)).all() {
 		if ok = c.awaitFewer(window, b.Patience); !ok {
@@ -118,15 +122,16 @@ func (b *bench) deploy(ctx context.Context, stage []workload.Tx) error {
 type draw func() *workload.Drawn
 
 func drawFrom(stage []workload.Tx) draw {
-	next := 0
+	next, last := 0, map[*workload.Account]int{}
 	return func() *workload.Drawn {
 		if next == len(stage) {
 			return nil
 		}
 		d := &workload.Drawn{Tx: stage[next], Index: next, Previous: -1}
-		if next > 0 && stage[next-1].From == d.From {
-			d.Previous = next - 1
+		if previous, ok := last[d.From]; ok {
+			d.Previous = previous
 		}
+		last[d.From] = next
 		next++
 		return d
 	}

@@ -3,9 +3,12 @@ package bench
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"runtime"
+	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/bench/pipe"
@@ -13,8 +16,8 @@ import (
 )
 
 const (
-	signBatch    = 32
-	batchesAhead = 4096 // five seconds at 25,000 a second
+	signBatch    = 128
+	batchesAhead = 512 // over two seconds at 25,000 a second
 	maxSigners   = 8
 )
 
@@ -39,11 +42,7 @@ func (b *bench) signAhead(ctx context.Context, next draw) *signed {
 			}
 			done := make(chan []*flight, 1)
 			signers.Go(func() error {
-				flights := make([]*flight, len(batch))
-				for i, d := range batch {
-					flights[i] = b.node.sign(d)
-				}
-				done <- flights
+				done <- b.node.sign(batch)
 				return nil
 			})
 			select {
@@ -54,6 +53,55 @@ func (b *bench) signAhead(ctx context.Context, next draw) *signed {
 		}
 	}()
 	return s
+}
+
+// drawAhead draws on another core. It stops early, drawing nil, if the context ends.
+func drawAhead(ctx context.Context, next draw) draw {
+	batches := make(chan []*workload.Drawn, 64)
+	go func() {
+		defer close(batches)
+		for batch := take(next, signBatch); len(batch) > 0 && ctx.Err() == nil; batch = take(next, signBatch) {
+			select {
+			case batches <- batch:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	var batch []*workload.Drawn
+	return func() (d *workload.Drawn) {
+		if len(batch) == 0 {
+			batch = <-batches
+		}
+		if len(batch) > 0 {
+			d, batch = batch[0], batch[1:]
+		}
+		return d
+	}
+}
+
+// sampler keeps a random share of what is drawn.
+type sampler struct {
+	mu   sync.Mutex
+	kept []core.Message
+}
+
+func (s *sampler) from(next draw, share float64) draw {
+	return func() *workload.Drawn {
+		d := next()
+		if d != nil && rand.Float64() < share {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.kept = append(s.kept, d.Message())
+		}
+		return d
+	}
+}
+
+func (s *sampler) shuffled() []core.Message {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rand.Shuffle(len(s.kept), func(i, j int) { s.kept[i], s.kept[j] = s.kept[j], s.kept[i] })
+	return s.kept
 }
 
 func take(next draw, n int) (batch []*workload.Drawn) {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/verify"
 	"weft.dev/weft/internal/workload"
@@ -24,6 +25,13 @@ type split struct {
 	group    int
 	contract *common.Address // if set, only it counts
 	groups   map[common.Address]int
+	doubts   []doubt
+}
+
+// doubt is an address that a transaction touched, and whose group has yet to be asked for.
+type doubt struct {
+	record  *record
+	address common.Address
 }
 
 func (b *bench) chooseSplit(ctx context.Context, plan *workload.Plan) (s *split, err error) {
@@ -38,11 +46,11 @@ func (b *bench) chooseSplit(ctx context.Context, plan *workload.Plan) (s *split,
 	}
 	switch b.Split {
 	case "pool", SplitPoolOnly:
-		s.group, err = s.groupOf(ctx, plan.Pools[0].Address)
+		s.group, err = s.node.groupOf(ctx, plan.Pools[0].Address)
 	case "token":
-		s.group, err = s.groupOf(ctx, plan.Tokens[0])
+		s.group, err = s.node.groupOf(ctx, plan.Tokens[0])
 	case "fee":
-		s.group, err = s.groupOf(ctx, plan.Fees[0])
+		s.group, err = s.node.groupOf(ctx, plan.Fees[0])
 	case "cold":
 		s.group, _, err = s.coldestAndBusiest(ctx, plan, b.oracle)
 	case "busiest":
@@ -58,16 +66,19 @@ func (b *bench) chooseSplit(ctx context.Context, plan *workload.Plan) (s *split,
 // coldestAndBusiest tries the load's first transactions on the oracle. A group that none of them
 // touches is not chosen: pausing it would show nothing.
 func (s *split) coldestAndBusiest(ctx context.Context, plan *workload.Plan, oracle *verify.Oracle) (coldest, busiest int, err error) {
-	touches := map[int]int{}
+	var trees [][]common.Address
 	for _, d := range take(plan.Stream().Next, 2000) {
 		oracle.Call(d.Message(), verify.Block{}) // a revert has a call tree too
+		trees = append(trees, slices.Clone(oracle.Touched()))
+	}
+	if err := s.lookUp(ctx, slices.Concat(trees...)); err != nil {
+		return 0, 0, err
+	}
+	touches := map[int]int{}
+	for _, tree := range trees {
 		touched := map[int]bool{}
-		for _, address := range oracle.Touched() {
-			group, err := s.groupOf(ctx, address)
-			if err != nil {
-				return 0, 0, err
-			}
-			if !touched[group] {
+		for _, address := range tree {
+			if group := s.groups[address]; !touched[group] {
 				touched[group] = true
 				touches[group]++
 			}
@@ -77,28 +88,60 @@ func (s *split) coldestAndBusiest(ctx context.Context, plan *workload.Plan, orac
 	return groups[0], groups[len(groups)-1], nil
 }
 
-func (s *split) groupOf(ctx context.Context, address common.Address) (int, error) {
-	group, known := s.groups[address]
-	if !known {
-		var err error
-		if group, err = s.node.groupOf(ctx, address); err != nil {
-			return 0, fmt.Errorf("weft_groupOf: %w", err)
-		}
-		s.groups[address] = group
+// lookUp learns the addresses' groups, many at a time.
+func (s *split) lookUp(ctx context.Context, addresses []common.Address) error {
+	slices.SortFunc(addresses, common.Address.Cmp)
+	addresses = slices.Compact(addresses)
+	groups := make([]int, len(addresses))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(256)
+	for i, address := range addresses {
+		asking.Go(func() (err error) {
+			groups[i], err = s.node.groupOf(ctx, address)
+			return err
+		})
 	}
-	return group, nil
+	if err := asking.Wait(); err != nil {
+		return fmt.Errorf("weft_groupOf: %w", err)
+	}
+	for i, address := range addresses {
+		s.groups[address] = groups[i]
+	}
+	return nil
 }
 
-func (s *split) touches(ctx context.Context, addresses []common.Address) (bool, error) {
-	if s.contract != nil {
-		return slices.Contains(addresses, *s.contract), nil
+// classify notes on which side of the split, if there is one, a transaction falls. That is final after resolve.
+func (s *split) classify(r *record, touched []common.Address) {
+	if s == nil {
+		return
 	}
-	for _, address := range addresses {
-		if group, err := s.groupOf(ctx, address); err != nil || group == s.group {
-			return true, err
+	for _, address := range touched {
+		if s.contract != nil {
+			r.touching = r.touching || address == *s.contract
+		} else if group, known := s.groups[address]; known {
+			r.touching = r.touching || group == s.group
+		} else {
+			s.doubts = append(s.doubts, doubt{r, address})
 		}
 	}
-	return false, nil
+}
+
+func (s *split) resolve(ctx context.Context) error {
+	if s == nil {
+		return nil
+	}
+	var addresses []common.Address
+	for _, d := range s.doubts {
+		addresses = append(addresses, d.address)
+	}
+	if err := s.lookUp(ctx, addresses); err != nil {
+		return err
+	}
+	for _, d := range s.doubts {
+		d.record.touching = d.record.touching || s.groups[d.address] == s.group
+	}
+	s.doubts = s.doubts[:0]
+	return nil
 }
 
 // spreadTouching marks the transactions that were due while their sender still waited for a touching one.

@@ -113,7 +113,8 @@ func (o *operator) underLoad(steps func()) {
 			report, err := bench.Run(o.ctx, config)
 			if err == nil && (report.Waits.Failed > 0 || report.Mismatches.Count > 0 || report.Checked.Receipts == 0) {
 				var text strings.Builder
-				report.Print(&text)
+				report.PrintLoad(&text)
+				report.PrintCheck(&text)
 				err = errors.New(text.String())
 			}
 			select {

@@ -14,10 +14,11 @@ import (
 
 // The metrics of any node's process.
 const (
-	CPU     = "process_cpu_seconds_total"
-	Memory  = "process_resident_memory_bytes"
-	Started = "process_start_time_seconds"
-	Sent    = "weft_wire_sent_bytes_total"
+	CPU         = "process_cpu_seconds_total"
+	Memory      = "process_resident_memory_bytes"
+	Started     = "process_start_time_seconds"
+	Sent        = "weft_wire_sent_bytes_total"
+	Connections = "weft_wire_connections"
 )
 
 // Metrics is one node's counters and gauges, each summed over its labels.
@@ -32,6 +33,7 @@ func Node(ctx context.Context, node cluster.Node) Metrics {
 		return nil
 	}
 	request.Close = true
+	request.Header.Set("Accept-Encoding", "identity") // a compressor would add to the node's memory
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil

@@ -135,7 +135,7 @@ func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key
 			yield(key, value)
 		}
 	}
-	for address, account := range o.world.accounts {
+	for address, account := range o.world.accounts.all() {
 		if _, sends := senders[address]; sends {
 			account.nonce = min(account.nonce, 1)
 		}
@@ -145,7 +145,7 @@ func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key
 			add(entry.Key{Address: address, Kind: entry.Code}, account.codeHash)
 		}
 	}
-	for key, value := range o.world.slots {
+	for key, value := range o.world.slots.all() {
 		add(entry.Key{Address: key.address, Kind: entry.Storage, Slot: key.slot}, value)
 	}
 }

@@ -1,12 +1,12 @@
-// Package verify is the oracle: it replays transactions one after another on plain go-ethereum,
+// Package verify is the oracle: it replays transactions on plain go-ethereum,
 // and compares what a network answered and stored with the result.
 //
 // It shares none of Weft's execution code. Where Weft departs from Ethereum (free gas, its block
 // context, a value that the sender turns out to lack) the rule is written again here.
 //
 // Give a new Oracle its genesis accounts with Load, Apply every transaction in position order, and
-// compare each Receipt with the network's. Then compare state: CheckState goes through JSON-RPC and
-// works on any Ethereum node; Network reads a Weft log and every replica's whole state.
+// compare each Receipt with the network's; a Pipeline does the same on many cores. Then compare state:
+// CheckState goes through JSON-RPC and works on any Ethereum node; Network reads a Weft log and every replica's whole state.
 package verify
 
 import (
@@ -37,20 +37,30 @@ type Block struct{ Number, Time uint64 }
 
 // Oracle is one machine that holds all the state. It is not safe for concurrent use.
 type Oracle struct {
+	*machine
 	world   *world
-	db      *recorder
-	evm     *vm.EVM
-	rules   params.Rules
 	applied int
+}
+
+// machine runs one message at a time on its StateDB.
+type machine struct {
+	db    *recorder
+	evm   *vm.EVM
+	rules params.Rules
 }
 
 // New returns an oracle with empty state, under Osaka rules.
 func New(chainID uint64) *Oracle {
 	config := *params.MergedTestChainConfig
 	config.ChainID = new(big.Int).SetUint64(chainID)
-	o := &Oracle{world: newWorld(), db: new(recorder), rules: config.Rules(new(big.Int), true, 0)}
+	o := &Oracle{machine: newMachine(&config), world: new(world)}
 	o.db.open(o.world)
-	o.evm = vm.NewEVM(vm.BlockContext{
+	return o
+}
+
+func newMachine(config *params.ChainConfig) *machine {
+	m := &machine{db: newRecorder(), rules: config.Rules(new(big.Int), true, 0)}
+	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer,
 		Transfer:    core.Transfer,
 		GetHash:     blockHash,
@@ -60,8 +70,8 @@ func New(chainID uint64) *Oracle {
 		BaseFee:     new(big.Int),
 		BlobBaseFee: big.NewInt(1),
 		Random:      new(common.Hash),
-	}, o.db, &config, vm.Config{})
-	return o
+	}, m.db, config, vm.Config{})
+	return m
 }
 
 // blockHash is a hash of the number, with the number in its last eight bytes.
@@ -91,45 +101,51 @@ func (o *Oracle) Apply(msg core.Message, block Block) (Receipt, error) {
 	if o.applied++; o.applied%txsPerStateDB == 0 {
 		o.flush()
 	}
-	o.begin(&msg, block)
-	defer o.db.Finalise(o.rules)
+	return o.apply(msg, block)
+}
+
+func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
+	m.begin(&msg, block)
+	defer m.db.Finalise(m.rules)
 
 	var created common.Address
 	if msg.To == nil {
 		created = crypto.CreateAddress(msg.From, msg.Nonce)
 	}
-	if o.db.GetBalance(msg.From).Lt(msg.Value) {
-		gas, err := o.bounce(&msg)
+	if m.db.GetBalance(msg.From).Lt(msg.Value) {
+		gas, err := m.bounce(&msg)
 		return NewReceipt(false, gas, created, nil), err
 	}
-	result, err := core.ApplyMessage(o.evm, &msg, nil)
-	if err := cmp.Or(err, o.db.Error()); err != nil {
+	result, err := core.ApplyMessage(m.evm, &msg, nil)
+	if err := cmp.Or(err, m.db.Error()); err != nil {
 		return Receipt{}, err
 	}
-	return NewReceipt(!result.Failed(), result.UsedGas, created, o.Logs()), nil
+	return NewReceipt(!result.Failed(), result.UsedGas, created, m.db.logs()), nil
 }
 
 // bounce handles a transaction whose sender lacks its value: it uses its nonce and the least gas possible.
-func (o *Oracle) bounce(msg *core.Message) (gas uint64, err error) {
-	if next := o.db.GetNonce(msg.From); next != msg.Nonce {
+func (m *machine) bounce(msg *core.Message) (gas uint64, err error) {
+	if next := m.db.GetNonce(msg.From); next != msg.Nonce {
 		return 0, fmt.Errorf("%v sent nonce %d, but its next is %d", msg.From, msg.Nonce, next)
 	}
-	o.db.SetNonce(msg.From, msg.Nonce+1, 0)
-	o.db.touch(msg.From)
-	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, msg.Value, o.rules)
+	m.db.SetNonce(msg.From, msg.Nonce+1, 0)
+	m.db.touch(msg.From)
+	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, msg.Value, m.rules)
 	if err != nil {
 		return 0, err
 	}
-	floor, err := core.FloorDataGas(o.rules, msg.From, msg.To, msg.Value, msg.Data, msg.AccessList)
+	floor, err := core.FloorDataGas(m.rules, msg.From, msg.To, msg.Value, msg.Data, msg.AccessList)
 	return max(intrinsic, floor), err
 }
 
 // Call executes msg whatever its nonce, undoes its effects, and returns its output.
-func (o *Oracle) Call(msg core.Message, block Block) ([]byte, error) {
-	o.begin(&msg, block)
-	defer o.db.Finalise(o.rules)
-	defer o.db.RevertToSnapshot(o.db.Snapshot())
-	result, err := core.ApplyMessage(o.evm, msg.SkipNonceCheck(), nil)
+func (o *Oracle) Call(msg core.Message, block Block) ([]byte, error) { return o.call(msg, block) }
+
+func (m *machine) call(msg core.Message, block Block) ([]byte, error) {
+	m.begin(&msg, block)
+	defer m.db.Finalise(m.rules)
+	defer m.db.RevertToSnapshot(m.db.Snapshot())
+	result, err := core.ApplyMessage(m.evm, msg.SkipNonceCheck(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +153,7 @@ func (o *Oracle) Call(msg core.Message, block Block) ([]byte, error) {
 }
 
 // Logs returns the events of the last Apply.
-func (o *Oracle) Logs() []*types.Log { return o.db.GetLogs(o.db.tx, 0, common.Hash{}, 0) }
+func (o *Oracle) Logs() []*types.Log { return o.db.logs() }
 
 // StateDB returns the state so far, for reading until the next Apply.
 func (o *Oracle) StateDB() *state.StateDB { return o.db.StateDB }
@@ -156,27 +172,32 @@ func (o *Oracle) Account(address common.Address) Account {
 
 // Slot returns a slot's present value.
 func (o *Oracle) Slot(address common.Address, slot common.Hash) common.Hash {
-	return o.db.GetState(address, slot)
+	if _, dirty := o.db.dirtySlots[slotKey{address, slot}]; dirty {
+		return o.db.GetState(address, slot)
+	}
+	return o.world.slots.own(slotKey{address, slot})
 }
 
 // Touched returns the accounts that the last Apply or Call called, created, looked at, or moved value
 // between, perhaps more than once each. Being the sender does not count. The next call reuses the slice.
 func (o *Oracle) Touched() []common.Address { return o.db.touched }
 
-func (o *Oracle) begin(msg *core.Message, block Block) {
+func (m *machine) begin(msg *core.Message, block Block) {
 	zero := new(uint256.Int)
 	msg.GasPrice, msg.GasFeeCap, msg.GasTipCap = zero, zero, zero
 	if msg.Value == nil {
 		msg.Value = zero
 	}
-	o.evm.Context.BlockNumber.SetUint64(block.Number)
-	o.evm.Context.Time = block.Time
-	o.db.begin(msg.From)
+	m.evm.Context.BlockNumber.SetUint64(block.Number)
+	m.evm.Context.Time = block.Time
+	m.db.begin(msg.From)
 }
 
 // flush moves every change from the StateDB into the world, and starts a new StateDB on it.
 func (o *Oracle) flush() {
-	o.db.writeTo(o.world)
+	var changes values
+	o.db.listChanges(&changes, o.world)
+	o.world.store(&changes)
 	o.db.open(o.world)
 }
 

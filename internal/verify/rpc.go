@@ -1,16 +1,17 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math/big"
 	"math/rand/v2"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -24,50 +25,137 @@ func AtPosition(position uint64) any {
 	return map[string]hexutil.Uint64{"position": hexutil.Uint64(position)}
 }
 
-// StateCheck says how CheckState reads.
+// StateCheck says how a Sample is chosen and read.
 type StateCheck struct {
 	At           any  // the block argument
 	Limit        int  // about how many values to read; they are drawn at random if there are more
 	SkipBalances bool // for a node that charges for gas
 }
 
-// CheckState reads every slot, nonce, balance and code that the replayed transactions wrote, and
-// notes in found where the node differs. It returns how many values it compared, and how many there are.
+// CheckState reads back what the replayed transactions wrote, and notes in found where the node differs.
+// It returns how many values it compared, and how many there are.
 func (o *Oracle) CheckState(ctx context.Context, node Caller, check StateCheck, found *Mismatches) (compared, total int, err error) {
+	sample := o.Sample(check, nil, Block{})
+	if err := sample.Read(ctx, node); err != nil {
+		return 0, o.Values(), err
+	}
+	return o.Compare(sample, found), o.Values(), nil
+}
+
+// A Sample is some of the values of the state, with what a node said that they are.
+type Sample struct {
+	check  StateCheck
+	values []sampled
+}
+
+type sampled struct {
+	method string
+	key    slotKey // only its address, for what is not storage
+	got    common.Hash
+}
+
+const getStorage, getNonce, getBalance, getCode = "eth_getStorageAt", "eth_getTransactionCount", "eth_getBalance", "eth_getCode"
+
+// Values returns how many slots, nonces, balances and codes the replayed transactions wrote.
+func (o *Oracle) Values() int {
 	o.flush()
-	total = len(o.world.slots) + 3*len(o.world.accounts)
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(128)
-	var mu sync.Mutex
-	compare := func(want common.Hash, word func(string) common.Hash, method string, args ...any) {
-		if ctx.Err() != nil || rand.IntN(total) >= check.Limit {
-			return
+	return o.world.slots.len() + 3*o.world.accounts.len()
+}
+
+// Sample chooses among the values that the replayed transactions wrote, and those that the coming ones would
+// write if they ran now. So a node can be read before those are replayed.
+func (o *Oracle) Sample(check StateCheck, coming []core.Message, block Block) *Sample {
+	s, written := &Sample{check: check}, o.Values()
+	add := func(method string, key slotKey) {
+		if method != getBalance || !check.SkipBalances {
+			s.values = append(s.values, sampled{method: method, key: key})
 		}
-		compared++
+	}
+	addAccount := func(address common.Address, chosen func() bool) {
+		for _, method := range []string{getNonce, getBalance, getCode} {
+			if chosen() {
+				add(method, slotKey{address: address})
+			}
+		}
+	}
+	// The coming transactions get most of the sample.
+	seen := map[slotKey]bool{}
+	for _, msg := range coming {
+		if len(s.values) >= check.Limit*9/10 {
+			break
+		}
+		o.Call(msg, block) // what it wrote is noted even if that is undone
+		for key := range o.db.dirtySlots {
+			if !seen[key] {
+				seen[key] = true
+				add(getStorage, key)
+			}
+		}
+		for address := range o.db.dirtyAccounts {
+			addAccount(address, func() bool { return rand.IntN(3) == 0 })
+		}
+		o.db.open(o.world)
+	}
+	left := check.Limit - len(s.values)
+	chosen := func() bool { return rand.IntN(written) < left }
+	for key := range o.world.slots.all() {
+		if chosen() && !seen[key] {
+			add(getStorage, key)
+		}
+	}
+	for address := range o.world.accounts.all() {
+		addAccount(address, chosen)
+	}
+	return s
+}
+
+// Read asks a node for the values.
+func (s *Sample) Read(ctx context.Context, node Caller) error {
+	reads, readCtx := errgroup.WithContext(ctx)
+	reads.SetLimit(128)
+	for i := 0; i < len(s.values) && readCtx.Err() == nil; i++ {
+		v := &s.values[i]
 		reads.Go(func() error {
 			var reply string
-			if err := node.CallContext(ctx, &reply, method, append(args, check.At)...); err != nil {
-				return fmt.Errorf("%s%v: %w", method, args, err)
+			if err := node.CallContext(readCtx, &reply, v.method, append(v.args(), s.check.At)...); err != nil {
+				return fmt.Errorf("%s%v: %w", v.method, v.args(), err)
 			}
-			if got := word(reply); got != want {
-				mu.Lock()
-				defer mu.Unlock()
-				found.Addf("%s%v gave %v, the replay %v", method, args, got, want)
+			if v.got = common.HexToHash(reply); v.method == getCode {
+				v.got = hashOfCode(reply)
 			}
 			return nil
 		})
 	}
-	for key, value := range o.world.slots {
-		compare(value, common.HexToHash, "eth_getStorageAt", key.address, key.slot)
+	return cmp.Or(reads.Wait(), ctx.Err())
+}
+
+func (v *sampled) args() []any {
+	if v.method == getStorage {
+		return []any{v.key.address, v.key.slot}
 	}
-	for address, a := range o.world.accounts {
-		compare(common.BigToHash(new(big.Int).SetUint64(a.nonce)), common.HexToHash, "eth_getTransactionCount", address)
-		if !check.SkipBalances {
-			compare(a.balance.Bytes32(), common.HexToHash, "eth_getBalance", address)
+	return []any{v.key.address}
+}
+
+// Compare notes in found where a sample that has been read differs from the oracle, and returns its size.
+func (o *Oracle) Compare(s *Sample, found *Mismatches) int {
+	o.flush()
+	for _, v := range s.values {
+		var want common.Hash
+		switch a := o.world.accounts.own(v.key.address); v.method {
+		case getStorage:
+			want = o.world.slots.own(v.key)
+		case getNonce:
+			want = uint256.NewInt(a.nonce).Bytes32()
+		case getBalance:
+			want = a.balance.Bytes32()
+		case getCode:
+			want = cmp.Or(a.codeHash, types.EmptyCodeHash)
 		}
-		compare(a.codeHash, hashOfCode, "eth_getCode", address)
+		if v.got != want {
+			found.Addf("%s%v gave %v, the replay %v", v.method, v.args(), v.got, want)
+		}
 	}
-	return compared, total, reads.Wait()
+	return len(s.values)
 }
 
 func hashOfCode(code string) common.Hash {

@@ -14,9 +14,9 @@ import (
 // world is the whole state in flat maps. It has no tries to hash, and its large maps have no pointers
 // for the garbage collector to follow. A slot that went back to zero stays, so that it is still compared.
 type world struct {
-	accounts map[common.Address]account
-	slots    map[slotKey]common.Hash
-	code     map[common.Hash][]byte
+	accounts table[common.Address, account]
+	slots    table[slotKey, common.Hash]
+	code     table[common.Hash, []byte]
 
 	codeBytes int
 }
@@ -27,15 +27,25 @@ const codeBudgetBytes = 256 << 20
 
 func (w *world) keepCode(hash common.Hash, code []byte) {
 	if w.codeBytes < codeBudgetBytes || len(code) < params.MaxCodeSize {
-		w.code[hash] = code
+		w.code.set(hash, code)
 		w.codeBytes += len(code)
 	}
 }
 
+// account is zero for an address that does not exist.
 type account struct {
 	nonce    uint64
 	balance  uint256.Int
 	codeHash common.Hash
+}
+
+func (a *account) exists() bool { return a.codeHash != common.Hash{} }
+
+func (a account) forStateDB() *types.StateAccount {
+	if !a.exists() {
+		return nil
+	}
+	return &types.StateAccount{Nonce: a.nonce, Balance: &a.balance, CodeHash: a.codeHash[:], Root: types.EmptyRootHash}
 }
 
 type slotKey struct {
@@ -43,24 +53,51 @@ type slotKey struct {
 	slot    common.Hash
 }
 
-func newWorld() *world {
-	return &world{accounts: map[common.Address]account{}, slots: map[slotKey]common.Hash{}, code: map[common.Hash][]byte{}}
+// values is a part of the state.
+type values struct {
+	accounts []accountValue
+	slots    []slotValue
+}
+
+type accountValue struct {
+	address common.Address
+	account account
+	code    []byte // if it is new to the world
+}
+
+type slotValue struct {
+	key   slotKey
+	value common.Hash
+}
+
+func (v *values) clear() { v.accounts, v.slots = v.accounts[:0], v.slots[:0] }
+
+func (w *world) store(changes *values) {
+	for _, v := range changes.accounts {
+		if !v.account.exists() {
+			w.accounts.delete(v.address)
+			continue
+		}
+		if v.code != nil && !w.Has(v.address, v.account.codeHash) {
+			w.keepCode(v.account.codeHash, v.code) // first, so that whoever sees the account finds its code
+		}
+		w.accounts.set(v.address, v.account)
+	}
+	for _, v := range changes.slots {
+		w.slots.set(v.key, v.value)
+	}
 }
 
 // Account and the four methods after it make a world a state.Reader.
 func (w *world) Account(address common.Address) (*types.StateAccount, error) {
-	a, ok := w.accounts[address]
-	if !ok {
-		return nil, nil
-	}
-	return &types.StateAccount{Nonce: a.nonce, Balance: &a.balance, CodeHash: a.codeHash[:], Root: types.EmptyRootHash}, nil
+	return w.accounts.get(address).forStateDB(), nil
 }
 
 func (w *world) Storage(address common.Address, slot common.Hash) (common.Hash, error) {
-	return w.slots[slotKey{address, slot}], nil
+	return w.slots.get(slotKey{address, slot}), nil
 }
 
-func (w *world) Code(_ common.Address, hash common.Hash) []byte  { return w.code[hash] }
+func (w *world) Code(_ common.Address, hash common.Hash) []byte  { return w.code.get(hash) }
 func (w *world) CodeSize(a common.Address, hash common.Hash) int { return len(w.Code(a, hash)) }
 func (w *world) Has(a common.Address, hash common.Hash) bool     { return w.CodeSize(a, hash) > 0 }
 
@@ -75,10 +112,25 @@ type recorder struct {
 	touched []common.Address
 }
 
-func (r *recorder) open(w *world) {
-	r.StateDB, _ = state.NewWithReader(types.EmptyRootHash, emptyDatabase, w) // it has no way to fail
-	r.dirtyAccounts, r.dirtySlots = map[common.Address]struct{}{}, map[slotKey]struct{}{}
+func newRecorder() *recorder {
+	return &recorder{dirtyAccounts: map[common.Address]struct{}{}, dirtySlots: map[slotKey]struct{}{}}
 }
+
+func (r *recorder) open(from state.Reader) {
+	r.StateDB, _ = state.NewWithReader(types.EmptyRootHash, emptyDatabase, from) // it has no way to fail
+	r.dirtyAccounts, r.dirtySlots = emptied(r.dirtyAccounts), emptied(r.dirtySlots)
+}
+
+// emptied keeps only a small set's memory, since walking a map takes as long as it once was large.
+func emptied[K comparable](set map[K]struct{}) map[K]struct{} {
+	if len(set) > 16 {
+		return map[K]struct{}{}
+	}
+	clear(set)
+	return set
+}
+
+func (r *recorder) logs() []*types.Log { return r.GetLogs(r.tx, 0, common.Hash{}, 0) }
 
 func (r *recorder) begin(sender common.Address) {
 	binary.BigEndian.PutUint64(r.tx[:], binary.BigEndian.Uint64(r.tx[:])+1)
@@ -86,20 +138,20 @@ func (r *recorder) begin(sender common.Address) {
 	r.sender, r.touched = sender, r.touched[:0]
 }
 
-func (r *recorder) writeTo(w *world) {
+// listChanges adds what has been written since open.
+func (r *recorder) listChanges(changes *values, w *world) {
 	for address := range r.dirtyAccounts {
-		if !r.Exist(address) {
-			delete(w.accounts, address)
-			continue
+		v := accountValue{address: address}
+		if r.Exist(address) {
+			v.account = account{r.GetNonce(address), *r.GetBalance(address), r.StateDB.GetCodeHash(address)}
+			if v.account.codeHash != types.EmptyCodeHash && !w.Has(address, v.account.codeHash) {
+				v.code = r.StateDB.GetCode(address)
+			}
 		}
-		a := account{r.GetNonce(address), *r.GetBalance(address), r.StateDB.GetCodeHash(address)}
-		if a.codeHash != types.EmptyCodeHash && !w.Has(address, a.codeHash) {
-			w.keepCode(a.codeHash, r.StateDB.GetCode(address))
-		}
-		w.accounts[address] = a
+		changes.accounts = append(changes.accounts, v)
 	}
 	for key := range r.dirtySlots {
-		w.slots[key] = r.GetState(key.address, key.slot)
+		changes.slots = append(changes.slots, slotValue{key, r.GetState(key.address, key.slot)})
 	}
 }
 

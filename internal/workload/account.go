@@ -6,7 +6,6 @@ import (
 	"math/big"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/ethereum/go-ethereum/common"
@@ -14,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
+	"golang.org/x/sync/errgroup"
 )
 
 // Account is a key and its address. The keys follow from a seed: never let one hold anything of value.
@@ -24,27 +24,21 @@ type Account struct {
 
 // deriveAccounts returns the first n accounts of a seed's series of that name. Their keys are
 // consecutive numbers, so that each public key costs a point addition and not a multiplication.
-func deriveAccounts(seed uint64, series string, n int) []Account {
+func deriveAccounts(seed uint64, name string, n int) []Account {
 	var first secp256k1.ModNScalar
-	first.SetByteSlice(crypto.Keccak256(binary.BigEndian.AppendUint64([]byte(series), seed)))
+	first.SetByteSlice(crypto.Keccak256(binary.BigEndian.AppendUint64([]byte(name), seed)))
 	accounts := make([]Account, n)
-	share := n/runtime.GOMAXPROCS(0) + 1
-	var workers sync.WaitGroup
-	for start := 0; start < n; start += share {
-		workers.Go(func() {
-			one := new(secp256k1.ModNScalar).SetInt(1)
-			key := new(secp256k1.ModNScalar).SetInt(uint32(start)).Add(&first)
-			var point, step secp256k1.JacobianPoint
-			secp256k1.ScalarBaseMultNonConst(key, &point)
-			secp256k1.ScalarBaseMultNonConst(one, &step)
-			step.ToAffine()
-			for i := start; i < min(start+share, n); i++ {
-				point.ToAffine()
-				hash := crypto.Keccak256(point.X.Bytes()[:], point.Y.Bytes()[:])
-				accounts[i] = Account{common.BytesToAddress(hash), key.Bytes()}
-				key.Add(one)
-				secp256k1.AddNonConst(&point, &step, &point)
+	const batch = 1024
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for start := 0; start < n; start += batch {
+		workers.Go(func() error {
+			keys, points := series(*new(secp256k1.ModNScalar).SetInt(uint32(start)).Add(&first), min(batch, n-start))
+			for i := range keys {
+				hash := crypto.Keccak256(points[i].X.Bytes()[:], points[i].Y.Bytes()[:])
+				accounts[start+i] = Account{common.BytesToAddress(hash), keys[i].Bytes()}
 			}
+			return nil
 		})
 	}
 	workers.Wait()
@@ -59,6 +53,8 @@ type Tx struct {
 	Value *big.Int        // nil is zero
 	Gas   uint64
 	Data  []byte
+
+	trade *trade // for a Guesser
 }
 
 // Sign returns the transaction's bytes, as a legacy transaction. Its hash is their Keccak-256.

@@ -141,9 +141,10 @@ func (s *Stream) swap(from int, path []int, most int64, referrers int) call {
 	amount, minOut := s.tokens(most), s.unlessDoomed(one, tooMuch)
 	if p.uniswap != nil && referrers == 0 {
 		data := p.uniswap.router.Call("swapExactTokensForTokens", amount, minOut, tokens, s.address(from), never)
-		return call{from: from, to: p.uniswap.routerAddress, data: data}
+		return call{from: from, to: p.uniswap.routerAddress, data: data, trade: &trade{path: path, amount: amount}}
 	}
-	return call{from: from, to: p.router, data: router.Call("swap", pools, tokens, amount, minOut, s.apps(referrers))}
+	data := router.Call("swap", pools, tokens, amount, minOut, s.apps(referrers))
+	return call{from: from, to: p.router, data: data, trade: &trade{path: path, amount: amount}}
 }
 
 // poke calls the hot pool itself.
@@ -151,11 +152,12 @@ func (s *Stream) poke() call {
 	c := call{from: s.user(), to: s.plan.Pools[0].Address}
 	switch {
 	case s.chance(0.5):
-		c.data = pool.Call("sync")
+		c.data, c.trade = pool.Call("sync"), s.plan.hotPoolOnly()
 	case s.plan.uniswap != nil:
 		c.data = s.plan.uniswap.pair.Call("approve", s.plan.router, s.tokens(smallTrade))
 	default:
-		c.data = pool.Call("poke")
+		c.data, c.trade = pool.Call("poke"), s.plan.hotPoolOnly()
+		c.trade.poke = true
 	}
 	return c
 }
@@ -258,7 +260,7 @@ func (s *Stream) wallets() call {
 	default:
 		swap, transfer := s.hotSwap(owner), s.transfer(owner)
 		data := wallet.Call("execute", []common.Address{swap.to, transfer.to}, [][]byte{swap.data, transfer.data})
-		return call{from: owner, to: p.wallets[owner], data: data}
+		return call{from: owner, to: p.wallets[owner], data: data, trade: swap.trade}
 	}
 }
 

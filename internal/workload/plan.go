@@ -224,7 +224,7 @@ func (p *Plan) deployMarket(setupAt common.Address) {
 		p.Fees = append(p.Fees, p.deploy(fees.Deploy()))
 	}
 	for i := range tokenCount {
-		p.Tokens = append(p.Tokens, p.deploy(token.Deploy(p.Fees[i/2%len(p.Fees)], venues)))
+		p.Tokens = append(p.Tokens, p.deploy(token.Deploy(p.feesOf(i), venues)))
 	}
 	deployBook(orderBook.Deploy(p.Tokens[2], p.Tokens[3]))
 
@@ -236,11 +236,25 @@ func (p *Plan) deployMarket(setupAt common.Address) {
 			p.Pools[i].Address = p.deploy(pool.Deploy(p.Tokens[pair.Tokens[0]], p.Tokens[pair.Tokens[1]]))
 		}
 	}
-	code := app.Deploy()
+	code, firstApp := app.Deploy(), len(p.Setup[stageDeploy])
 	for range p.Contracts - len(p.Fees) - len(p.Tokens) - len(p.Pools) {
 		p.Apps = append(p.Apps, p.deploy(code))
 	}
+	if pairs := p.Setup[stagePairs]; len(pairs) > 0 { // they come one after another, so the apps go beside them
+		p.Setup[stagePairs] = interleave(pairs, p.Setup[stageDeploy][firstApp:])
+		p.Setup[stageDeploy] = p.Setup[stageDeploy][:firstApp]
+	}
 }
+
+// interleave spreads few evenly among many.
+func interleave(few, many []Tx) (all []Tx) {
+	for i := range few {
+		all = append(append(all, few[i]), many[i*len(many)/len(few):(i+1)*len(many)/len(few)]...)
+	}
+	return all
+}
+
+func (p *Plan) feesOf(token int) common.Address { return p.Fees[token/2%len(p.Fees)] }
 
 // pairTokens chooses each pool's tokens, busy tokens more often.
 func (p *Plan) pairTokens(poolCount int) {

@@ -1,12 +1,10 @@
 package workload
 
 import (
-	"math/big"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/entry"
@@ -83,8 +81,12 @@ func BenchmarkOracle(b *testing.B) {
 
 func BenchmarkDrawAndSign(b *testing.B) {
 	plan, _ := setUp(b, fullSize(small("hot-pool")))
-	stream, signer := plan.Stream(), types.NewEIP155Signer(big.NewInt(1))
+	stream := plan.Stream()
+	var batch []*Drawn
 	for b.Loop() {
-		stream.Next().Sign(signer, nil)
+		if batch = append(batch, stream.Next()); len(batch) == 128 {
+			SignAll(batch, 1, nil)
+			batch = batch[:0]
+		}
 	}
 }

@@ -39,6 +39,7 @@ type call struct {
 	value *big.Int
 	gas   uint64 // zero for defaultGas
 	data  []byte
+	trade *trade
 }
 
 const defaultGas = 600_000
@@ -84,6 +85,7 @@ func (s *Stream) Next() *Drawn {
 		d.Previous = int(sender.lastIndex)
 	}
 	d.Nonce, d.To, d.Value, d.Gas, d.Data = uint64(sender.nonce), &c.to, c.value, cmp.Or(c.gas, defaultGas), c.data
+	d.trade = c.trade
 	*sender = senderState{sender.nonce + 1, uint32(s.drawn)}
 	s.drawn++
 	return d
@@ -98,5 +100,5 @@ func (s *Stream) gap(rate float64) time.Duration {
 func (p *Plan) Read(n int) Tx {
 	from := &p.Accounts[n%payers]
 	data := lens.Call("look", p.Pools[0].Address, p.Tokens[0], p.Tokens[1], p.Fees[0], from.Address)
-	return Tx{From: from, To: &p.lens, Gas: defaultGas, Data: data}
+	return Tx{From: from, To: &p.lens, Gas: defaultGas, Data: data, trade: p.hotPoolOnly()}
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"compress/flate"
+	"errors"
 	"maps"
 	"math/big"
 	"os"
@@ -141,16 +142,80 @@ func TestStreamsRepeatAndKeysSignForTheirAddresses(t *testing.T) {
 	second, _ := setUp(t, small("hot-pool"))
 	signer := types.NewEIP155Signer(big.NewInt(1))
 	a, b := first.Stream(), second.Stream()
+	var drawn []*Drawn
 	for d := a.Next(); d != nil; d = a.Next() {
 		if again := b.Next(); !reflect.DeepEqual(d, again) {
 			t.Fatalf("%+v, and then %+v", d, again)
 		}
-		tx := new(types.Transaction)
-		if err := tx.UnmarshalBinary(d.Sign(signer, nil)); err != nil {
-			t.Fatal(err)
+		drawn = append(drawn, d)
+	}
+	price := big.NewInt(7)
+	for batch := range slices.Chunk(drawn, 333) {
+		for i, raw := range SignAll(batch, 1, price) {
+			var quick, plain types.Transaction
+			if err := errors.Join(quick.UnmarshalBinary(raw), plain.UnmarshalBinary(batch[i].Sign(signer, price))); err != nil {
+				t.Fatal(err)
+			}
+			for _, tx := range []*types.Transaction{&quick, &plain} {
+				if from, err := types.Sender(signer, tx); from != batch[i].From.Address || signer.Hash(tx) != signer.Hash(&plain) {
+					t.Fatalf("%v signed for %v: %v", from, batch[i].From.Address, err)
+				}
+			}
 		}
-		if from, err := types.Sender(signer, tx); from != d.From.Address {
-			t.Fatalf("%v signed for %v: %v", from, d.From.Address, err)
+	}
+}
+
+func TestManyCoresReplayAsOneDoesWhateverIsGuessed(t *testing.T) {
+	for _, name := range Names() {
+		if name == "fill" {
+			continue
 		}
+		forEachPool(t, name, func(t *testing.T, config Config) {
+			t.Parallel()
+			config.Senders = 100_000
+			plan, serial := setUp(t, config)
+			_, parallel := setUp(t, config)
+			stream, guesser, repeated := plan.Stream(), plan.Guesser(parallel), 0
+			const rounds, honestRounds, size = 12, 8, 100
+			pipeline := parallel.Pipeline(4)
+			defer pipeline.Close()
+			for round := range rounds {
+				var steps []verify.Step
+				for i := range size {
+					step, tx := verify.Step{Block: verify.Block{Time: uint64((round*size + i) / 70)}, Call: i%10 == 0}, plan.Read(i)
+					if !step.Call {
+						tx = stream.Next().Tx
+					}
+					step.Message = tx.Message()
+					var want verify.Result
+					if step.Call {
+						want.Output, want.Err = serial.Call(step.Message, step.Block)
+					} else {
+						want.Receipt, want.Err = serial.Apply(step.Message, step.Block)
+					}
+					want.Touched = slices.Clone(serial.Touched())
+					step.Guesses = guesser.Before(&tx, want.Receipt.OK, step.Block.Time)
+					if n := len(step.Guesses); n > 0 && round >= honestRounds {
+						step.Guesses[i%n].Value[31]++
+					}
+					step.Done = func(got *verify.Result) {
+						if want.RanTwice = got.RanTwice; !reflect.DeepEqual(*got, want) {
+							t.Errorf("round %d: got %+v, want %+v", round, *got, want)
+						} else if got.RanTwice && round < honestRounds {
+							repeated++
+						}
+					}
+					steps = append(steps, step)
+				}
+				for _, step := range steps {
+					pipeline.Add(step)
+				}
+				pipeline.Drain()
+				guesser.Restart()
+			}
+			if guessed := []string{"steady", "hot-pool", "swaps", "routes"}; slices.Contains(guessed, name) && repeated > honestRounds*size/20 {
+				t.Errorf("%d of %d steps ran twice", repeated, honestRounds*size)
+			}
+		})
 	}
 }

@@ -33,6 +33,8 @@ type Done func(result []byte, err error)
 type transport interface {
 	// start returns false, without calling done, if the transport is down or full.
 	start(method string, params []byte, done Done) bool
+	// gathering reports whether another call would leave in the same write as the last.
+	gathering() bool
 }
 
 // Client calls a set of equivalent endpoints.
@@ -73,10 +75,15 @@ func Dial(ctx context.Context, urls []string, socketsEach int) (*Client, error) 
 // Close fails the calls in flight.
 func (c *Client) Close() { c.close() }
 
-// Go starts a call on the next connection that is up. params is a JSON array. It calls done once, perhaps before returning.
+// Go starts a call on the next connection that is up; a few that come at once share one. params is a JSON array.
+// It calls done once, perhaps before returning.
 func (c *Client) Go(method string, params []byte, done Done) {
-	for range c.transports {
-		if c.transports[c.turn.Add(1)%uint64(len(c.transports))].start(method, params, done) {
+	n, turn := uint64(len(c.transports)), c.turn.Load()
+	if t := c.transports[turn%n]; t.gathering() && t.start(method, params, done) {
+		return
+	}
+	for range n {
+		if c.transports[c.turn.Add(1)%n].start(method, params, done) {
 			return
 		}
 	}

@@ -23,6 +23,8 @@ func newPoster(ctx context.Context, url string) *poster {
 	return &poster{ctx, url, http.Client{Transport: connections, Timeout: patience}, make(chan struct{}, maxPosts)}
 }
 
+func (p *poster) gathering() bool { return false }
+
 func (p *poster) start(method string, params []byte, done Done) bool {
 	select {
 	case p.slots <- struct{}{}:

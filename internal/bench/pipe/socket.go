@@ -12,21 +12,23 @@ import (
 )
 
 const (
-	maxUnsent = 1 << 16 // requests that wait for one socket
-	maxSilent = 20 * time.Second
-	pingEvery = time.Second
-	redialIn  = 100 * time.Millisecond
+	maxUnsent   = 1 << 16 // requests that wait for one socket
+	maxGathered = 16      // past this many waiting, the next socket has its turn
+	maxSilent   = 20 * time.Second
+	pingEvery   = time.Second
+	redialIn    = 100 * time.Millisecond
 )
 
 var errNoUpgrade = websocket.ErrBadHandshake
 
 // socket is a WebSocket that reconnects.
 type socket struct {
-	url string
+	url  string
+	wake chan struct{} // signalled when unsent grows
 
 	mu      sync.Mutex
-	unsent  chan request // nil while disconnected
-	pending map[uint64]Done
+	unsent  []request
+	pending map[uint64]Done // nil while disconnected
 	lastID  uint64
 }
 
@@ -37,7 +39,7 @@ type request struct {
 }
 
 func dialSocket(ctx context.Context, url string) (*socket, error) {
-	s := &socket{url: url}
+	s := &socket{url: url, wake: make(chan struct{}, 1)}
 	c, err := s.connect(ctx)
 	if err != nil {
 		return nil, err
@@ -53,24 +55,31 @@ func dialSocket(ctx context.Context, url string) (*socket, error) {
 	return s, nil
 }
 
+func (s *socket) gathering() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) > 0 && len(s.unsent) < maxGathered
+}
+
 func (s *socket) start(method string, params []byte, done Done) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lastID++
-	select {
-	case s.unsent <- request{s.lastID, method, params}:
-		s.pending[s.lastID] = done
-		return true
-	default:
+	if s.pending == nil || len(s.unsent) == maxUnsent {
 		return false
 	}
+	s.lastID++
+	s.unsent, s.pending[s.lastID] = append(s.unsent, request{s.lastID, method, params}), done
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return true
 }
 
 // connection is one life of a socket.
 type connection struct {
 	*websocket.Conn
-	cork   *cork
-	unsent chan request
+	cork *cork
 }
 
 func (s *socket) connect(ctx context.Context) (*connection, error) {
@@ -91,10 +100,9 @@ func (s *socket) connect(ctx context.Context) (*connection, error) {
 	if c.Conn, _, err = dialer.DialContext(ctx, s.url, nil); err != nil {
 		return nil, err
 	}
-	c.unsent = make(chan request, maxUnsent)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unsent, s.pending = c.unsent, map[uint64]Done{}
+	s.pending = map[uint64]Done{}
 	return c, nil
 }
 
@@ -102,12 +110,14 @@ func (s *socket) connect(ctx context.Context) (*connection, error) {
 func (s *socket) serve(ctx context.Context, c *connection) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { c.cork.Close() })
-	go func() {
+	var writer sync.WaitGroup
+	writer.Go(func() {
 		defer cancel()
-		c.write(ctx)
-	}()
+		s.write(ctx, c)
+	})
 	s.read(c)
 	cancel()
+	writer.Wait()
 
 	s.mu.Lock()
 	pending := s.pending
@@ -118,20 +128,26 @@ func (s *socket) serve(ctx context.Context, c *connection) {
 	}
 }
 
-func (c *connection) write(ctx context.Context) {
+func (s *socket) write(ctx context.Context, c *connection) {
 	pings := time.NewTicker(pingEvery)
 	defer pings.Stop()
 	var text []byte
+	var batch []request
 	for err := error(nil); err == nil; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-pings.C:
 			err = c.WriteMessage(websocket.PingMessage, nil)
-		case r := <-c.unsent:
-			c.cork.hold(len(c.unsent) > 0)
-			text = appendRequest(text[:0], r.id, r.method, r.params)
-			err = c.WriteMessage(websocket.TextMessage, text)
+		case <-s.wake:
+			s.mu.Lock()
+			batch, s.unsent = s.unsent, batch[:0]
+			s.mu.Unlock()
+			for i := 0; i < len(batch) && err == nil; i++ {
+				c.cork.hold(i+1 < len(batch))
+				text = appendRequest(text[:0], batch[i].id, batch[i].method, batch[i].params)
+				err = c.WriteMessage(websocket.TextMessage, text)
+			}
 		}
 	}
 }
