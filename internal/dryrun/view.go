@@ -112,7 +112,7 @@ func (v *View) withMachine(run func(*evm.Machine)) {
 }
 
 func (v *View) startRound() {
-	v.guesses, v.wantCode = v.guesses[:0], nil
+	v.guesses, v.wantCode, v.allowed = v.guesses[:0], nil, 0
 	clear(v.guessed)
 }
 
