@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/snapshot"
 )
 
@@ -18,15 +17,17 @@ const (
 	// Applying a result takes about as long as copying this much of a snapshot.
 	resultCostBytes = 4 << 10
 	// So few results take a moment, whatever the snapshot's size.
-	fewResults  = 50_000
-	pageTimeout = 5 * time.Second
+	fewResults = 50_000
 )
 
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
 // If no peer is of use it does nothing, which leaves the log.
 func (r *replica) catchUp(ctx context.Context, peers []peer) error {
 	peers = slices.DeleteFunc(peers, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
-	// Peers that follow the log are equally good, and stay in their random order.
+	if others := r.others(); !r.misled {
+		slices.SortFunc(peers, func(a, b peer) int { return slices.Index(others, a.Member) - slices.Index(others, b.Member) })
+	}
+	// Peers that follow the log are equally good, and stay in that order.
 	slices.SortStableFunc(peers, func(a, b peer) int { return int(b.Results/fewResults) - int(a.Results/fewResults) })
 	if len(peers) == 0 {
 		return nil
@@ -89,32 +90,10 @@ func (r *replica) copyFrom(ctx context.Context, peers []peer) error {
 	return errCopied
 }
 
-// applyFrom applies a peer's results, fetching one page while it stores the one
-// before, until a page has reached the peer's end.
+// applyFrom applies a peer's results, until a page has reached the peer's end.
 func (r *replica) applyFrom(ctx context.Context, p peer) error {
-	link := p.Peer.Apart()
-	defer link.Close()
-	pages := make(chan *protocol.OutcomesReply)
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		defer close(pages)
-		for after := r.position(); ; {
-			call, cancel := context.WithTimeout(ctx, pageTimeout)
-			page, err := protocol.Outcomes.Call(call, link, &protocol.OutcomesRequest{After: after})
-			cancel()
-			if err != nil {
-				return err
-			}
-			select {
-			case pages <- page:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if after = page.Through; after >= page.Stored {
-				return nil
-			}
-		}
-	})
+	pages := fetchResults(ctx, tasks, p, r.position(), r.store.Count())
 	tasks.Go(func() error {
 		defer r.life.showProgress(0, 0, 0)
 		began, gapAtFirst := time.Now(), p.Stored-min(p.Stored, r.position())

@@ -53,6 +53,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 
 // setAside gives up the closed store, and whatever others might copy of it.
 func (h *host) setAside(why error) error {
+	h.misled = true
 	h.env.SetNotReady("rebuilding, because " + why.Error())
 	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.path(AsideFolder))
 	if errors.Is(why, store.ErrDiverged) {

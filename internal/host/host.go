@@ -27,6 +27,8 @@ type host struct {
 	life    *lifeMetrics
 	replica atomic.Pointer[replica] // nil while no store is open
 	engine  atomic.Pointer[engine]  // nil while there is nothing to answer from
+	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
+	misled bool
 }
 
 // Run is the host's role.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -49,7 +50,7 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 		}
 	}
 	stored := r.position()
-	results, through, err := r.store.Results(request.After, request.Last, maxResultsBytes)
+	results, through, err := r.store.Results(request.After, cmp.Or(request.Last, request.Limit), maxResultsBytes)
 	if request.Last == 0 && len(results) > 0 && through < stored {
 		r.lent.Store(true)
 	}

@@ -125,6 +125,8 @@ func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
 // first waits until it has run everything up to there, and stops there.
 type OutcomesRequest struct {
 	After, Last entry.Position
+	// Limit, if not 0, stops a request without Last there. It does not wait.
+	Limit entry.Position
 }
 
 // An OutcomesReply holds all the group's results after the request's After, up to Through.

@@ -4427,13 +4427,16 @@ func (z *OutcomesReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z OutcomesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "After"
-	o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0x83, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.After))
 	// string "Last"
 	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Last))
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Limit))
 	return
 }
 
@@ -4479,6 +4482,16 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Last = entry.Position(zb0003)
 			}
+		case "Limit":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limit")
+					return
+				}
+				z.Limit = entry.Position(zb0004)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4493,7 +4506,7 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OutcomesRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 
