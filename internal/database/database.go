@@ -50,6 +50,13 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 	return o
 }
 
+// DiskBytes is the size of a database's files. Pebble 2.1's own sum leaves out the blob files that it found on opening.
+func DiskBytes(db *pebble.DB) uint64 {
+	m := db.Metrics()
+	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize
+	return m.DiskSpaceUsage()
+}
+
 // A brake delays the next file after a failure: on a full disk, Pebble would try again thousands of times a second.
 type brake struct {
 	vfs.FS

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/archive"
+	"weft.dev/weft/internal/database"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/snapshot"
@@ -136,7 +137,7 @@ func (r *Relay) measure() {
 	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
 	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
 		_ = r.withArchive(func(a *archive.Archive) error { // none has no size
-			size = a.DB().Metrics().DiskSpaceUsage()
+			size = database.DiskBytes(a.DB())
 			return nil
 		})
 		return size

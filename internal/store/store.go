@@ -137,7 +137,7 @@ func (s *Store) DiskBytes() uint64 {
 		return 0
 	}
 	defer s.leave()
-	return s.db.Metrics().DiskSpaceUsage()
+	return database.DiskBytes(s.db)
 }
 
 // Broken is closed once the store has met damage or divergence. Err says which.
