@@ -22,7 +22,7 @@ const (
 )
 
 // LagLimitMs is how long an entry may wait for a host before that is worth telling.
-const LagLimitMs = 1000
+const LagLimitMs = 800
 
 // A Report is the network at one moment. Rates are for a second.
 type Report struct {
