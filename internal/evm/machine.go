@@ -121,6 +121,9 @@ func NewMachine(chainID uint64) *Machine {
 	return m
 }
 
+// Recycle takes back a result's Accesses, its largest part, for a later run to use.
+func (m *Machine) Recycle(r *Result) { m.world.spare, r.Accesses = emptied(r.Accesses), nil }
+
 func (m *Machine) use(programs *straight.Cache) { m.programs, m.world.programs = programs, programs }
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {

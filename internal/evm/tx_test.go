@@ -96,3 +96,13 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkCheck(bench *testing.B) {
+	raw := signed(&types.LegacyTx{To: &a, Gas: 300_000, Data: make([]byte, 260)})
+	bench.ReportAllocs()
+	for bench.Loop() {
+		if _, err := Check(raw, chainID); err != nil {
+			bench.Fatal(err)
+		}
+	}
+}

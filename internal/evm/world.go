@@ -27,6 +27,7 @@ type world struct {
 	buyingGas bool
 
 	accesses []Access
+	spare    []Access // for the next result
 	accounts table[common.Address, account]
 	slots    table[slotKey, slot]
 	logs     []entry.Log
@@ -225,4 +226,9 @@ func (w *world) finish(r *Result) {
 	r.Logs = append([]entry.Log(nil), w.logs...)
 }
 
-func (w *world) copyAccesses() []Access { return append([]Access(nil), w.accesses...) }
+func (w *world) copyAccesses() (accesses []Access) {
+	if len(w.accesses) > 0 {
+		accesses, w.spare = append(w.spare, w.accesses...), nil
+	}
+	return accesses
+}

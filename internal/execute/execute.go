@@ -21,6 +21,7 @@ type Library func(common.Hash) ([]byte, bool)
 // An Executor runs one task at a time.
 type Executor struct {
 	machine *evm.Machine
+	state   state
 	encoded []byte
 }
 
@@ -31,7 +32,8 @@ func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(ch
 // msg is the entry's transaction; an entry that holds none is void.
 func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *entry.Outcome {
 	e := t.Entry
-	s := newState(t, library)
+	s := &x.state
+	s.reset(t, library)
 	o := &entry.Outcome{Position: e.Position, Verdict: entry.Void}
 	after := t.Inputs
 	if !t.Doomed && msg != nil {
@@ -43,6 +45,7 @@ func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *ent
 				o.Verdict, o.Output = entry.Reverted, r.Output
 			}
 		}
+		x.machine.Recycle(r)
 	}
 
 	writes := 0
@@ -87,17 +90,17 @@ type state struct {
 	hashes  []common.Hash // of the first so many of those
 	library Library
 	gaveUp  bool
+	after   []common.Hash
 }
 
-func newState(t *schedule.Task, library Library) *state {
-	s := &state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library}
+func (s *state) reset(t *schedule.Task, library Library) {
+	*s = state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library, after: s.after[:0]}
 	if claims := t.Entry.Claims; len(claims) > 48 {
 		s.index = make(map[entry.Key]int, len(claims))
 		for i := range claims {
 			s.index[claims[i].Key] = i
 		}
 	}
-	return s
 }
 
 func (s *state) find(k *entry.Key) (int, bool) {
@@ -141,14 +144,14 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 	if r.Aborted {
 		return nil, false
 	}
-	after := slices.Clone(s.inputs)
+	s.after = append(s.after, s.inputs...)
 	for i := range r.Accesses {
 		if a := &r.Accesses[i]; a.After != a.Before {
 			j, _ := s.find(&a.Key)
 			if !s.entry.Claims[j].Write {
 				return nil, false
 			}
-			after[j] = a.After
+			s.after[j] = a.After
 		}
 	}
 	for i := range r.Logs {
@@ -158,7 +161,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 			return nil, false
 		}
 	}
-	return after, true
+	return s.after, true
 }
 
 // mayLog reports whether a claim makes the log's group a participant, and names the

@@ -57,6 +57,7 @@ func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
 	}
 	shareCores(self, file)
 	paceCollector(self.Role)
+	go shrinkWhenQuiet(ctx)
 	go evm.Record(ctx.Done())
 	config := Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}
 	if switchboard := os.Getenv(fault.Variable); switchboard != "" {

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/cluster"
@@ -15,6 +17,12 @@ const (
 	collectEvery = 2 * time.Second
 	// The runtime treats a smaller heap as this large.
 	leastHeapBytes = 4 << 20
+
+	// A node is quiet if it allocates less than quietBytes in quietAfter.
+	quietAfter = 5 * time.Second
+	quietBytes = 1 << 20
+	// A smaller heap is not worth an extra collection.
+	smallHeapBytes = 12 << 20
 )
 
 // mostGarbageBytes bounds the memory that a role spends on collecting less often.
@@ -44,6 +52,32 @@ func paceCollector(role cluster.Role) {
 		allocated, last = total, time.Now()
 		debug.SetGCPercent(max(100, int(100*garbage/max(live, leastHeapBytes))))
 	})
+}
+
+// shrinkWhenQuiet returns a busy time's memory to the system. With nothing being allocated, the runtime
+// would collect only after minutes. It does so a few times, as the node's caches empty one after another.
+func shrinkWhenQuiet(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	var allocated uint64
+	for quietRounds, ticks := 0, time.Tick(quietAfter); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		metrics.Read(samples)
+		total, held := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		if quietRounds++; total-allocated > quietBytes {
+			quietRounds = 0
+		}
+		if allocated = total; !slices.Contains([]int{2, 4, 8}, quietRounds) {
+			continue
+		}
+		if held > smallHeapBytes {
+			debug.FreeOSMemory()
+		}
+		trimCHeap()
+	}
 }
 
 func afterEachCollection(f func()) {

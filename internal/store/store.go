@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,9 +33,6 @@ var (
 
 	errClosed = wire.Errorf(wire.NotReady, "the store is closed")
 )
-
-// idleGets is how many reads between two syncs are too few to keep a cache for.
-const idleGets = 256
 
 // Options may all be left out.
 type Options struct {
@@ -58,7 +56,8 @@ type Store struct {
 	group          entry.Group
 	head           atomic.Pointer[head]
 	durable        atomic.Uint64
-	synced, gets   atomic.Uint64 // Count at the last Sync, and calls of Get since
+	gets           atomic.Uint64 // since idleness was last watched for
+	idleness       atomic.Pointer[time.Timer]
 	broken         context.Context
 	fail           context.CancelCauseFunc
 
@@ -113,6 +112,9 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
+	if timer := s.idleness.Load(); timer != nil {
+		timer.Stop()
+	}
 	return errors.Join(unsynced, s.db.Close())
 }
 
@@ -155,7 +157,7 @@ func (s *Store) Sync() error {
 		return err
 	}
 	defer s.leave()
-	s.rest()
+	s.watchForIdleness()
 	position, err := s.save()
 	if err != nil {
 		return err
@@ -183,18 +185,6 @@ func (s *Store) save() (entry.Position, error) {
 		return 0, err
 	}
 	return s.head.Load().position, s.survey()
-}
-
-// rest gives back the memory of a store that has been idle since the last Sync.
-func (s *Store) rest() {
-	if count, gets := s.Count(), s.gets.Swap(0); s.synced.Swap(count) != count || gets > idleGets {
-		return
-	}
-	s.blocks.Reserve(int(s.blocks.MaxSize()))() // which evicts everything
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	s.scratch = scratch{}
-	s.buffer.shrink()
 }
 
 // Checkpoint makes dir, which must not exist, a store of its own that holds

@@ -189,7 +189,7 @@ func (r *Runner) effect(in *instruction, z, a, b *uint256.Int) bool {
 	case vm.LOG0:
 		topics := make([]common.Hash, len(in.topics))
 		for i, topic := range in.topics {
-			topics[i] = r.registers[topic].Bytes32()
+			r.registers[topic].PutUint256(topics[i][:])
 		}
 		w.Log(address, topics, r.copyData(in))
 	case vm.CALL: // of any kind; its result is the shape of the callee's code
@@ -326,6 +326,10 @@ func (r *Runner) keccak(data []byte) *common.Hash {
 
 // wordAt pads data with zeros.
 func wordAt(data []byte, offset int) (word uint256.Int) {
+	if len(data)-offset >= 32 {
+		word.SetBytes32(data[offset:])
+		return word
+	}
 	var padded [32]byte
 	copy(padded[:], data[offset:])
 	word.SetBytes32(padded[:])
