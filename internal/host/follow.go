@@ -156,7 +156,9 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	settled, leading := reply.Settled, !e.standingBy()
 	settleUpTo := func(p entry.Position) {
 		for ; len(settled) > 0 && settled[0].Position <= p; settled = settled[1:] {
-			e.graph.Settle(&settled[0])
+			if e.graph.Settle(&settled[0]) {
+				e.metrics.settled.Inc()
+			}
 		}
 	}
 	// A few at a time, so that the first runs while the rest are decoded.

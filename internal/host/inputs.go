@@ -64,9 +64,13 @@ func (e *engine) askLead(t *schedule.Task) {
 		e.change(func() {
 			if outcome != nil {
 				note := outcome.Settlement(t.Entry.Sender, t.Entry.Nonce)
-				e.graph.Settle(&note)
+				if e.graph.Settle(&note) {
+					e.metrics.fromLead.Inc()
+				}
 			}
-			e.graph.Start(t)
+			if e.graph.Start(t) {
+				e.metrics.withoutLead.Inc()
+			}
 		})
 	})
 }

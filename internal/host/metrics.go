@@ -10,6 +10,9 @@ import (
 type metrics struct {
 	executed       [entry.Void + 1]prometheus.Counter
 	asked          prometheus.Counter
+	settled        prometheus.Counter
+	fromLead       prometheus.Counter
+	withoutLead    prometheus.Counter
 	recomputed     prometheus.Counter
 	recomputeDepth prometheus.Histogram
 	mark           prometheus.Gauge
@@ -31,8 +34,11 @@ func newMetrics(f promauto.Factory) *metrics {
 			entry.Reverted:  executed.WithLabelValues("reverted"),
 			entry.Void:      executed.WithLabelValues("void"),
 		},
-		asked:      counter("asked_total", "Call results asked of other hosts."),
-		recomputed: counter("recomputed_total", "Entries run here because their participants were silent."),
+		asked:       counter("asked_total", "Call results asked of other hosts."),
+		settled:     counter("settled_total", "Entries whose inputs came through the log."),
+		fromLead:    counter("from_lead_total", "Entries whose inputs were fetched from their lead, because somebody waited."),
+		withoutLead: counter("without_lead_total", "Entries that looked for their own inputs, because neither the log nor their lead gave them."),
+		recomputed:  counter("recomputed_total", "Entries run here because their participants were silent."),
 		recomputeDepth: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "weft_host_recompute_depth", Help: "How many recomputed entries lay between each and the one that needed it.",
 			Buckets: prometheus.ExponentialBuckets(1, 4, 7),

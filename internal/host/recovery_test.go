@@ -107,14 +107,12 @@ func TestAnOldDiskCatchesUpByResults(t *testing.T) {
 
 func TestARunningHostThatFallsBehindTakesResults(t *testing.T) {
 	r := hosttest.New(t, 2, longRetention)
+	censor := r.Censor(first)
 	r.Run(100)
-	// Cut off from the other group, and with no entries to recompute, it is stuck at its next foreign input.
-	protocol.Entries.Handle(r.Env("sequencer-0").Server, func(context.Context, *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
-		return nil, wire.Errorf(wire.NotReady, "not today")
-	})
-	for _, m := range r.Env(first).Network.Hosts(1) {
-		m.Peer.Close()
-	}
+	// Cut off from the other group, with no settlements and no entries to recompute, it is stuck at its next foreign input.
+	censor.Settlements.Store(true)
+	censor.Entries.Store(true)
+	r.CutOff(first, 1)
 	before := r.Metric(first, "weft_host_adopted_total")
 	r.Until("it takes results", func() bool { return r.Metric(first, "weft_host_adopted_total") > before })
 	r.Check()

@@ -270,7 +270,7 @@ func BenchmarkSend(b *testing.B) {
 	plain := rpc.NewServer()
 	plain.RegisterName("test", receipts{receipt})
 	direct := newServer(b, cluster.Limits{}, map[string]Send{"test_send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
-		done(raw(receipt), nil)
+		done(func(b []byte) []byte { return append(b, receipt...) }, nil)
 	}})
 	for name, handler := range map[string]http.Handler{"rpc": plain.WebsocketHandler(nil), "direct": direct} {
 		b.Run(name, func(b *testing.B) {

@@ -150,9 +150,10 @@ func (g *Graph) slot(p entry.Position) *slot {
 }
 
 // Start looks for each input of a task that has none yet, and waits for those not at hand.
-func (g *Graph) Start(t *Task) {
+// It reports whether the task was such.
+func (g *Graph) Start(t *Task) bool {
 	if t.stage >= started {
-		return
+		return false
 	}
 	e := t.Entry
 	t.stage = started
@@ -172,6 +173,7 @@ func (g *Graph) Start(t *Task) {
 		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup})
 	}
 	g.release(t)
+	return true
 }
 
 // fromPublished uses any witness taken between the claim's writer and its entry.

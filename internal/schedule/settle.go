@@ -57,20 +57,20 @@ func (g *Graph) Unsettled(limit int) []entry.Position {
 	return positions
 }
 
-// Settle gives a task the inputs that another participant ran it on.
+// Settle gives a task the inputs that another participant ran it on, and reports whether they were of use.
 //
 // Unless somebody waits, a task still takes from this host's own runs whatever they
 // yield. So each replica computes its group's state by itself, and can outvote a faulty one.
-func (g *Graph) Settle(note *entry.Settlement) {
+func (g *Graph) Settle(note *entry.Settlement) bool {
 	t := g.Task(note.Position)
 	if t == nil || t.stage >= settled {
-		return
+		return false
 	}
 	t.noted = true
 	inputs, ok := t.Entry.UnpackInputs(note.Inputs)
 	if !ok {
 		g.Urge(t)
-		return
+		return false
 	}
 	patient := t.stage == held
 	g.withdraw(t)
@@ -86,6 +86,7 @@ func (g *Graph) Settle(note *entry.Settlement) {
 		}
 	}
 	g.release(t)
+	return true
 }
 
 // Urge notes that somebody waits for a task, which then takes the quickest way to its inputs.

@@ -1,0 +1,77 @@
+package hosttest
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"weft.dev/weft/internal/certs"
+	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/wire"
+)
+
+// A Censor stands between one host and its relay. At first it passes everything on.
+type Censor struct {
+	Settlements atomic.Bool // withhold them all
+	Entries     atomic.Bool // refuse the look-ups that recomputation needs
+}
+
+// Censor restarts a host behind one, and waits until it follows the log.
+func (r *Rig) Censor(name string) *Censor {
+	r.t.Helper()
+	c, server, relay := new(Censor), new(wire.Server), r.Operator.Relays()[0]
+	protocol.Follow.Handle(server, func(ctx context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
+		if c.Settlements.Load() {
+			request.Unsettled = nil
+		}
+		reply, err := protocol.Follow.Call(ctx, relay.Peer, request)
+		if err == nil && c.Settlements.Load() {
+			reply.Settled = nil
+		}
+		return reply, err
+	})
+	protocol.Entries.Handle(server, func(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
+		if c.Entries.Load() {
+			return nil, wire.Errorf(wire.NotReady, "not today")
+		}
+		reply, err := protocol.Entries.Call(ctx, relay.Peer, request)
+		if err == nil && c.Settlements.Load() {
+			reply.Settled = nil
+		}
+		return reply, err
+	})
+	protocol.Code.Handle(server, func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
+		return protocol.Code.Call(ctx, relay.Peer, request)
+	})
+	identity, err := certs.Load(certs.Beside(r.Path), relay.Name, relay.Role)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	go server.Serve(r.t.Context(), listener, identity)
+
+	nodes := slices.Clone(r.File.Nodes)
+	nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Name == relay.Name })].Addr = listener.Addr().String()
+	r.Stop(name)
+	r.envs[name] = r.Start(name, func(ctx context.Context, env *node.Env) error {
+		env.Network.SetNodes(nodes)
+		return host.Run(ctx, env)
+	})
+	r.Until(name+" follows the log through its censor", func() bool { return server.Connections() > 0 && r.envs[name].NotReady() == "" })
+	return c
+}
+
+// CutOff ends for good a host's calls to a group.
+func (r *Rig) CutOff(name string, g entry.Group) {
+	for _, m := range r.envs[name].Network.Hosts(g) {
+		m.Peer.Close()
+	}
+}
