@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -62,7 +63,9 @@ func (r *Report) Print(w io.Writer) {
 		line("rebuild", "%s %v", r.Host, rebuild)
 	}
 	line("watched", "%s declined %d questions; answers checked: %v; unchecked: %d; wrong: %d", r.Host, r.Declined, r.Checked, r.Unchecked, r.Mismatches.Count)
-	line("digests", "at position %d: %x", r.Position, r.Digests)
+	for _, name := range slices.Sorted(maps.Keys(r.Digests)) {
+		line("digest", "%016x on %s at position %d", r.Digests[name], name, r.Position)
+	}
 }
 
 // A Probe is at work from Start until Stop.
