@@ -21,7 +21,7 @@ func EntrySize(e *entry.Entry) int { return 256 + len(e.Raw) + 128*len(e.Claims)
 func BatchSize(b *entry.Batch) int {
 	size := 128
 	for i := range b.Settled {
-		size += 96 + len(b.Settled[i].Inputs)
+		size += 96 + len(b.Settled[i].Inputs) + len(b.Settled[i].Outputs)
 	}
 	for _, e := range b.Entries {
 		size += EntrySize(e)

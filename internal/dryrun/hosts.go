@@ -54,7 +54,7 @@ func (h *Hosts) check(g entry.Group) {
 	h.checking[g] = true
 	go func() {
 		back := make(chan struct{})
-		for wait := 2 * stragglers; !h.answers(g, wait); wait = time.Second {
+		for down := h.network.GroupSilent(g); down; down = !h.answers(g) {
 			h.mu.Lock()
 			h.down[g] = back
 			h.mu.Unlock()
@@ -71,8 +71,8 @@ func (h *Hosts) check(g entry.Group) {
 	}()
 }
 
-func (h *Hosts) answers(g entry.Group, wait time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), wait)
+func (h *Hosts) answers(g entry.Group) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_, err := network.Ask(ctx, h.network.Hosts(g), protocol.Witness, &protocol.WitnessRequest{}, probeEvery/4)
 	return err == nil

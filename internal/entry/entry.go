@@ -122,14 +122,16 @@ const (
 
 // A Settlement notes an entry's verdict in the log. It decides nothing: it lets
 // the sequencer forget the attempt and lets relays list a block's transactions.
-// It also brings the entry's inputs to the participants that were in no hurry for them.
+// It also carries call results: the entry's inputs to the participants that were in no
+// hurry for them, and its outputs to the leads of later entries.
 type Settlement struct {
 	Position Position
 	Sender   common.Address
 	Nonce    uint64
 	Verdict  Verdict
 	GasUsed  uint64
-	Inputs   []byte // the outcome's, if the gateway was told them
+	// These are the outcome's, if the gateway was told them.
+	Inputs, Outputs []byte
 }
 
 // A Batch is one step of the log. All its entries belong to one block.
@@ -172,8 +174,8 @@ type Outcome struct {
 	Changes []Change
 	// Code holds the code behind every Code key in Changes.
 	Code [][]byte
-	// Inputs is what the entry ran on besides its witnesses: see PackInputs. Neither Digest nor a host's disk has it.
-	Inputs []byte
+	// Inputs and Outputs are for the settlement: see PackInputs and PackOutputs. Neither Digest nor a host's disk has them.
+	Inputs, Outputs []byte
 	// Digest covers the whole outcome as it was first computed, so that
 	// participants can compare even the parts that they do not keep.
 	Digest uint64
@@ -192,7 +194,7 @@ func (o *Outcome) Find(k *Key) *Change {
 // Keep returns the part of o that group g may store.
 func (o *Outcome) Keep(g Group) *Outcome {
 	kept := *o
-	kept.Changes, kept.Code, kept.Inputs = nil, nil, nil
+	kept.Changes, kept.Code, kept.Inputs, kept.Outputs = nil, nil, nil, nil
 	for _, c := range o.Changes {
 		if c.Group != g {
 			continue

@@ -756,8 +756,8 @@ func (z *Move) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
@@ -783,6 +783,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Code[za0003])
 	}
 	o = msgp.AppendBytes(o, z.Inputs)
+	o = msgp.AppendBytes(o, z.Outputs)
 	o = msgp.AppendUint64(o, z.Digest)
 	return
 }
@@ -795,8 +796,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	{
@@ -946,6 +947,27 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Inputs, bts[:zb0009])
 	bts = bts[zb0009:]
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outputs")
+		return
+	}
+	if zb0010 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Outputs == nil || uint32(cap(z.Outputs)) < zb0010 {
+		z.Outputs = make([]byte, zb0010)
+	} else {
+		z.Outputs = z.Outputs[:zb0010]
+	}
+	if uint32(len(bts)) < zb0010 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Outputs, bts[:zb0010])
+	bts = bts[zb0010:]
 	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Digest")
@@ -969,7 +991,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
 	}
-	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.Uint64Size
+	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size
 	return
 }
 
@@ -1194,14 +1216,15 @@ func (z *Range) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
 	o = msgp.AppendBytes(o, z.Inputs)
+	o = msgp.AppendBytes(o, z.Outputs)
 	return
 }
 
@@ -1213,8 +1236,8 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -1271,13 +1294,34 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Inputs, bts[:zb0004])
 	bts = bts[zb0004:]
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outputs")
+		return
+	}
+	if zb0005 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Outputs == nil || uint32(cap(z.Outputs)) < zb0005 {
+		z.Outputs = make([]byte, zb0005)
+	} else {
+		z.Outputs = z.Outputs[:zb0005]
+	}
+	if uint32(len(bts)) < zb0005 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Outputs, bts[:zb0005])
+	bts = bts[zb0005:]
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs)
 	return
 }
 

@@ -45,7 +45,31 @@ func (e *Entry) UnpackInputs(packed []byte) (inputs []common.Hash, ok bool) {
 	return inputs, !r.failed && len(r.b) == 0
 }
 
+// PackOutputs returns, out of a value for each claim, those of the keys that the entry may write, but for code.
+func (e *Entry) PackOutputs(values []common.Hash) (packed []byte) {
+	for i := range e.Claims {
+		if c := &e.Claims[i]; c.Write && c.Kind != Code {
+			if packed == nil {
+				packed = make([]byte, 0, 128)
+			}
+			packed = appendWord(binary.AppendUvarint(packed, uint64(i)), &values[i])
+		}
+	}
+	return packed
+}
+
+// Output returns what the entry left in a key, if packed says.
+func (e *Entry) Output(packed []byte, k *Key) (value common.Hash, ok bool) {
+	for r := (reader{b: packed}); len(r.b) > 0; value = (common.Hash{}) {
+		i := r.uvarint()
+		if r.word(&value); !r.failed && i < uint64(len(e.Claims)) && e.Claims[i].Key == *k {
+			return value, true
+		}
+	}
+	return value, false
+}
+
 // Settlement returns the note in the log of the outcome of a sender's attempt.
 func (o *Outcome) Settlement(sender common.Address, nonce uint64) Settlement {
-	return Settlement{Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed, Inputs: o.Inputs}
+	return Settlement{Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed, Inputs: o.Inputs, Outputs: o.Outputs}
 }

@@ -69,7 +69,7 @@ func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *ent
 		return nil
 	}
 	o.Digest = x.digest(*o)
-	o.Inputs = e.PackInputs(t.Inputs)
+	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o
 }
 

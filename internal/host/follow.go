@@ -161,6 +161,13 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			}
 		}
 	}
+	if leading && len(reply.Known) > 0 {
+		e.change(func() {
+			for _, part := range reply.Known {
+				e.graph.Learn(part)
+			}
+		})
+	}
 	// A few at a time, so that the first runs while the rest are decoded.
 	for entries := range slices.Chunk(reply.Entries, 16) {
 		var messages [16]*evm.Message

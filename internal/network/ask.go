@@ -35,6 +35,7 @@ func Go[Request, Reply any](ctx context.Context, members []*Member, method *wire
 	}
 	q := &question[Request, Reply]{ctx: ctx, members: members, method: method, request: request, patience: patience, done: done}
 	q.members = members[:min(len(members), 64)]
+	races.earn()
 	q.advance()
 }
 
@@ -72,9 +73,7 @@ func (q *question[Request, Reply]) advance() {
 		q.finish(nil, err)
 		return
 	}
-	// A member that answers other calls is probably waiting, as the next would, for
-	// the same entry. Asking that one too would add load just when there is too much.
-	if m := q.members[q.last]; q.open&(1<<q.last) != 0 && m.Peer.HeardWithin(q.patience) && (q.delays < maxDelays || !m.race(q.patience)) {
+	if q.open&(1<<q.last) != 0 && !q.mayOvertake(q.members[q.last]) {
 		q.delays++
 		q.wakeAfter(q.patience)
 		q.mu.Unlock()
@@ -96,6 +95,17 @@ func (q *question[Request, Reply]) advance() {
 	q.wakeAfter(q.patience)
 	q.mu.Unlock()
 	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, sent, reply, err) })
+}
+
+// mayOvertake reports whether to ask another member as well as one that has used up its patience.
+func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
+	switch {
+	case m.Peer.HeardWithin(q.patience): // it is probably waiting, as the next would, for the same entry
+		return q.delays >= maxDelays && (m.Suspect() || races.spend())
+	case m.Suspect() || !m.Peer.HeardWithin(lost) && time.Duration(q.delays+1)*q.patience >= lost:
+		return true
+	}
+	return races.spend()
 }
 
 func (q *question[Request, Reply]) pick() int {

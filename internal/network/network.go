@@ -3,6 +3,7 @@
 package network
 
 import (
+	"context"
 	"crypto/tls"
 	"slices"
 	"sync"
@@ -26,24 +27,16 @@ type Member struct {
 	Peer         *wire.Peer
 	sought       atomic.Bool  // it is being asked whether it leads
 	suspectUntil atomic.Int64 // on the clock of now
-	racedAt      atomic.Int64 // when another was last asked although this one was alive
 	failing      atomic.Bool  // its last answer was an error
 }
 
-var started = time.Now()
+var started = time.Now().Add(-time.Hour)
 
 // now is monotonic, so that a jump of the wall clock changes nothing.
 func now() int64 { return int64(time.Since(started)) }
 
 // Suspect reports whether the member has lately failed or been slow.
 func (m *Member) Suspect() bool { return now() < m.suspectUntil.Load() }
-
-// race reports whether to try if another member is quicker than this live one. One such try
-// at a time tells as much as many would, and under load many would only add to it.
-func (m *Member) race(every time.Duration) bool {
-	at := m.racedAt.Load()
-	return m.Suspect() || now()-at >= int64(every) && m.racedAt.CompareAndSwap(at, now())
-}
 
 func (m *Member) blame() { m.suspectUntil.Store(now() + int64(suspicion)) }
 
@@ -159,6 +152,21 @@ func (n *Network) Relays() []*Member { return n.directory.Load().relays }
 // Others returns members without this node.
 func (n *Network) Others(members []*Member) []*Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Name == n.self })
+}
+
+// KeepWarm stays connected to the host of each group that is asked first, until the
+// context ends, so that a burst of traffic does not begin with hundreds of handshakes.
+func (n *Network) KeepWarm(ctx context.Context) {
+	for rest := time.Second; ctx.Err() == nil; rest = min(2*rest, 30*time.Second) {
+		for _, hosts := range n.directory.Load().groups {
+			hosts[0].Peer.Ping(func(error) {})
+			time.Sleep(2 * time.Millisecond)
+		}
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Close ends all connections.

@@ -20,13 +20,19 @@ func Silent(members []*Member) bool {
 		return false
 	}
 	alive := make(chan bool, len(members))
-	for _, m := range members {
-		if failing(m) {
-			alive <- false
-		} else {
-			m.Peer.Ping(func(err error) { alive <- err == nil })
+	ping := func(members []*Member) {
+		for _, m := range members {
+			if failing(m) {
+				alive <- false
+			} else {
+				m.Peer.Ping(func(err error) { alive <- err == nil })
+			}
 		}
 	}
+	// The first usually answers, and the others would each take a handshake.
+	first := min(len(members), 1)
+	ping(members[:first])
+	defer time.AfterFunc(silence/4, func() { ping(members[first:]) }).Stop()
 	timeout := time.NewTimer(silence)
 	defer timeout.Stop()
 	for range members {

@@ -34,6 +34,13 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_received_bytes_total", Help: "Bytes received from other nodes."},
 		func() float64 { return float64(wire.Traffic.Received.Load()) })
 
+	calls := prometheus.NewDesc("weft_wire_calls_total", "Calls made to other nodes.", []string{"method"}, nil)
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		for method, n := range wire.Calls {
+			metrics <- prometheus.MustNewConstMetric(calls, prometheus.CounterValue, float64(n), method)
+		}
+	}))
+
 	count := func(name, help string, n *atomic.Uint64) {
 		env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
 	}

@@ -65,7 +65,7 @@ type ReadReply struct {
 type Part uint8
 
 const (
-	ReceiptPart Part = iota // Logs, Output and Inputs, and the Changes of a void outcome
+	ReceiptPart Part = iota // Logs, Output, Inputs and Outputs, and the Changes of a void outcome
 	StatePart               // Changes and Code
 	InputsPart
 )
@@ -79,7 +79,7 @@ func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
 	case InputsPart:
 		o.Inputs = whole.Inputs
 	default:
-		if o.Logs, o.Output, o.Inputs = whole.Logs, whole.Output, whole.Inputs; whole.Verdict == entry.Void {
+		if o.Logs, o.Output, o.Inputs, o.Outputs = whole.Logs, whole.Output, whole.Inputs, whole.Outputs; whole.Verdict == entry.Void {
 			o.Changes = whole.Changes
 		}
 	}

@@ -2053,8 +2053,8 @@ func (z *FindRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -2085,6 +2085,18 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+	for za0004 := range z.Known {
+		if z.Known[za0004] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Known[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Known", za0004)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -2096,8 +2108,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2195,6 +2207,39 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Known")
+		return
+	}
+	if zb0007 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Known) >= int(zb0007) {
+		z.Known = (z.Known)[:zb0007]
+	} else {
+		z.Known = make([]*entry.Outcome, zb0007)
+	}
+	for za0004 := range z.Known {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Known[za0004] = nil
+		} else {
+			if z.Known[za0004] == nil {
+				z.Known[za0004] = new(entry.Outcome)
+			}
+			bts, err = z.Known[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Known", za0004)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -2216,6 +2261,14 @@ func (z *FollowReply) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Settled {
 		s += z.Settled[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Known {
+		if z.Known[za0004] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Known[za0004].Msgsize()
+		}
 	}
 	return
 }

@@ -54,6 +54,8 @@ type FollowReply struct {
 	Last       entry.Position     // the end of the relay's log
 	Placements []entry.Placement  // those that the caller lacks, up to Last at least
 	Settled    []entry.Settlement // of Unsettled, and of Entries that are not exact
+	// Known has parts of other groups' outcomes that the group needs for the Entries which it leads.
+	Known []*entry.Outcome
 }
 
 // A TailRequest asks for the batches after a Seq.

@@ -113,8 +113,33 @@ func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowR
 	for _, e := range reply.Entries {
 		if note := m.settled[e.Position]; note != nil && !e.Exact() {
 			reply.Settled = append(reply.Settled, *note)
+		} else if note == nil && e.Groups[0] == request.Group {
+			reply.Known = m.appendKnown(reply.Known, e)
 		}
 	}
+}
+
+// appendKnown adds what the log tells of an entry's inputs from other groups. Its lead
+// then has to ask only for the very newest, however old its witnesses are.
+func (m *recent) appendKnown(known []*entry.Outcome, e *entry.Entry) []*entry.Outcome {
+	lead := e.Groups[0]
+	if e.Previous != 0 && e.PreviousGroup != lead {
+		if note := m.settled[e.Previous]; note != nil {
+			known = append(known, &entry.Outcome{Position: note.Position, Verdict: note.Verdict})
+		}
+	}
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		if c.Writer == 0 || c.Group == lead || c.Lead == lead {
+			continue
+		}
+		if note, writer := m.settled[c.Writer], m.at(c.Writer); note != nil && writer != nil {
+			if value, ok := writer.Output(note.Outputs, &c.Key); ok {
+				known = append(known, &entry.Outcome{Position: note.Position, Verdict: note.Verdict, Changes: []entry.Change{{Key: c.Key, After: value}}})
+			}
+		}
+	}
+	return known
 }
 
 func (p *poll) finish() {

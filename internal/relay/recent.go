@@ -268,6 +268,10 @@ func (m *recent) after(seq uint64) (page []*entry.Batch, ok bool) {
 func (m *recent) entry(p entry.Position) *entry.Entry {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.at(p)
+}
+
+func (m *recent) at(p entry.Position) *entry.Entry {
 	if p <= m.before || p > m.head.Position {
 		return nil
 	}

@@ -6,6 +6,10 @@ import (
 	"weft.dev/weft/internal/entry"
 )
 
+// heldGenerations leaves ample time for orphans to be adopted. If hosts gave up on the
+// log just because it is slow, they would all descend on the slow lead.
+const heldGenerations = 6
+
 // A stage says where a task's inputs are to come from.
 type stage uint8
 
@@ -111,10 +115,10 @@ func (g *Graph) Urged() []*Task {
 	return tasks
 }
 
-// urgeOld gives up on the log for tasks that have been held for two generations: no gateway may be running.
+// urgeOld gives up on the log for tasks that have been held for long: no gateway may be running.
 func (g *Graph) urgeOld() {
 	for _, t := range g.unsettled {
-		if t.stage == held && t.since < g.generation-2 {
+		if t.stage == held && t.since < g.generation-heldGenerations {
 			g.Urge(t)
 		}
 	}

@@ -70,7 +70,7 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 	case s.absences.full(back) && !j.saved.Load():
 		s.refuse(j, &Refusal{Message: fmt.Sprintf("group %d is down and too many transactions wait for it: try again later", g), Retry: true})
 	default:
-		s.late, s.queued, s.runLength = true, true, 2
+		s.late, s.runLength = true, 2
 		s.absences.add(g, back, s)
 		s.hold = func(first *job) bool {
 			select {

@@ -36,13 +36,12 @@ func (s *sender) attempt(run []*job) {
 		s.lane.acquire(first.steering, first.voids > 3)
 		first.leased, first.steering = first.steering, nil
 	}
-	if s.queued && !s.busy && s.first() != run[0] {
-		s.awaitEarlier()
-		return
-	}
-	whole := run
-	if s.queued { // the rest would have to be predicted again after the wait
-		run = run[:1]
+	// Whoever has a short backlog takes it one at a time, which wastes no prediction.
+	if placed, all := s.count(); s.late && all < busySender {
+		if run = run[:1]; placed > 0 {
+			s.awaitEarlier()
+			return
+		}
 	}
 	predictions := s.predict(run)
 	if len(predictions) == 0 {
@@ -59,7 +58,7 @@ func (s *sender) attempt(run []*job) {
 	// follow it there. So a gap is probed directly, and earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
 	case holder == "" || s.knowNext && run[0].tx.Nonce > s.next:
-		s.direct(whole, predictions)
+		s.direct(run, predictions)
 	case s.first() == run[0]:
 		s.throughLane(holder, key, run[:len(predictions)], predictions)
 	default:
@@ -173,10 +172,8 @@ func (s *sender) checkFunds(j *job) {
 // direct submits predictions as they are, once the gate lets them through.
 func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	first := s.gate.ticket(predictions[0].Claims, predictions[0].Cost+entryCost)
-	// A backlog is full of senders with several jobs. If each made a busy chain wait
-	// for the verdict of its last, from another group, the backlog would never drain.
-	if !s.busy && s.first() != run[0] && s.gate.crowded(first) {
-		s.queued = true
+	placed, _ := s.count()
+	if placed > 0 && s.gate.stalls(first, s.lastTicket, placed) {
 		s.awaitEarlier()
 		return
 	}
@@ -185,10 +182,9 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	case turnedAway:
 		s.refuse(run[0], &Refusal{Message: "a contract that this transaction uses is overloaded: try again later", Retry: true})
 	case letIn:
-		s.queued = false
 		s.throughGate(first, run, predictions)
 	case inLine:
-		s.queued, s.inLine = true, &placeInLine{first, run, predictions, time.Now()}
+		s.inLine = &placeInLine{first, run, predictions, time.Now()}
 		// The backlog waits in its turns, and not at the gate, where its predictions would go stale.
 		if s.late {
 			s.inLine.await(predictionLife)
@@ -221,12 +217,17 @@ func (s *sender) resume(p *placeInLine) {
 // throughGate submits the job that has a ticket, and as many after it as the gate has room for.
 func (s *sender) throughGate(first *ticket, run []*job, predictions []*dryrun.Prediction) {
 	tickets := []*ticket{first}
+	placed, _ := s.count()
 	for i, p := range predictions[1:] {
 		if p.Claims == nil || run[1+i].unfunded(p) {
 			break
 		}
 		t := s.gate.ticket(p.Claims, p.Cost+entryCost)
-		if !s.busy && s.gate.crowded(t) || !s.gate.follow(t) {
+		if s.gate.stalls(t, tickets[i], placed+len(tickets)) {
+			s.awaitEarlier()
+			break
+		}
+		if !s.gate.follow(t) {
 			break
 		}
 		tickets = append(tickets, t)
@@ -238,7 +239,7 @@ func (s *sender) throughGate(first *ticket, run []*job, predictions []*dryrun.Pr
 		request.submissions[i].SpacingMs = s.log.spacingMs()
 	}
 	if placings, err := s.submit(request); err == nil {
-		s.admitted(run[:len(predictions)], placings, tickets, request.doubt)
+		s.admitted(run, placings, tickets, request.doubt)
 	}
 }
 

@@ -163,11 +163,20 @@ func (g *gate) busy(keys []entry.Key) bool {
 	return slices.ContainsFunc(keys, func(k entry.Key) bool { return g.loads[maphash.Comparable(g.seed, k)].tickets > quietTickets })
 }
 
-// crowded reports whether others are waiting at the gate while the ticket writes a busy key.
-func (g *gate) crowded(t *ticket) bool {
+// stalls reports whether a ticket would hold up a busy key's chain if it followed an unfinished
+// attempt of its sender, which has some under way. Unless that attempt is a link of the same
+// chain, its verdict has to come from another group, and every link after waits for that.
+func (g *gate) stalls(t, previous *ticket, own int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.waiting > 0 && slices.ContainsFunc(t.writes, func(k uint64) bool { return g.loads[k].tickets > quietTickets })
+	var busiest uint64
+	most := quietTickets + own
+	for _, k := range t.writes {
+		if n := g.loads[k].tickets; n > most {
+			busiest, most = k, n
+		}
+	}
+	return busiest != 0 && (previous == nil || !slices.Contains(previous.writes, busiest))
 }
 
 // follow admits the ticket if there is room now. A sender that has had its turn may bring a few more along.

@@ -37,15 +37,15 @@ type sender struct {
 	active bool // it has a turn, or has asked for one
 
 	// Only its turns use these, and whoever holds the lock while it is not active.
-	turn      *turn
-	next      uint64 // the first nonce without a live attempt, as last heard
-	knowNext  bool
-	runLength int  // shrinks while much of each run is predicted in vain
-	late      bool // it has been held up, so its jobs are backlog, which gives way to those on time
-	queued    bool // its last attempt had to wait, so the next probably will
-	busy      bool // it has had many jobs at once
-	gapSince  time.Time
-	probeAt   time.Time
+	turn       *turn
+	next       uint64 // the first nonce without a live attempt, as last heard
+	knowNext   bool
+	runLength  int     // shrinks while much of each run is predicted in vain
+	late       bool    // it has been held up, so its jobs are backlog, which gives way to those on time
+	busy       bool    // it has had many jobs at once
+	lastTicket *ticket // of its latest attempt
+	gapSince   time.Time
+	probeAt    time.Time
 
 	// These keep it from its next attempt.
 	inLine    *placeInLine
@@ -160,6 +160,13 @@ func (s *sender) first() *job {
 	return s.jobs[0]
 }
 
+// count returns how many of its first jobs are in the log, and how many it has.
+func (s *sender) count() (placed, all int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(slices.IndexFunc(s.jobs, func(j *job) bool { return !j.placed }), 0), len(s.jobs)
+}
+
 // awaitEarlier puts the next attempt off until no job before it is in the log.
 func (s *sender) awaitEarlier() {
 	s.hold = func(*job) bool { return s.jobs[0].placed }
@@ -230,6 +237,7 @@ func (s *sender) markPlaced(j *job) {
 func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *ticket) {
 	s.next, s.knowNext, s.gapSince = j.tx.Nonce+1, true, time.Time{}
 	s.probeAt = time.Now().Add(20 * time.Millisecond)
+	s.lastTicket = t
 	j.saved.Store(true)
 	j.timeline.Placed = time.Since(j.timeline.Arrived)
 	j.timeline.Attempts++

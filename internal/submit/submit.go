@@ -91,6 +91,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	protocol.Timeline.Handle(env.Server, p.steps)
 	env.OnHealth(p.describe)
 	go p.homes.watch()
+	go env.Network.KeepWarm(ctx)
 	go p.lane.run()
 	go p.adoptOrphans()
 	go runner.Track(ctx)

@@ -104,6 +104,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 		p.heardAt.Store(int64(uptime() + connectGrace))
 		go p.run(ctx, p.link)
 	}
+	calls[method].Add(1)
 	l := p.link
 	if p.Log != nil && p.Log.Load() != l.log {
 		log := p.Log.Load()

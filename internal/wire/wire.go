@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -70,7 +71,19 @@ type Method[Request, Reply any] struct {
 	callers []cluster.Role
 }
 
-var methodNames [256]string
+var (
+	methodNames = [256]string{pingMethod: "Ping"}
+	calls       [256]atomic.Uint64
+)
+
+// Calls yields how often this process has called each method that it has.
+func Calls(yield func(method string, count uint64) bool) {
+	for id := range calls {
+		if count := calls[id].Load(); count > 0 && !yield(methodNames[id], count) {
+			return
+		}
+	}
+}
 
 // A Body is any request or reply.
 type Body interface {

@@ -1,0 +1,34 @@
+package network
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Asking a second node finds out that the first is slow or dead. But when the whole network
+// is slow it only doubles the load, wakes the hosts that stand by and opens connections. So a
+// process may start only a few such races. That is enough: the loser of one is asked last by all.
+const (
+	raceEvery        = 500 * time.Millisecond
+	questionsPerRace = 1000
+	savedRaces       = 8
+	// lost is how long a member has to be silent to be passed over without a race.
+	lost = 75 * time.Millisecond
+)
+
+var races allowance
+
+// An allowance is kept as the time up to which it has been spent.
+type allowance struct{ spentTo atomic.Int64 }
+
+func (a *allowance) earn() {
+	if a.spentTo.Load() > now()-savedRaces*int64(raceEvery) {
+		a.spentTo.Add(-int64(raceEvery / questionsPerRace))
+	}
+}
+
+func (a *allowance) spend() bool {
+	spent := a.spentTo.Load()
+	next := max(spent, now()-savedRaces*int64(raceEvery)) + int64(raceEvery)
+	return next <= now() && a.spentTo.CompareAndSwap(spent, next)
+}
