@@ -33,6 +33,7 @@ const (
 	deafAfter = 150 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
 	maxBacklog   = 50_000
+	maxCreations = 4096 // of at most 24 KB each
 	maxUnsettled = 1024
 )
 
@@ -134,7 +135,7 @@ func (e *engine) mark() entry.Position {
 func (e *engine) followRequest() *protocol.FollowRequest {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for e.graph.Backlog() > maxBacklog && e.ctx.Err() == nil {
+	for (e.graph.Backlog() > maxBacklog || e.graph.Creations() > maxCreations) && e.ctx.Err() == nil {
 		e.mu.Unlock()
 		time.Sleep(storeEvery / 4)
 		e.mu.Lock()

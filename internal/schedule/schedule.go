@@ -74,6 +74,7 @@ type Graph struct {
 	unsettled  []*Task               // those of them that may lack inputs
 	executed   int                   // how many of them, from the first, are known to be finished
 	versions   map[entry.Key][]*Task // those of them that claim to write each of the group's keys
+	creations  int                   // how many of those claims are of code
 	published  map[entry.Key][]entry.Witness
 	anchored   map[entry.Position]bool // entries whose previous attempt is known not to be void
 	generation int

@@ -30,6 +30,9 @@ func (g *Graph) Hold(e *entry.Entry, data any) *Task {
 	for i := range e.Claims {
 		if c := &e.Claims[i]; c.Write && c.Group == g.group {
 			g.versions[c.Key] = append(g.versions[c.Key], t)
+			if c.Kind == entry.Code {
+				g.creations++
+			}
 		}
 	}
 	if e.Exact() || e.IsStep() {

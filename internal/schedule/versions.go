@@ -69,6 +69,9 @@ func (g *Graph) Answer(placed *placement.Map, k entry.Key, p entry.Position, new
 // Backlog is how many of the group's entries are not yet stored.
 func (g *Graph) Backlog() int { return len(g.own) }
 
+// Creations is how many contracts those entries may create in the group. Their code stays in memory until it is stored.
+func (g *Graph) Creations() int { return g.creations }
+
 // Prefix returns the finished tasks that are not yet stored and have no
 // unfinished one before them, and the position that they reach.
 func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
@@ -89,6 +92,9 @@ func (g *Graph) Stored(n int) {
 			c := &t.Entry.Claims[i]
 			if !c.Write || c.Group != g.group {
 				continue
+			}
+			if c.Kind == entry.Code {
+				g.creations--
 			}
 			if writers := g.versions[c.Key]; len(writers) == 1 {
 				delete(g.versions, c.Key)

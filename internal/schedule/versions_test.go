@@ -27,3 +27,17 @@ func TestNoAnswerBeforeAMoveIsStored(t *testing.T) {
 		t.Fatalf("got %+v, missing %d", v, missing)
 	}
 }
+
+func TestCreationsCountUntilTheyAreStored(t *testing.T) {
+	const here, elsewhere = 1, 0
+	code := func(n byte) entry.Key { return entry.Key{Address: [20]byte{n}, Kind: entry.Code} }
+	claims := entry.Claims{{Key: code(1), Write: true, Group: here}, {Key: code(2), Write: true, Group: elsewhere}, {Key: code(3), Group: here}}
+	g := New(here, 0)
+	g.Add(&entry.Entry{Place: entry.Place{Position: 1}, Attempt: entry.Attempt{Claims: claims}}, nil)
+	g.Finish(g.Task(1), &entry.Outcome{})
+	tasks, _ := g.Prefix()
+	before := g.Creations()
+	if g.Stored(len(tasks)); before != 1 || g.Creations() != 0 {
+		t.Errorf("%d, and then %d", before, g.Creations())
+	}
+}
