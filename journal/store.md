@@ -33,3 +33,26 @@ had been busy kept 93 MB, and used 0.44% of a core, about half a minute later. T
   same fault, so the store keeps code apart from what expires and never rewrites.
 - A result whose `Before` differed from the store first condemned the store. But one bad host's witness, once logged, would
   then make the two good replicas destroy their state, again at each replay. It is now an alarm, and votes decide.
+
+## A buffer before Pebble
+
+The numbers above are from before this change. Half of an `Apply` went into Pebble's skip list, and every witness walked that and then opened a table in each level,
+mostly to find nothing. Without a write-ahead log the memtable is only a buffer, so the store now has a better one of its own (`buffer.go`). Changes and
+results stay in memory until a *spill*: at a sync, at 32 MiB, or when pruning or a scan needs them on disk. A spill is one sorted batch,
+and a large one skips the memtable, which is now 4 MiB. What is durable, and the records' format, are as before. Reads first ask a Bloom filter
+of all the store's keys (`filter.go`), then the buffer, then a cache of 32,768 keys.
+
+CPU by profile, old and new side by side, on a replay of 320,000 `hot-pool` transactions into one store, with a `Get` for each
+key that had not been written in the last second (6.7 a transaction):
+
+| µs a transaction | `Get` | `Apply` and `Sync` | Flushes | Compactions |
+|---|---|---|---|---|
+| before | 61.5 | 17.3 | 5.7 | 9.0 |
+| after | 9.6 | 12.6 | 4.4 | 3.3 |
+
+`BenchmarkQuiet`, with four results in each `Apply`, went from 370-500 µs of CPU to 233, and from 69 allocations to 9. The buffer alone
+gave only 250-325: most of the cost was the eight keys that each `Apply` compares with the disk, and compactions. The filter answers most of
+the first, and lets compactions wait for twice as many tables. My first buffer also allocated anew after each spill, and won almost nothing for a hot group.
+
+**Limits.** The filter gives up beyond about four million keys. After a restart it reads 65,536 keys at each sync, and is of no use until it has them all. A key
+that is present but cold costs what it did, about 12 µs. `Apply` waits while a spill is built. Of five planted errors the tests caught three; `buffer_test.go` is for the other two.

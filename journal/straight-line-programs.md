@@ -72,3 +72,22 @@ belies its hash) now have cases in `guards_test.go` that catch them.
 
 The checks in a running node are a net, not a proof. They cover a path's first 16 uses, whose inputs need not differ, and then one in 256. A wrong
 result between checks would be used, and would be left to the hosts' digests and `weft verify` to find.
+
+## Immutables
+
+The numbers above are from before this change. Hosts missed too often: each pair of tokens was a path of its own, to be missed
+eight times, recorded, and checked 16 times, on every host. Now a program guards a callee's *shape*, its code with the immutables blanked, and reads
+them from the code at hand (`straight.Code`). Treating every `PUSH32` as variable would lose the masks and selectors that recording folds away,
+so only one that begins with a zero byte counts, which no compiler emits for a literal. An immutable that fills its word, such as a hash,
+still makes a shape of its own. The policy for checks is the same. `BenchmarkPrograms` with Uniswap, old and new side by side, one run each:
+
+| Workload | Hits in the first 2,000 | Hits in 100,000 | Paths | µs a run |
+|---|---|---|---|---|
+| hot-pool | 72.6% → 90.4% | 94.7% → 99.5% | 382 → 55 | 23.0 → 13.1 |
+| steady | 66.2% → 90.5% | 93.1% → 99.5% | 423 → 62 | 23.4 → 10.4 |
+| wallets | 82.6% → 95.1% | 99.0% → 99.9% | 125 → 16 | 19.5 → 16.1 |
+| routes | 83.9% → 90.2% | 99.6% → 99.7% | 48 → 32 | 27.2 → 27.1 |
+| dynamic | 61.6% → 69.0% | 78.8% → 79.0% | 144 → 114 | 11.9 → 11.6 |
+
+A host of a dev network hit 99.3% of 60,000 from a cold start. The random contracts now have immutables and are redeployed with others
+between runs; they and `guards_test.go` caught all four errors that I planted in the new code. Recording's own profile is flat, and I left it.
