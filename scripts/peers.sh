@@ -1,23 +1,22 @@
 #!/usr/bin/env bash
-# Measures anvil or geth --dev with weft bench: a fresh node for each rate, one line for each run.
+# Measures anvil, geth --dev or Weft with weft bench: a fresh node for each rate, one line for each run.
 #
-#   scripts/peers.sh anvil|geth WORKLOAD RATE...
+#   scripts/peers.sh anvil|geth|weft WORKLOAD [RATE...]    without a rate it only installs
 #
-# TOOLS     where to install the peers and Uniswap, once (default: a folder under $TMPDIR)
-# WEFT      the weft binary (default: built from this tree)
 # PORT      the peer's port, and the next one (default 8645)
 # BLOCK     anvil's block time in seconds (default 0.04)
-# DURATION  of each run (default 10s)
+# SHAPE     flags for weft dev (default: --groups 8 --gateways 2)
+# DURATION  of each run (default 10s), and LIMIT the seconds after which it is given up (default 300)
 # FLAGS     more flags for weft bench (anvil is fastest with --senders 1000 --contracts 100)
+# UNISWAP, TOOLS and WEFT as in tools.sh
 set -euo pipefail
-[ $# -ge 3 ] || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
-peer=$1 workload=$2
+[ $# -ge 2 ] || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
+peer=$1 workload=$2 port=${PORT:-8645}
 shift 2
-tools=${TOOLS:-${TMPDIR:-/tmp}/weft-peers} port=${PORT:-8645}
-mkdir -p "$tools"
-[ -d "$tools/node_modules/@uniswap" ] ||
-	npm install --silent --prefix "$tools" @foundry-rs/anvil@1.7.1 @uniswap/v2-core @uniswap/v2-periphery
-[ -n "${WEFT:-}" ] || go build -C "$(dirname "$0")/.." -o "${WEFT:=$tools/weft}" ./cmd/weft
+# shellcheck source=tools.sh
+. "$(dirname "$0")/tools.sh"
+[ "$peer" != anvil ] || [ -d "$tools/node_modules/@foundry-rs" ] || npm install --silent --prefix "$tools" @foundry-rs/anvil@1.7.1
+[ "$peer" != geth ] || [ -x "$tools/geth" ] || GOBIN=$tools go install github.com/ethereum/go-ethereum/cmd/geth@v1.17.10
 
 # Each starts its node in the background, and sets the flags that bench needs for it.
 start_anvil() {
@@ -30,7 +29,6 @@ start_anvil() {
 }
 
 start_geth() {
-	[ -x "$tools/geth" ] || GOBIN=$tools go install github.com/ethereum/go-ethereum/cmd/geth@v1.17.10
 	# Its dev chain runs forks that come after Osaka and cost other amounts of gas.
 	"$tools/geth" --dev dumpgenesis 2>/dev/null | node -e '
 		const genesis = JSON.parse(require("fs").readFileSync(0));
@@ -47,13 +45,20 @@ start_geth() {
 }
 
 for rate in "$@"; do (
-	data=$(mktemp -d)
-	"start_$peer" >&2
-	node=$!
-	trap 'kill -9 $node; wait $node 2>/dev/null; rm -rf "$data"' EXIT
-	until (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do kill -0 $node && sleep 0.1 || exit 1; done
+	if [ "$peer" = weft ]; then
+		# shellcheck disable=SC2086
+		start_weft ${SHAPE:---groups 8 --gateways 2}
+		flags=(--dir "$data" --verify=false)
+	else
+		data=$(mktemp -d)
+		"start_$peer" >&2
+		own_node KILL
+		until (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do kill -0 $node && sleep 0.1 || exit 1; done
+		flags+=(--rpc "http://127.0.0.1:$port")
+	fi
 	echo -n "$peer, offered $rate, load average $(cut -d' ' -f1 /proc/loadavg): "
 	# shellcheck disable=SC2086
-	"$WEFT" bench --rpc "http://127.0.0.1:$port" --workload "$workload" --uniswap "$tools" --rate "$rate" \
-		--duration "${DURATION:-10s}" --state-checks 5000 ${flags[@]+"${flags[@]}"} ${FLAGS:-} | tail -1
+	timeout --foreground -k 2 "${LIMIT:-300}" "$WEFT" bench --workload "$workload" --uniswap "$UNISWAP" --rate "$rate" \
+		--duration "${DURATION:-10s}" --state-checks 5000 "${flags[@]}" ${FLAGS:-} 2>&1 |
+		awk '/^waits / { waits = $0 } { last = $0 } END { print last ~ / checked, / ? last : "unchecked: " last "; " waits }'
 ) || true; done

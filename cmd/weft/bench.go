@@ -26,12 +26,14 @@ import (
 type benchFlags struct {
 	bench.Config
 	checkedNetwork
-	asJSON, verify            bool
-	gasPrice                  int64
-	startAt, fillGB           float64
-	fillGroup                 int
-	event, target             string
-	faultCommand, healCommand string
+	asJSON, verify              bool
+	gasPrice                    int64
+	startAt, fillGB             float64
+	fillGroup                   int
+	events                      []string
+	target                      string
+	at, lasts, every            time.Duration
+	faultCommands, healCommands []string
 }
 
 func benchCommand() *cobra.Command {
@@ -60,16 +62,17 @@ func benchCommand() *cobra.Command {
 	f.IntVar(&b.Window, "window", 0, "close the loop: send the same transactions as fast as possible, this many at a time")
 	f.BoolVar(&b.asJSON, "json", false, "print the report as JSON, and the rest to standard error")
 
-	f.StringVar(&b.Split, "split", "", "split the waits by touching a group: cold, busiest, token, fee, pool or a number; or pool-only, the contract")
-	f.StringVar(&b.event, "event", "", "pause, kill, wipe or slow the split's group, or --target, on the dev network in --dir")
+	f.StringVar(&b.Split, "split", "", "split the waits by touching a group: cold, busiest, token, fee, pool, mint, order-book, factory, dispatcher or a number; or pool-only, the contract")
+	f.StringSliceVar(&b.events, "event", nil, "pause, kill, wipe or slow the split's group, or --target, on the dev network in --dir; several go in turn, and KIND:TARGET has its own target")
 	f.StringVar(&b.target, "target", "", "what --event hits instead: host (one of the split's group), leader, all, or a node's name")
 	f.StringVar(&b.Watch.Host, "watch", "", "question this host directly, check its answers and time its rebuild: a name, or host as for --target")
-	f.StringVar(&b.faultCommand, "fault-cmd", "", "a shell command to run as the event; $WEFT_GROUP is the split's group")
-	f.StringVar(&b.healCommand, "heal-cmd", "", "a shell command that ends the event")
+	f.StringArrayVar(&b.faultCommands, "fault-cmd", nil, "a shell command to run as the event, or one each of several; $WEFT_GROUP is the split's group")
+	f.StringArrayVar(&b.healCommands, "heal-cmd", nil, "a shell command that ends the event, or one each of several")
 	f.StringVar(&load.Attack.Kind, "attack", "", "extra traffic at the hot pool as the event: "+strings.Join(workload.AttackKinds(), ", "))
 	f.Float64Var(&load.Attack.Rate, "attack-rate", 1000, "its transactions a second")
-	f.DurationVar(&b.Event.At, "at", 5*time.Second, "when the event begins")
-	f.DurationVar(&b.Event.For, "for", 10*time.Second, "how long it lasts")
+	f.DurationVar(&b.at, "at", 5*time.Second, "when the event begins")
+	f.DurationVar(&b.lasts, "for", 10*time.Second, "how long it lasts")
+	f.DurationVar(&b.every, "every", 20*time.Second, "from the beginning of one event to that of the next")
 	f.Float64Var(&b.startAt, "start-at", 0, "start the load at this Unix time, to line it up with something outside")
 	cmd.MarkFlagsMutuallyExclusive("event", "fault-cmd")
 
@@ -150,7 +153,7 @@ func (b *benchFlags) complete() error {
 	if b.Load.Attack.Kind == "" {
 		b.Load.Attack = workload.Attack{}
 	} else {
-		b.Load.Attack.At, b.Load.Attack.For = b.Event.At, b.Event.For
+		b.Load.Attack.At, b.Load.Attack.For = b.at, b.lasts
 		b.Split = cmp.Or(b.Split, bench.SplitPoolOnly)
 	}
 	if b.path() != "" {
@@ -165,13 +168,7 @@ func (b *benchFlags) complete() error {
 	if len(b.RPC) == 0 {
 		b.RPC = []string{"http://127.0.0.1:8545"}
 	}
-	if b.faultCommand != "" {
-		b.Event.Fault = bench.ShellFault(b.faultCommand, b.healCommand)
-	}
-	if b.event != "" {
-		return b.devFault()
-	}
-	return nil
+	return b.completeEvents()
 }
 
 func (b *benchFlags) completeFrom(file *cluster.File) error {
@@ -193,16 +190,38 @@ func (b *benchFlags) completeFrom(file *cluster.File) error {
 	return nil
 }
 
-func (b *benchFlags) devFault() error {
-	if b.dir == "" {
-		return errors.New("--event needs the dev network's --dir; elsewhere use --fault-cmd and --heal-cmd")
+func (b *benchFlags) completeEvents() error {
+	add := func(name string, fault bench.Fault) {
+		b.Events = append(b.Events, bench.Event{Name: name, At: b.at + time.Duration(len(b.Events))*b.every, For: b.lasts, Fault: fault})
 	}
-	if b.Split == "" && (b.target == "" || b.target == bench.OneHost) {
-		return errors.New("say which group --event hits with --split, or which nodes with --target")
+	heals := append(b.healCommands, make([]string, len(b.faultCommands))...)
+	for i, command := range b.faultCommands {
+		add(command, bench.ShellFault(command, heals[i]))
+	}
+	for _, event := range b.events {
+		fault, err := b.devFault(event)
+		if err != nil {
+			return err
+		}
+		add(event, fault)
+	}
+	if len(b.Events) == 0 && b.Split != "" {
+		add(cmp.Or(b.Load.Attack.Kind, "from outside"), nil)
+	}
+	return nil
+}
+
+func (b *benchFlags) devFault(event string) (bench.Fault, error) {
+	kind, target, _ := strings.Cut(event, ":")
+	if target = cmp.Or(target, b.target); b.Split == "" && (target == "" || target == bench.OneHost) {
+		return nil, errors.New("say which group --event hits with --split, or which nodes with --target")
+	}
+	if b.dir == "" {
+		return nil, errors.New("--event needs the dev network's --dir; elsewhere use --fault-cmd and --heal-cmd")
 	}
 	dev, err := devnet.Attach(b.dir)
-	if err == nil {
-		b.Event.Fault, err = bench.DevFault(dev.Control, b.event, b.target)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return bench.DevFault(dev.Control, kind, target)
 }

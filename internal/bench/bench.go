@@ -39,9 +39,9 @@ type Config struct {
 	StartAt  time.Time     // zero for as soon as the setup is done
 	Patience time.Duration // how long to go on waiting when no receipt comes
 
-	Split string // cold, busiest, token, fee, pool, SplitPoolOnly or a group's number; empty for none
-	Event Event
-	Watch Watch
+	Split  string  // cold, busiest, one of the plan's Landmarks, SplitPoolOnly or a group's number; empty for none
+	Events []Event // in order of time
+	Watch  Watch
 
 	CheckLive   bool // replay during the load, on half the cores
 	Release     bool // be done with the network before the replay
@@ -125,11 +125,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if b.Loaded != nil {
 		early := *report
 		early.Split = nil
-		early.measure(replay.courier.records, b.Event.At+b.Event.For)
+		early.measure(replay.courier.records, b.Events)
 		b.Loaded(&early)
 	}
 	err = b.check(ctx, replay, report)
-	report.measure(replay.courier.records, b.Event.At+b.Event.For)
+	report.measure(replay.courier.records, b.Events)
 	report.Mismatches = b.found
 	if report.Watched != nil {
 		report.Mismatches.Add(report.Watched.Mismatches)
@@ -180,8 +180,10 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if b.CheckLive {
 		tasks.Go(func() error { return r.follow(ctx) })
 	}
-	if b.Event.Fault != nil {
-		tasks.Go(func() error { return b.stage(taskCtx, c.start, by) })
+	for _, e := range b.Events {
+		if e.Fault != nil {
+			tasks.Go(func() error { return b.stage(taskCtx, e, c.start, by) })
+		}
 	}
 	tasks.Go(func() error { return b.showProgress(r) })
 	tasks.Go(func() error { return meter.watch(c.ctx, c.start, plan.Duration) })

@@ -153,13 +153,13 @@ func TestTheSplitFindsWhatAFaultDelays(t *testing.T) {
 	node, down := new(fake), -1
 	node.beforeSend = func(msg *core.Message) error {
 		if node.GroupOf(*msg.To) == down {
-			return refusal(5)
+			return groupDown(down)
 		}
 		return nil
 	}
 	config := node.start(t, true)
 	config.Load.Senders, config.Load.Duration, config.Split = 10_000, time.Second, "pool"
-	config.Event = Event{For: time.Second, Fault: func(_ context.Context, group int, over <-chan struct{}) error {
+	config.Events = []Event{{For: time.Second, Fault: func(_ context.Context, group int, over <-chan struct{}) error {
 		set := func(group int) {
 			node.mu.Lock()
 			defer node.mu.Unlock()
@@ -169,8 +169,12 @@ func TestTheSplitFindsWhatAFaultDelays(t *testing.T) {
 		<-over
 		set(-1)
 		return nil
-	}}
-	s := run(t, config).Split
+	}}}
+	report := run(t, config)
+	s, e := report.Split, report.Events[0]
+	if e.TouchingFailed != s.Touching.Failed || e.OthersFailed > 0 || e.Named == 0 || e.Named > e.TouchingFailed || e.Backlog <= 0 {
+		t.Errorf("%v, of %+v", e, s.Touching)
+	}
 	if s.Touching.Failed == 0 || s.Others.Failed > 0 || s.Others.Count == 0 || s.Touching.Count < 2*(s.Touching.Count+s.Others.Count)/5 {
 		t.Errorf("touching %+v, others %+v", s.Touching, s.Others)
 	}

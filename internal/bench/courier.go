@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -40,6 +41,7 @@ type record struct {
 	at         time.Duration // when it was due
 	waitMicros uint32        // from then until it was confirmed
 	previous   int32
+	blamed     uint16 // one more than the group that a refusal named, if it said to try again
 
 	confirmed, hasReceipt, refused, attack, touching bool
 }
@@ -135,10 +137,14 @@ func (c *courier) try(f *flight) {
 	})
 }
 
-var numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|nonce:? \d+|\d{3,}`)
+var (
+	numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|nonce:? \d+|\d{4,}`)
+	blame   = regexp.MustCompile(`group (\d+) .*try again`)
+)
 
 func (c *courier) retry(f *flight, err error) {
 	reason := numbers.ReplaceAllString(err.Error(), "…")
+	named := blame.FindStringSubmatch(reason)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil || c.flying[f.index] == nil {
@@ -150,6 +156,10 @@ func (c *courier) retry(f *flight, err error) {
 	code := codeOf(err)
 	if code != codeUnknown && code != codeNonceGap {
 		c.records[f.index].refused = true
+		if named != nil {
+			group, _ := strconv.Atoi(named[1]) // it is all digits
+			c.records[f.index].blamed = uint16(group + 1)
+		}
 		if f.only {
 			return // it stays among the flying, so that settle finds out if it ran all the same
 		}

@@ -17,6 +17,7 @@ import (
 
 // Event is something that happens to the network during the load.
 type Event struct {
+	Name    string
 	At, For time.Duration
 	Fault   Fault // nil if the event is an attack, or comes from outside
 }
@@ -25,19 +26,19 @@ type Event struct {
 type Fault func(ctx context.Context, group int, over <-chan struct{}) error
 
 // stage runs the event's fault. An interrupted run ends it early, and still mends.
-func (b *bench) stage(ctx context.Context, start time.Time, by *split) error {
+func (b *bench) stage(ctx context.Context, e Event, start time.Time, by *split) error {
 	group := -1
 	if by != nil {
 		group = by.group
 	}
-	if !pipe.Sleep(ctx, time.Until(start.Add(b.Event.At))) {
+	if !pipe.Sleep(ctx, time.Until(start.Add(e.At))) {
 		return nil
 	}
-	lasting, cancel := context.WithDeadline(ctx, start.Add(b.Event.At+b.Event.For))
+	lasting, cancel := context.WithDeadline(ctx, start.Add(e.At+e.For))
 	defer cancel()
-	b.sayf("the event begins")
-	defer b.sayf("the event is over")
-	return b.Event.Fault(context.WithoutCancel(ctx), group, lasting.Done())
+	b.sayf("%s begins", e.Name)
+	defer b.sayf("%s is over", e.Name)
+	return e.Fault(context.WithoutCancel(ctx), group, lasting.Done())
 }
 
 // Watch names a host to question directly during the load, whoever wipes or replaces it meanwhile.

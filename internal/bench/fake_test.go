@@ -55,6 +55,10 @@ type refusal int
 func (r refusal) Error() string  { return fmt.Sprint("refusal ", int(r)) }
 func (r refusal) ErrorCode() int { return int(r) }
 
+type groupDown int
+
+func (g groupDown) Error() string { return fmt.Sprintf("group %d is down: try again later", int(g)) }
+
 // start serves the fake, and returns a small load for it.
 func (f *fake) start(t *testing.T, webSockets bool) Config {
 	f.machine, f.receipts = verify.New(cluster.DevChainID), map[common.Hash]*fakeReceipt{}

@@ -29,6 +29,7 @@ type Report struct {
 	LongestGap   Millis  `json:"longestGapMs"` // between two receipts
 
 	Split    *Split   `json:"split,omitempty"`
+	Events   []Effect `json:"events,omitempty"`
 	Attack   *Waits   `json:"attack,omitempty"`
 	Calls    *Waits   `json:"calls,omitempty"`
 	Timeline []Second `json:"timeline"`
@@ -54,8 +55,6 @@ type Split struct {
 	Others   Waits  `json:"others"`
 	// WorstOthersP99 is the others' p99 in their worst second.
 	WorstOthersP99 Millis `json:"worstOthersP99Ms"`
-	// Backlog is how long after the event ended the last transaction from before then was confirmed.
-	Backlog Millis `json:"backlogMs,omitempty"`
 }
 
 // Second describes the transactions that were due in one second, and counts the receipts that came in it.
@@ -81,7 +80,7 @@ type Checked struct {
 }
 
 // measure fills in everything that follows from the records.
-func (r *Report) measure(records []record, eventEnd time.Duration) {
+func (r *Report) measure(records []record, events []Event) {
 	spreadTouching(records)
 	type samples struct{ all, touching, others sample }
 	var (
@@ -90,7 +89,6 @@ func (r *Report) measure(records []record, eventEnd time.Duration) {
 		seconds  []samples
 		arrivals []time.Duration
 		gas      float64
-		backlog  time.Duration
 	)
 	second := func(at time.Duration) int {
 		n := int(at / time.Second)
@@ -124,9 +122,6 @@ func (r *Report) measure(records []record, eventEnd time.Duration) {
 		n = second(tx.confirmedAt())
 		r.Timeline[n].Receipts++
 		arrivals, gas = append(arrivals, tx.confirmedAt()), gas+float64(tx.GasUsed)
-		if tx.at < eventEnd {
-			backlog = max(backlog, tx.confirmedAt()-eventEnd)
-		}
 		if !tx.OK {
 			r.Reverted++
 		}
@@ -146,11 +141,12 @@ func (r *Report) measure(records []record, eventEnd time.Duration) {
 		t.Waits, t.Touching, t.Others = s.all.summary(), s.touching.summary(), s.others.summary()
 		r.WorstP99 = max(r.WorstP99, t.Waits.P99)
 	}
+	r.measureEvents(records, events)
 	if r.Load.Attack.Kind != "" {
 		r.Attack = new(attack.summary())
 	}
 	if s := r.Split; s != nil {
-		s.Touching, s.Others, s.Backlog = whole.touching.summary(), whole.others.summary(), millis(backlog)
+		s.Touching, s.Others = whole.touching.summary(), whole.others.summary()
 		for _, t := range r.Timeline {
 			s.WorstOthersP99 = max(s.WorstOthersP99, t.Others.P99)
 		}
@@ -194,9 +190,12 @@ func (r *Report) PrintCheck(w io.Writer) {
 	line := labelled(w)
 	if s := r.Split; s != nil {
 		r.printTimeline(w)
-		line("split", "by %s, in group %d; the backlog was gone %v ms after the event", s.By, s.Group, s.Backlog)
+		line("split", "by %s, in group %d", s.By, s.Group)
 		line("touching", "%d: %v", s.Touching.Count, s.Touching)
 		line("others", "%d: %v; p99 in the worst second %v ms", s.Others.Count, s.Others, s.WorstOthersP99)
+	}
+	for _, e := range r.Events {
+		line("event", "%v", e)
 	}
 	c := r.Checked
 	line("checked", "%d receipts, %d of %d values, %d hosts' digests", c.Receipts, c.Values, c.OfValues, c.Digests)

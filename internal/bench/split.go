@@ -44,20 +44,18 @@ func (b *bench) chooseSplit(ctx context.Context, plan *workload.Plan) (s *split,
 	} else if !b.node.weft {
 		return nil, errors.New("only a Weft network has groups to split by")
 	}
-	switch b.Split {
-	case "pool", SplitPoolOnly:
-		s.group, err = s.node.groupOf(ctx, plan.Pools[0].Address)
-	case "token":
-		s.group, err = s.node.groupOf(ctx, plan.Tokens[0])
-	case "fee":
-		s.group, err = s.node.groupOf(ctx, plan.Fees[0])
-	case "cold":
+	landmarks := plan.Landmarks()
+	landmarks[SplitPoolOnly] = landmarks["pool"]
+	switch landmark, isLandmark := landmarks[b.Split]; {
+	case isLandmark:
+		s.group, err = s.node.groupOf(ctx, landmark)
+	case b.Split == "cold":
 		s.group, _, err = s.coldestAndBusiest(ctx, plan, b.oracle)
-	case "busiest":
+	case b.Split == "busiest":
 		_, s.group, err = s.coldestAndBusiest(ctx, plan, b.oracle)
 	default:
 		if s.group, err = strconv.Atoi(b.Split); err != nil || s.group < 0 {
-			err = fmt.Errorf("cannot split by %q: choose cold, busiest, token, fee, pool, %s or a group's number", b.Split, SplitPoolOnly)
+			err = fmt.Errorf("cannot split by %q: choose cold, busiest, a group's number, or one of %v", b.Split, slices.Sorted(maps.Keys(landmarks)))
 		}
 	}
 	return s, err

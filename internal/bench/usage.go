@@ -20,7 +20,7 @@ import (
 // Usage is what the nodes of one role spent during the load, by their own metrics.
 type Usage struct {
 	Role cluster.Role `json:"role"`
-	// Nodes counts those that ran from start to end. The others are LeftOut of all but MemoryMiB.
+	// Nodes counts those that ran from start to end. The others are LeftOut of all but MemoryMiB and Counters.
 	Nodes            int     `json:"nodes"`
 	LeftOut          int     `json:"leftOut,omitempty"`
 	CPUMicrosPerTx   float64 `json:"cpuMicrosPerTx"`
@@ -116,7 +116,19 @@ func (m *meter) report(ctx context.Context, txs int, r *Report) {
 			for sample, memory := range m.memory {
 				u.MemoryMiB[sample] = max(u.MemoryMiB[sample], int(memory[i])>>20)
 			}
-			if before[i] == nil || after[i] == nil || after[i][scrape.Started] != before[i][scrape.Started] {
+			if before[i] == nil || after[i] == nil {
+				u.LeftOut++
+				continue
+			}
+			restarted := after[i][scrape.Started] != before[i][scrape.Started]
+			for name, value := range after[i] {
+				if strings.HasPrefix(name, "weft_") && strings.HasSuffix(name, "_total") {
+					if u.Counters[name] += value; !restarted {
+						u.Counters[name] -= before[i][name]
+					}
+				}
+			}
+			if restarted {
 				u.LeftOut++
 				continue
 			}
@@ -129,11 +141,6 @@ func (m *meter) report(ctx context.Context, txs int, r *Report) {
 			u.MostConnections = max(u.MostConnections, after[i][scrape.Connections])
 			u.BusiestCores = max(u.BusiestCores, grown(scrape.CPU)/elapsed.Seconds())
 			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][scrape.Memory]/(1<<20))
-			for name := range after[i] {
-				if strings.HasPrefix(name, "weft_") && strings.HasSuffix(name, "_total") {
-					u.Counters[name] += grown(name)
-				}
-			}
 		}
 		if u.Nodes > 0 {
 			r.Usage = append(r.Usage, u)

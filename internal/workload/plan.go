@@ -132,6 +132,14 @@ func NewPlan(config Config) (*Plan, error) {
 	return p, nil
 }
 
+// Landmarks returns the busiest contracts by name.
+func (p *Plan) Landmarks() map[string]common.Address {
+	return map[string]common.Address{
+		"pool": p.Pools[0].Address, "token": p.Tokens[0], "fee": p.Fees[0],
+		"mint": p.mint, "order-book": p.orderBook, "factory": p.factory, "dispatcher": p.dispatcher,
+	}
+}
+
 // PaysForGas reports whether the transactions offer a price for their gas.
 func (c *Config) PaysForGas() bool { return c.GasPrice != nil && c.GasPrice.Sign() > 0 }
 

@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Effect is what an event did, from its start until the next one's or the end. Without a split, all are others.
+type Effect struct {
+	Name string `json:"name"`
+	// The others' p99 in their worst second: while the event lasted, and afterwards.
+	WorstDuring Millis `json:"worstDuringMs"`
+	WorstAfter  Millis `json:"worstAfterMs"`
+	// Of the transactions due then, those that were refused or never answered.
+	OthersFailed   int `json:"othersFailed"`
+	TouchingFailed int `json:"touchingFailed"`
+	// Named counts the transactions that were told to try again because of the split's group.
+	Named int `json:"named"`
+	// Backlog is how long after the event ended the last transaction from before then was confirmed.
+	Backlog    Millis `json:"backlogMs"`
+	LongestGap Millis `json:"longestGapMs"` // between two receipts
+	// TouchingRate counts touching receipts a second while the event lasted, an attack's too.
+	TouchingRate float64 `json:"touchingRate"`
+}
+
+func (e Effect) String() string {
+	return fmt.Sprintf("%s: others' worst p99 %v ms, %v afterwards; failed %d others, %d touching, %d told of the group; backlog gone in %v ms; longest gap %v ms; touching %.0f tx/s",
+		e.Name, e.WorstDuring, e.WorstAfter, e.OthersFailed, e.TouchingFailed, e.Named, e.Backlog, e.LongestGap, e.TouchingRate)
+}
+
+// measureEvents needs the timeline.
+func (r *Report) measureEvents(records []record, events []Event) {
+	for i, event := range events {
+		until := time.Duration(math.MaxInt64)
+		if i+1 < len(events) {
+			until = events[i+1].At
+		}
+		r.Events = append(r.Events, r.effectOf(event, until, records))
+	}
+}
+
+func (r *Report) effectOf(event Event, until time.Duration, records []record) Effect {
+	e, end := Effect{Name: event.Name}, event.At+event.For
+	for n := event.At / time.Second; int(n) < len(r.Timeline) && n < until/time.Second; n++ {
+		waits, worst := r.Timeline[n].Waits, &e.WorstDuring
+		if r.Split != nil {
+			waits = r.Timeline[n].Others
+		}
+		if n*time.Second >= end {
+			worst = &e.WorstAfter
+		}
+		*worst = max(*worst, waits.P99)
+	}
+
+	arrivals := []time.Duration{event.At}
+	for i := range records {
+		tx := &records[i]
+		at := tx.confirmedAt()
+		if tx.touching && at >= event.At && at < end {
+			e.TouchingRate += 1 / event.For.Seconds()
+		}
+		if tx.attack {
+			continue
+		}
+		if tx.confirmed && at >= event.At && at < until {
+			arrivals = append(arrivals, at)
+		}
+		if tx.at < end && !tx.confirmed {
+			e.Backlog = Millis(math.Inf(1))
+		} else if tx.at < end {
+			e.Backlog = max(e.Backlog, millis(at-end))
+		}
+		if tx.at < event.At || tx.at >= until || !tx.failed() {
+			continue
+		}
+		if tx.touching {
+			e.TouchingFailed++
+		} else {
+			e.OthersFailed++
+		}
+		if r.Split != nil && int(tx.blamed) == r.Split.Group+1 {
+			e.Named++
+		}
+	}
+	slices.Sort(arrivals)
+	for i := 1; i < len(arrivals); i++ {
+		e.LongestGap = max(e.LongestGap, millis(arrivals[i]-arrivals[i-1]))
+	}
+	return e
+}
