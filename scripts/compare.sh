@@ -4,7 +4,7 @@
 #
 #   scripts/compare.sh [WORKLOAD...]    by default hot-pool, the four parts of dynamic, and one-sender
 #
-# The peers get the small state on which they are fastest, and anvil a second try with other blocks.
+# The peers get the small state on which they are fastest, and anvil, if it missed by under a second, a try with other blocks.
 # Weft gets 100,000 senders and 1,000 contracts, and one try.
 #
 # BUDGET    seconds for all of it, once everything is installed (default 640); a + marks a ladder that was not finished
@@ -12,11 +12,11 @@
 # The rest as in peers.sh.
 set -euo pipefail
 declare -A ladders=(
-	[hot-pool]="1000 2000 4000 6000 8000 12000 15000"
-	[mint]="1000 2000 4000 6000 8000"
-	[order-book]="1000 2000 4000 6000 8000"
-	[factory]="1000 2000 3000 4000 6000"
-	[dispatcher]="2000 4000 6000 8000 12000"
+	[hot-pool]="2000 4000 6000 8000 12000 15000"
+	[mint]="2000 4000 6000 8000"
+	[order-book]="2000 4000 6000 8000"
+	[factory]="1000 2000 4000 6000"
+	[dispatcher]="2000 4000 8000 12000"
 	[one-sender]="2500 4000 8000 12000"
 )
 [ $# -gt 0 ] || set -- hot-pool mint order-book factory dispatcher one-sender
@@ -26,9 +26,8 @@ export WEFT UNISWAP DURATION=${DURATION:-4s} LIMIT=${LIMIT:-20}
 peers=$(dirname "$0")/peers.sh nodes=(anvil geth weft) small="--senders 1000 --contracts 100"
 for node in "${nodes[@]}"; do "$peers" "$node" install; done
 
-# try NODE WORKLOAD RATE shows a run, and succeeds if it held.
+# try NODE WORKLOAD RATE shows a run, and succeeds if it held. It leaves the run in $line.
 try() {
-	local line
 	line=$("$peers" "$@")
 	echo "$line${BLOCK:+ (blocks of $BLOCK s)}"
 	[[ $line =~ p99\ ([0-9]+)\.([0-9])\ ms.*\ 0\ failed,.*\ 0\ mismatches$ ]] && ((BASH_REMATCH[1] * 10 + BASH_REMATCH[2] <= 1000))
@@ -36,7 +35,7 @@ try() {
 
 holds() {
 	case $1 in
-	anvil) FLAGS=$small BLOCK=0.04 try "$@" || FLAGS=$small BLOCK=0.06 try "$@" ;;
+	anvil) FLAGS=$small BLOCK=0.04 try "$@" || { [[ $line =~ p99\ [0-9]{1,3}\. ]] && FLAGS=$small BLOCK=0.06 try "$@"; } ;;
 	geth) FLAGS=$small try "$@" ;;
 	weft) try "$@" ;;
 	esac
@@ -45,7 +44,7 @@ holds() {
 SECONDS=0 left=$# table=$(printf '%-12s' held; printf ' %8s' "${nodes[@]}")
 for workload in "$@"; do
 	deadline=$((SECONDS + (${BUDGET:-640} - SECONDS) * 3 / (2 * left + 1))) left=$((left - 1))
-	declare -A held=([anvil]=0 [geth]=0 [weft]=0) climbing=([anvil]=+ [geth]=+ [weft]=+)
+	declare -A held=([anvil]=none [geth]=none [weft]=none) climbing=([anvil]=+ [geth]=+ [weft]=+)
 	for rate in ${ladders[$workload]:-${ladders[hot-pool]}}; do
 		for node in "${nodes[@]}"; do
 			[ -n "${climbing[$node]}" ] && ((SECONDS < deadline)) || continue
