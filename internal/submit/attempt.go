@@ -234,6 +234,8 @@ func (s *sender) throughGate(first *ticket, run []*job, predictions []*dryrun.Pr
 	}
 	request := &part{submissions: make([]protocol.Submission, len(tickets))}
 	for i, j := range run[:len(tickets)] {
+		p := predictions[i]
+		j.expected = expectation{p.Envs[len(p.Envs)-1].Time, p.Result.Err != nil, placed+i > 0}
 		j.timeline.Admitted = time.Since(j.timeline.Arrived)
 		request.submissions[i] = submission(j.tx, predictions[i].Claims, j.replaces)
 		request.submissions[i].SpacingMs = s.log.spacingMs()
@@ -288,6 +290,7 @@ func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictions []*dryrun.Prediction) {
 	request := &protocol.PlaceRequest{Key: key}
 	for i, j := range run {
+		j.expected = expectation{second: s.log.second()}
 		j.timeline.Admitted, j.timeline.Leased = time.Since(j.timeline.Arrived), true
 		request.Candidates = append(request.Candidates, protocol.Candidate{
 			Transaction: *transaction(j.tx), Replaces: j.replaces, Voids: j.voids, Alone: digests(predictions[i].Claims),

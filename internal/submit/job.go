@@ -29,6 +29,7 @@ type job struct {
 	steering []entry.Key    // keys to lease before the next attempt
 	leased   []entry.Key    // keys that its attempts depend on, and that someone may have leased
 	cost     time.Duration  // of one run
+	expected expectation    // of its last attempt
 	timeline Timeline
 
 	saved atomic.Bool
@@ -38,6 +39,26 @@ type job struct {
 	over   bool
 	result Result
 	err    error
+}
+
+// An expectation is what a prediction rested on.
+type expectation struct {
+	second  uint64 // the latest that it allowed for
+	revert  bool
+	chained bool // an earlier attempt of its sender was unfinished
+}
+
+// upsetAt names the likeliest cause of a void.
+func (e expectation) upsetAt(place entry.Place) string {
+	switch {
+	case place.Time > e.second:
+		return "clock"
+	case e.revert:
+		return "expected a revert"
+	case e.chained:
+		return "earlier nonce"
+	}
+	return "state"
 }
 
 // join has the send hear of the job's end, unless that is past.

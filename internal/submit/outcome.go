@@ -94,8 +94,9 @@ func (s *sender) conclude(j *job, place entry.Place, claims entry.Claims, t *tic
 		return
 	}
 	s.metrics.voids.Inc()
+	s.metrics.voidCauses.WithLabelValues(j.expected.upsetAt(place)).Inc()
 	j.replaces = place.Position
-	s.turns.take(false, func(*turn) {
+	s.turns.take(func(*turn) {
 		s.diagnose(j, place, claims, outcome)
 		var rest time.Duration
 		if j.voids > 4 { // it defeats leases too, so it must not be allowed to take much

@@ -19,6 +19,9 @@ const (
 	// A sender's consecutive transactions are predicted and submitted together.
 	maxRun    = 256
 	runBudget = 10 * time.Millisecond
+	// A late sender has caught up once its next job is this young.
+	caughtUp  = 100 * time.Millisecond
+	headStart = 100 * time.Millisecond // for each job
 	// A missing nonce is waited for this long, and much longer while it may be
 	// held up by a group that is down or a log that has stalled.
 	gapPatience     = 5 * time.Second
@@ -79,15 +82,23 @@ func (s *sender) wakeLocked() {
 	case s.active:
 	case s.inLine != nil:
 		if s.active = s.inLine.await(0); s.active {
-			s.turns.take(false, s.takeTurn) // its ticket is keeping others out
+			s.turns.take(s.takeTurn) // its ticket is keeping others out
 		}
 	case len(s.jobs) == 0:
 		if senders[s.address] == s {
 			delete(senders, s.address)
 		}
-	case s.nextRun() != nil:
-		s.active = true
-		s.turns.take(s.late, s.takeTurn)
+	default:
+		run := s.nextRun()
+		if s.active = run != nil; !s.active {
+			return
+		}
+		if s.late = s.late && time.Since(run[0].timeline.Arrived) > caughtUp; s.late {
+			// A long queue is mostly taken one job after another, so it has to start early to end with the rest.
+			s.turns.takeLate(run[0].timeline.Arrived.Add(-time.Duration(len(s.jobs))*headStart), s.takeTurn)
+		} else {
+			s.turns.take(s.takeTurn)
+		}
 	}
 }
 

@@ -84,6 +84,7 @@ func (p *Pipeline) Timeline(hash common.Hash) (Timeline, bool) {
 
 type metrics struct {
 	committed, reverted, refused, unknown prometheus.Counter
+	voidCauses                            *prometheus.CounterVec
 	voids, leases, leased, adopted        prometheus.Counter
 	predict, gate, order, execute, total  prometheus.Observer
 }
@@ -106,11 +107,12 @@ func newMetrics(f promauto.Factory, p *Pipeline) *metrics {
 	return &metrics{
 		committed: ends.WithLabelValues("committed"), reverted: ends.WithLabelValues("reverted"),
 		refused: ends.WithLabelValues("refused"), unknown: ends.WithLabelValues("unknown"),
-		voids:   counter("voids_total", "Attempts that turned out void."),
-		leases:  counter("leases_total", "Leases taken."),
-		leased:  counter("leased_attempts_total", "Attempts predicted in order under this gateway's leases."),
-		adopted: counter("adopted_total", "Orphans taken over."),
-		predict: steps.WithLabelValues("predict"), gate: steps.WithLabelValues("gate"), order: steps.WithLabelValues("order"),
+		voids:      counter("voids_total", "Attempts that turned out void."),
+		voidCauses: f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_void_causes_total", Help: "Void attempts, by their likeliest cause."}, []string{"cause"}),
+		leases:     counter("leases_total", "Leases taken."),
+		leased:     counter("leased_attempts_total", "Attempts predicted in order under this gateway's leases."),
+		adopted:    counter("adopted_total", "Orphans taken over."),
+		predict:    steps.WithLabelValues("predict"), gate: steps.WithLabelValues("gate"), order: steps.WithLabelValues("order"),
 		execute: steps.WithLabelValues("execute"), total: steps.WithLabelValues("total"),
 	}
 }

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"container/heap"
 	"sync"
 	"time"
 
@@ -9,10 +10,11 @@ import (
 
 const (
 	promptTurns = 768
-	// The backlog's turns shrink when a prompt one takes longer than slowTurn, and grow back while none does.
-	leastLateTurns = 8
-	mostLateTurns  = 256
-	slowTurn       = 30 * time.Millisecond
+	// Each resizeEvery the backlog's turns shrink if a tenth of the prompt ones took longer than slowTurn, and otherwise grow.
+	leastLateTurns = 16
+	mostLateTurns  = 512
+	slowTurn       = 40 * time.Millisecond
+	resizeEvery    = 50 * time.Millisecond
 )
 
 // turns bounds how many senders are making attempts. The others wait here without a
@@ -23,42 +25,58 @@ type turns struct {
 	mu           sync.Mutex
 	prompt, late turnQueue
 	resizedAt    time.Time
+	ended, slow  int // prompt turns since then
 }
 
 type turnQueue struct {
 	limit, taken int
-	waiting      []func(*turn)
+	waiting      turnHeap
 }
 
 // A turn belongs to one goroutine.
 type turn struct {
 	turns *turns
 	queue *turnQueue // nil once it has ended
-	asked time.Time
+	due   time.Time
+	work  func(*turn)
+}
+
+type turnHeap []*turn
+
+func (h turnHeap) Len() int           { return len(h) }
+func (h turnHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
+func (h turnHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *turnHeap) Push(t any)        { *h = append(*h, t.(*turn)) }
+
+func (h *turnHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return t
 }
 
 func newTurns() *turns {
-	return &turns{prompt: turnQueue{limit: promptTurns}, late: turnQueue{limit: mostLateTurns / 4}}
+	return &turns{prompt: turnQueue{limit: promptTurns}, late: turnQueue{limit: mostLateTurns / 8}}
 }
 
-// take has f run in a turn, now or later. The turn ends when f returns, unless f ends it sooner.
-func (ts *turns) take(late bool, f func(*turn)) {
+// take has work run in a turn, now or later. The turn ends when work returns, unless work ends it sooner.
+func (ts *turns) take(work func(*turn)) { ts.add(&turn{ts, &ts.prompt, time.Now(), work}) }
+
+// takeLate is take for the backlog, which is served in the order in which it was due.
+func (ts *turns) takeLate(due time.Time, work func(*turn)) { ts.add(&turn{ts, &ts.late, due, work}) }
+
+func (ts *turns) add(t *turn) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	q := &ts.prompt
-	if late {
-		q = &ts.late
-	}
-	q.waiting = append(q.waiting, f)
-	ts.start(q)
+	heap.Push(&t.queue.waiting, t)
+	t.queue.start()
 }
 
-func (ts *turns) start(q *turnQueue) {
+func (q *turnQueue) start() {
 	for ; q.taken < q.limit && len(q.waiting) > 0; q.taken++ {
-		f, t := q.waiting[0], &turn{ts, q, time.Now()}
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		t := heap.Pop(&q.waiting).(*turn)
 		crew.Go(func() {
-			f(t)
+			t.work(t)
 			t.end()
 		})
 	}
@@ -66,25 +84,32 @@ func (ts *turns) start(q *turnQueue) {
 
 // end lets another have the turn. It may be called again.
 func (t *turn) end() {
-	ts, q := t.turns, t.queue
+	ts, q, now := t.turns, t.queue, time.Now()
 	if t.queue = nil; q == nil {
 		return
 	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	q.taken--
-	if len(ts.late.waiting) > 0 {
-		ts.resize(q == &ts.prompt && (time.Since(t.asked) > slowTurn || len(q.waiting) > 0))
+	if q.taken--; q == &ts.prompt {
+		if ts.ended++; now.Sub(t.due) > slowTurn {
+			ts.slow++
+		}
 	}
-	ts.start(q)
+	if now.Sub(ts.resizedAt) > resizeEvery {
+		ts.resize()
+		ts.resizedAt, ts.ended, ts.slow = now, 0, 0
+	}
+	q.start()
 }
 
-func (ts *turns) resize(slow bool) {
-	switch l, since := &ts.late, time.Since(ts.resizedAt); {
-	case slow && since > slowTurn:
-		l.limit, ts.resizedAt = max(l.limit*3/4, leastLateTurns), time.Now()
-	case since > 2*slowTurn:
-		l.limit, ts.resizedAt = min(l.limit+l.limit/4, mostLateTurns), time.Now()
+func (ts *turns) resize() {
+	switch l := &ts.late; {
+	case len(l.waiting) == 0:
+		l.limit = max(l.taken, mostLateTurns/8)
+	case ts.slow*10 > ts.ended:
+		l.limit = max(l.limit*3/4, leastLateTurns)
+	default:
+		l.limit = min(l.limit+l.limit/4, mostLateTurns)
 	}
 }
 
