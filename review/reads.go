@@ -139,12 +139,19 @@ func (c *client) demand(firstBlock uint64) {
 		c.insist("eth_call", callArgs{Data: survey(c.knots[i])}, "latest")
 	})
 	each(len(c.wealthy), atOnce, func(i int) { c.insist("eth_getBalance", c.wealthy[i], "latest") })
+	c.lastDigests()
+}
+
+// lastDigests asks until every host has the end of the log. The run fails unless that is before the deadline.
+func (c *client) lastDigests() {
 	end := c.insist("weft_position").Result
-	for { // at least once: a long record's receipts may have used up the patience
+	for time.Now().Before(c.deadline) {
 		digests := decode[[]digest](c.insist("weft_digests", end).Result)
-		if !slices.ContainsFunc(digests, func(d digest) bool { return d.Error != "" }) || time.Now().After(c.deadline) {
+		if !slices.ContainsFunc(digests, func(d digest) bool { return d.Error != "" }) {
 			return
 		}
 		time.Sleep(time.Second)
 	}
+	c.giveUp("the last digests did not come in time")
+	c.ask(4*readWait, "weft_digests", end) // too late to count, but it shows whether the hosts were at fault
 }
