@@ -46,6 +46,7 @@ func (h *history) ran(by *host, o *entry.Outcome) {
 func (w *world) check() {
 	states, positions := w.replayOnOracle()
 	w.checkReceipts(positions)
+	w.checkInputs(states)
 	for _, f := range w.history.told {
 		if want := states[f.at][f.key]; f.value != want {
 			failf("P3, P7: %v said that %v was %v at %d, but it was %v", f.by, f.key, f.value, f.at, want)
@@ -132,6 +133,25 @@ func (w *world) checkReceipts(positions map[common.Hash]entry.Position) {
 	for _, s := range w.log.settled {
 		if o := w.history.outcomes[s.Position]; s.Verdict != o.Verdict || s.GasUsed != o.GasUsed {
 			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
+		}
+	}
+}
+
+// checkInputs demands that the inputs which the log notes were the state just before their entry.
+func (w *world) checkInputs(states []state) {
+	for _, s := range w.log.settled {
+		if len(s.Inputs) == 0 {
+			continue
+		}
+		e := w.log.entries[s.Position-1]
+		inputs, ok := e.UnpackInputs(s.Inputs)
+		if !ok {
+			failf("P2: the inputs that the log notes do not fit position %d", s.Position)
+		}
+		for i, c := range e.Claims {
+			if want := states[s.Position-1][c.Key]; inputs[i] != want {
+				failf("P2: the inputs that the log notes for %d have %v at %v, but it was %v", s.Position, inputs[i], c.Key, want)
+			}
 		}
 	}
 }

@@ -34,8 +34,8 @@ func (w *world) planFaults() {
 	case storm:
 		// As with transactions, each seed has only some kinds.
 		kinds := slices.DeleteFunc([]func(){
-			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup,
-			w.partition, w.isolateLeader, w.spoilWeather, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
+			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
+			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -106,6 +106,16 @@ func (w *world) pauseOne()     { w.pause("a node", pick(w, w.nodes)) }
 func (w *world) pauseLeader()  { w.pause("the leader", w.leader()) }
 func (w *world) pauseGroup()   { w.pause("a group", nodesOf(pick(w, w.groups))...) }
 
+// slowHost lets a host run for a tenth of the time.
+func (w *world) slowHost() {
+	h := pick(w, pick(w, w.groups))
+	w.mark("fault: a host is ten times slower", h)
+	for at, end := time.Duration(0), min(w.between(0, 2*time.Second), busyTime-w.now); at < end; at += 50 * ms {
+		w.schedule(at, func() { h.paused = h.up })
+		w.schedule(at+45*ms, h.resume)
+	}
+}
+
 func (w *world) partition() {
 	w.split(func(*node) bool { return w.chance(0.3) })
 }
@@ -136,7 +146,14 @@ func (w *world) split(cutOff func(*node) bool) {
 func (w *world) spoilWeather() {
 	w.weather.loss, w.weather.duplication, w.weather.lateness = w.rand.Float64()/5, w.rand.Float64()/5, w.rand.Float64()/5
 	w.mark("fault: lost, repeated and late messages", w.weather)
-	w.later(func() { w.weather = weather{oneWay: w.weather.oneWay} })
+	w.later(func() { w.weather = weather{oneWay: w.weather.oneWay, notes: w.weather.notes} })
+}
+
+func (w *world) spoilSettlements() {
+	often := func() float64 { return pick(w, []float64{0, 0.3, 1}) }
+	w.weather.notes = spoilage{lost: often(), late: often(), bare: often()}
+	w.mark("fault: lost, late and bare settlements", w.weather.notes)
+	w.later(func() { w.weather.notes = spoilage{} })
 }
 
 func (w *world) jumpClock() {

@@ -93,9 +93,12 @@ func (g *gateway) carry(j *job, at *entry.Place) *entry.Outcome {
 			}
 		}
 		o := g.outcome(at)
-		note := entry.Settlement{Position: o.Position, Sender: j.tx.From, Nonce: j.tx.Nonce, Verdict: o.Verdict, GasUsed: o.GasUsed}
+		note := o.Settlement(j.tx.From, j.tx.Nonce)
+		if g.w.chance(g.w.weather.notes.bare) {
+			note.Inputs = nil
+		}
+		g.spawn(func() { g.submit(&protocol.SubmitRequest{Settled: []entry.Settlement{note}}) })
 		if o.Verdict != entry.Void {
-			g.spawn(func() { g.submit(&protocol.SubmitRequest{Settled: []entry.Settlement{note}}) })
 			return o
 		}
 		g.w.mark("gateway retries a void attempt", g, o.Position)
@@ -223,19 +226,22 @@ func (g *gateway) serveContended() {
 	}
 }
 
-// outcome asks the participants or, if all are silent, has a bystander recompute the entry.
+// outcome asks the lead, then the other participants or, if all are silent, has a bystander recompute the entry.
 func (g *gateway) outcome(at *entry.Place) *entry.Outcome {
-	var participants, bystanders []*host
+	var bystanders []*host
 	for group, hosts := range g.w.groups {
-		if at.Involves(entry.Group(group)) {
-			participants = append(participants, hosts...)
-		} else {
+		if !at.Involves(entry.Group(group)) {
 			bystanders = append(bystanders, hosts...)
 		}
 	}
 	for ; ; g.sleep(4 * pollEvery) {
-		if o, ok := askWhileBusy(g.node, participants, func(h *host) (*entry.Outcome, status) { return h.outcome(at.Position) }); ok {
-			return o
+		for i, group := range at.Groups {
+			if o, ok := askGroup(g.node, group, func(h *host) (*entry.Outcome, status) { return h.outcome(at.Position) }); ok {
+				if i > 0 {
+					g.w.mark("gateway has an outcome from another participant than the lead", g, at.Position)
+				}
+				return o
+			}
 		}
 		if len(bystanders) == 0 {
 			continue

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,6 +28,7 @@ const (
 type host struct {
 	*node
 	group entry.Group
+	first bool // of its group, which everyone asks first
 	disk  disk
 
 	store        *store.Store
@@ -36,10 +36,12 @@ type host struct {
 	placement    *placement.Map  // right up to the mark
 	code         map[common.Hash][]byte
 	currentUntil time.Duration
+	wantedUntil  time.Duration // somebody has lately waited for it
+	rouse        func()        // ends a rest; nil unless it is resting
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
-	h := &host{group: g, disk: newDisk()}
+	h := &host{group: g, first: replica == 0, disk: newDisk()}
 	h.node = w.newNode(fmt.Sprintf("host-%d-%d", g, replica), h)
 	return h
 }
@@ -51,7 +53,7 @@ func (h *host) boot() {
 	if _, started := h.store.Position(); !started {
 		must(h.store.Apply([]protocol.Result{{Outcome: h.w.file.GenesisOutcome(h.group)}}, 0))
 	}
-	h.graph, h.code, h.currentUntil = nil, map[common.Hash][]byte{}, 0
+	h.graph, h.code, h.currentUntil, h.rouse = nil, map[common.Hash][]byte{}, 0, nil
 	h.spawn(func() {
 		if h.w.chance(0.5) {
 			h.copyResults()
@@ -59,7 +61,7 @@ func (h *host) boot() {
 		h.graph = schedule.New(h.group, h.stored())
 		h.every(storeEvery, h.storeResults)
 		h.every(syncEvery, func() { must(h.store.Sync()) })
-		h.every(forgetEvery, h.graph.Forget)
+		h.every(forgetEvery, h.forget)
 		h.follow()
 	})
 }
@@ -89,34 +91,6 @@ func (h *host) copyResults() {
 	if s == answered {
 		must(h.store.Apply(reply.Results, reply.Through))
 		h.w.mark("host catches up by results", h, "through", reply.Through)
-	}
-}
-
-func (h *host) follow() {
-	for ; ; h.sleep(h.w.followEvery) {
-		after := h.graph.Mark()
-		head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
-		if s != answered {
-			continue
-		}
-		for _, e := range h.w.log.entries[after:head.Position] {
-			if e.Involves(h.group) {
-				h.graph.Add(e, nil)
-			}
-		}
-		h.graph.Advance(head.Position)
-		h.placement, h.currentUntil = h.w.log.placements[head.Placements], h.w.now+currentFor
-		h.work()
-	}
-}
-
-// work starts whatever a change to the graph has uncovered.
-func (h *host) work() {
-	for _, need := range h.graph.Needs() {
-		h.spawn(func() { h.meet(need) })
-	}
-	for _, t := range h.graph.Ready(nil) {
-		h.spawn(func() { h.execute(t) })
 	}
 }
 
@@ -168,29 +142,6 @@ func (h *host) library(hash common.Hash) ([]byte, bool) {
 	return code, true
 }
 
-// meet gets an input from its group, or else another participant, or else the log.
-func (h *host) meet(need schedule.Need) {
-	learn := func(g entry.Group) (met bool) {
-		o, ok := askWhileBusy(h.node, h.w.groups[g], func(peer *host) (*entry.Outcome, status) { return peer.outcome(need.Position) })
-		if ok {
-			h.graph.Learn(o)
-			h.work()
-		}
-		return !h.graph.Lacks(need)
-	}
-	if learn(need.Group) {
-		return
-	}
-	e := h.fetchEntry(need.Position)
-	others := slices.DeleteFunc(slices.Clone(e.Groups), func(g entry.Group) bool { return g == need.Group || g == h.group })
-	if len(others) > 0 && learn(pick(h.w, others)) {
-		h.w.mark("host has an input from another participant", h, need.Position)
-		return
-	}
-	h.graph.Recompute(e, nil, nil)
-	h.work()
-}
-
 func (h *host) storeResults() {
 	tasks, through := h.graph.Prefix()
 	results := make([]protocol.Result, len(tasks))
@@ -210,6 +161,7 @@ func (h *host) outcome(p entry.Position) (*entry.Outcome, status) {
 	if !h.current() {
 		return nil, silent
 	}
+	h.called()
 	t := h.graph.Task(p)
 	if t != nil && t.Depth == 0 && p <= h.stored() && h.w.chance(h.w.amnesia) {
 		t = nil
@@ -218,6 +170,7 @@ func (h *host) outcome(p entry.Position) (*entry.Outcome, status) {
 		return t.Outcome, answered
 	}
 	if t != nil || p > h.stored() {
+		h.urge(p)
 		return nil, busy
 	}
 	result, err := h.store.Result(p)
@@ -237,10 +190,7 @@ func (h *host) recompute(p entry.Position) (*entry.Outcome, status) {
 	if h.graph.Task(p) != nil {
 		return h.outcome(p)
 	}
-	h.spawn(func() {
-		h.graph.Recompute(h.fetchEntry(p), nil, nil)
-		h.work()
-	})
+	h.spawn(func() { h.rerun(h.fetchSettled(p)) })
 	return nil, busy
 }
 
@@ -257,9 +207,11 @@ func (h *host) versions(wants []protocol.Want, exact bool) (witnesses []entry.Wi
 	if !h.current() {
 		return nil, silent
 	}
+	h.called()
 	for _, want := range wants {
 		v, missing := h.graph.Answer(h.placement, want.Key, want.After, !exact)
 		if missing != 0 {
+			h.urge(missing)
 			return nil, busy
 		}
 		if g, _ := h.placement.At(want.Key.Address, v.AsOf); g != h.group {

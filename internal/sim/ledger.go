@@ -19,8 +19,15 @@ type ledger struct {
 	batches    [][]byte
 	entries    []*entry.Entry // entries[0] is position 1
 	settled    []entry.Settlement
-	placements []*placement.Map // after 0, 1, … switches
+	notes      map[entry.Position]note // those of settled that are not lost
+	placements []*placement.Map        // after 0, 1, … switches
 	code       map[common.Hash][]byte
+}
+
+// A note is a settlement, with the batch that holds it.
+type note struct {
+	entry.Settlement
+	seq uint64
 }
 
 func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
@@ -36,6 +43,13 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	w.fingerprint.Write(encoded)
 	l.proposals, l.batches = append(l.proposals, proposal), append(l.batches, encoded)
 	l.entries, l.settled = append(l.entries, b.Entries...), append(l.settled, b.Settled...)
+	for _, s := range b.Settled {
+		if w.chance(w.weather.notes.lost) {
+			w.mark("settlement is lost", s.Position)
+		} else {
+			l.notes[s.Position] = note{s, b.Seq}
+		}
+	}
 	for _, code := range b.Code {
 		if l.code == nil {
 			l.code = map[common.Hash][]byte{}
@@ -59,6 +73,14 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 func (l *ledger) placement() *placement.Map { return l.placements[len(l.placements)-1] }
 
 func (l *ledger) last() entry.Position { return entry.Position(len(l.entries)) }
+
+// settlement returns what a relay with that head knows of an entry's, or nil.
+func (l *ledger) settlement(p entry.Position, head protocol.Head) *entry.Settlement {
+	if n, ok := l.notes[p]; ok && n.seq <= head.Seq {
+		return &n.Settlement
+	}
+	return nil
+}
 
 // attempt returns a transaction's latest attempt, or nil.
 func (l *ledger) attempt(hash common.Hash, upTo entry.Position) *entry.Entry {

@@ -60,7 +60,8 @@ func (h *host) page(move protocol.MoveState, head protocol.Head) (*protocol.Move
 	if !h.current() {
 		return nil, silent
 	}
-	if h.stored() < head.Position {
+	if h.called(); h.stored() < head.Position {
+		h.urge(head.Position)
 		return nil, busy
 	}
 	found, err := h.store.Scan(&protocol.ScanRequest{At: head.Position, Start: move.Next})

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"weft.dev/weft/internal/entry"
+)
 
 const (
 	leastDelay, usualDelay = 50 * time.Microsecond, ms
@@ -14,8 +18,13 @@ const (
 // The weather is what the network does to messages. Even at its best it reorders them.
 type weather struct {
 	loss, duplication, lateness float64
+	notes                       spoilage
 	oneWay                      bool // the partition stops only what goes from a lower side to a higher
 }
+
+// A spoilage is how often a settlement leaves the relays' memory before any host has asked
+// for it, is held back in one reply, or comes from a gateway that was not told the inputs.
+type spoilage struct{ lost, late, bare float64 }
 
 // send runs deliver on another node, in whichever life that is by then.
 func (n *node) send(to *node, deliver func()) {
@@ -90,6 +99,25 @@ func askWhileBusy[S server, T any](from *node, among []S, answer func(S) (T, sta
 			return value, s == answered
 		}
 		from.sleep(pollEvery)
+	}
+}
+
+// askGroup is askWhileBusy in the order of a group's hosts. It seldom passes over one that is busy, so the others can stand by.
+func askGroup[T any](from *node, g entry.Group, answer func(*host) (T, status)) (value T, ok bool) {
+	for ; ; from.sleep(pollEvery) {
+		best := silent
+		for _, h := range from.w.groups[g] {
+			v, s := call(from, h.node, patience, func(reply func(T, status)) { reply(answer(h)) })
+			if s == answered {
+				return v, true
+			}
+			if best = max(best, s); s == busy && !from.w.chance(0.05) {
+				break
+			}
+		}
+		if best == silent {
+			return value, false
+		}
 	}
 }
 

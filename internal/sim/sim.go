@@ -93,6 +93,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
 	w.log.placements = []*placement.Map{placement.New(w.file.Groups)}
+	w.log.notes = map[entry.Position]note{}
 	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 10 * ms, 50 * ms}), pick(w, []float64{0, 1})
 	for i := range pick(w, []int{3, 3, 5}) {
 		w.sequencers = append(w.sequencers, newSequencer(w, uint64(i+1)))

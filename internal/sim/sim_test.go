@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,6 +26,10 @@ func TestSeeds(t *testing.T) {
 		"move is cancelled", "move mirrors a transaction", "move switches", "host is asked for a key that has moved",
 		"sequencer gets an empty disk", "sequencer gets an old disk", "sequencer has recovered from a lost disk",
 		"fault: the only holder of saved entries is cut off", "sequencer restores a snapshot", "sequencer sends a snapshot",
+		"host has inputs from the log", "host has inputs from the lead", "host does without the lead", "host gives up on the log",
+		"host prefers its own run to a settlement", "host has a settlement without inputs", "host recomputes an entry from its settlement",
+		"host stands by", "host that stands by is called", "settlement is late", "settlement is lost",
+		"gateway has an outcome from another participant than the lead",
 		"submission is a duplicate", "submission is refused", "submission needs its code",
 		"submission waits for a lease", "submission waits for a silent group",
 	} {
@@ -82,9 +87,13 @@ func TestCheckFindsPlantedErrors(t *testing.T) {
 	for want, plant := range map[string]func(*world){
 		"P1: the log notes": func(w *world) { w.log.settled[0].GasUsed++ },
 		"P2: position":      func(w *world) { w.history.outcomes[committed(w).outcome.Position].GasUsed++ },
-		"P2: the state":     func(w *world) { w.groups[0][0].store = w.groups[1][0].store },
-		"P3, P7":            func(w *world) { w.history.told[0].value[0]++ },
-		"P4: a refused":     func(w *world) { committed(w).outcome = nil },
+		"P2: the inputs": func(w *world) {
+			inputs := w.log.settled[slices.IndexFunc(w.log.settled, func(s entry.Settlement) bool { return len(s.Inputs) > 0 })].Inputs
+			inputs[len(inputs)-1]++
+		},
+		"P2: the state": func(w *world) { w.groups[0][0].store = w.groups[1][0].store },
+		"P3, P7":        func(w *world) { w.history.told[0].value[0]++ },
+		"P4: a refused": func(w *world) { committed(w).outcome = nil },
 	} {
 		w := played(t, 8)
 		own := w.groups[0][0].store

@@ -55,7 +55,7 @@ func (s source) gather(wants []protocol.Want, at entry.Position, answer func(*ho
 				share, indices = append(share, want), append(indices, i)
 			}
 		}
-		witnesses, _ := askWhileBusy(s.node, s.w.groups[g], func(h *host) ([]entry.Witness, status) { return answer(h, share) })
+		witnesses, _ := askGroup(s.node, g, func(h *host) ([]entry.Witness, status) { return answer(h, share) })
 		for i, witness := range witnesses {
 			answers[indices[i]] = dryrun.Answer{Witness: witness, Found: true}
 		}

@@ -150,6 +150,27 @@ func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key
 	}
 }
 
+// value returns one key as State would.
+func (o *Oracle) value(key entry.Key, sends bool) (value common.Hash) {
+	switch db := o.StateDB(); key.Kind {
+	case entry.Storage:
+		return o.Slot(key.Address, key.Slot)
+	case entry.Balance:
+		return db.GetBalance(key.Address).Bytes32()
+	case entry.Nonce:
+		nonce := db.GetNonce(key.Address)
+		if sends {
+			nonce = min(nonce, 1)
+		}
+		return uint256.NewInt(nonce).Bytes32()
+	case entry.Code:
+		if hash := db.GetCodeHash(key.Address); hash != types.EmptyCodeHash {
+			return hash
+		}
+	}
+	return value
+}
+
 // facts divides the oracle's state among the groups.
 func (a *auditor) facts() map[entry.Group][]fact {
 	facts := map[entry.Group][]fact{}

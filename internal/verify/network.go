@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ type Audit struct {
 	Position entry.Position `json:"position"` // the end of the log when the audit began
 	Replayed int            `json:"replayed"`
 	Void     int            `json:"void"`
+	Inputs   int            `json:"inputs"`   // settlements that had some
 	Outcomes int            `json:"outcomes"` // over all hosts
 	Hosts    int            `json:"hosts"`    // whose whole state was compared
 	Values   int            `json:"values"`   // over all of those
@@ -41,8 +43,8 @@ type Audit struct {
 }
 
 func (a *Audit) String() string {
-	return fmt.Sprintf("up to position %d: %d replayed, %d void, %d outcomes and %d values compared on %d hosts, %d hosts unchecked, %d mismatches",
-		a.Position, a.Replayed, a.Void, a.Outcomes, a.Values, a.Hosts, len(a.Unchecked), a.Mismatches.Count)
+	return fmt.Sprintf("up to position %d: %d replayed, %d void, the inputs of %d checked, %d outcomes and %d values compared on %d hosts, %d hosts unchecked, %d mismatches",
+		a.Position, a.Replayed, a.Void, a.Inputs, a.Outcomes, a.Values, a.Hosts, len(a.Unchecked), a.Mismatches.Count)
 }
 
 // Err is nil if every host was checked and nothing differed.
@@ -64,7 +66,7 @@ type auditor struct {
 }
 
 // Network replays a running network's log from genesis, leaving out the void entries, and compares every
-// host's outcomes, the verdicts noted in the log, and at the end every host's whole state. The network may be
+// host's outcomes, the verdicts and inputs noted in the log, and at the end every host's whole state. The network may be
 // under load. It fails if the start of the log has been pruned, or no participant of some entry answers.
 func Network(ctx context.Context, file *cluster.File, net *network.Network) (*Audit, error) {
 	headCtx, cancel := context.WithTimeout(ctx, patience)
@@ -179,8 +181,14 @@ func (a *auditor) replay(b batch) error {
 		a.replayEntry(e, b.messages[i], outcomes)
 	}
 	for _, got := range b.Settled {
-		if want := a.unsettled[got.Position]; got.Sender != want.Sender || got.Nonce != want.Nonce || got.Verdict != want.Verdict || got.GasUsed != want.GasUsed {
+		want := a.unsettled[got.Position]
+		if got.Sender != want.Sender || got.Nonce != want.Nonce || got.Verdict != want.Verdict || got.GasUsed != want.GasUsed {
 			a.Mismatches.Addf("the log notes %+v, but the hosts' outcome is %+v", got, want)
+		}
+		if len(got.Inputs) > 0 { // a gateway is not always told them
+			if a.Inputs++; !bytes.Equal(got.Inputs, want.Inputs) {
+				a.Mismatches.Addf("position %d: the log notes the inputs %x; the replay has %x", got.Position, got.Inputs, want.Inputs)
+			}
 		}
 		delete(a.unsettled, got.Position)
 	}
@@ -197,7 +205,7 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 		}
 	}
 	a.Outcomes += len(outcomes)
-	a.unsettled[e.Position] = entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: first.Verdict, GasUsed: first.GasUsed}
+	a.unsettled[e.Position] = entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: first.Verdict, GasUsed: first.GasUsed, Inputs: a.inputsOf(e)}
 	if e.IsStep() {
 		if a.moving[e.Moves[0].Range] = true; e.Moves[0].Step == entry.End {
 			delete(a.moving, e.Moves[0].Range)
@@ -224,6 +232,21 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 			a.Mismatches.Addf("position %d (%v): %s says %v; the replay %v", e.Position, e.Hash, out.host, got, want)
 		}
 	}
+}
+
+// inputsOf packs the values that the entry's stale claims have in the replay, which must have come to just before it.
+func (a *auditor) inputsOf(e *entry.Entry) []byte {
+	if e.Exact() {
+		return nil
+	}
+	inputs := make([]common.Hash, len(e.Claims))
+	for i := range e.Claims {
+		if c := &e.Claims[i]; c.Writer != 0 {
+			_, sends := a.senders[c.Address]
+			inputs[i] = a.oracle.value(c.Key, sends)
+		}
+	}
+	return e.PackInputs(inputs)
 }
 
 // ReceiptOf summarises what hosts made of msg.

@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"context"
 	"maps"
 	"strings"
 	"testing"
@@ -14,13 +15,15 @@ import (
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
+	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/internal/verify"
 )
 
 func TestNetwork(t *testing.T) {
-	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 3, Replicas: 2})
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: 3, Replicas: 2})
 	idle := common.Address{1, 2, 3}
 	c.File.Genesis[idle] = cluster.Account{Nonce: 1, Code: []byte{0}, Storage: map[common.Hash]common.Hash{{1}: {1}}}
 	c.StartAll(cluster.Sequencer, sequencer.Run)
@@ -59,7 +62,7 @@ func TestNetwork(t *testing.T) {
 			file.Genesis = maps.Clone(file.Genesis)
 			file.Genesis[test.address] = test.account
 			audit, err := verify.Network(t.Context(), &file, c.Dial(certs.Operator))
-			if err != nil || audit.Hosts != 6 || audit.Replayed < 600 {
+			if err != nil || audit.Hosts != 6 || audit.Replayed < 600 || audit.Inputs == 0 {
 				t.Fatal(audit, err)
 			}
 			if err := audit.Err(); (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
@@ -70,4 +73,25 @@ func TestNetwork(t *testing.T) {
 			}
 		})
 	}
+
+	t.Run("a wrong input in the log", func(t *testing.T) {
+		// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement's inputs.
+		honest := c.Dial(certs.Operator).WithRole(cluster.Sequencer)[0].Peer
+		liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
+		protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+			reply, err := protocol.Tail.Call(ctx, honest, request)
+			for i := 0; err == nil && i < len(reply.Batches); i++ {
+				for _, s := range reply.Batches[i].Settled {
+					if len(s.Inputs) > 0 {
+						s.Inputs[len(s.Inputs)-1] ^= 1
+					}
+				}
+			}
+			return reply, err
+		})
+		audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator))
+		if err != nil || audit.Mismatches.Count == 0 || !strings.Contains(audit.Err().Error(), "the log notes the inputs") {
+			t.Error(audit, err)
+		}
+	})
 }
