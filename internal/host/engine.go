@@ -337,6 +337,7 @@ func (e *engine) announce() {
 // its entry must finish. Otherwise until fails, with the lock released.
 func (e *engine) until(ctx context.Context, check func() (missing entry.Position)) error {
 	var deadline <-chan time.Time
+	var doubt *time.Timer
 	for {
 		e.mu.Lock()
 		missing := check()
@@ -356,6 +357,10 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 			progress = e.advanced
 			if missing <= e.graph.Mark() {
 				e.storeNow.raise()
+				if doubt == nil { // the settlements that the store lacks are usually about to come
+					doubt = time.AfterFunc(doubtAfter, func() { e.change(func() { e.graph.UrgeThrough(missing) }) })
+					defer doubt.Stop()
+				}
 			}
 			if e.follower.busy.Load() {
 				e.expect(missing)

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -10,6 +11,11 @@ import (
 
 // backlogBytes is how much may wait for a client before writers wait too.
 const backlogBytes = 1 << 20
+
+// mostOwedBytes is how much may wait for a client before it loses its connection. Replies to sends do not wait for room.
+const mostOwedBytes = 256 << 20
+
+var errOwedTooMuch = errors.New("the client does not take its replies")
 
 // pace is the least time between two writes to a client.
 const pace = time.Millisecond
@@ -22,7 +28,7 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &coalescer{Conn: conn}
+	c := &coalescer{Conn: conn, most: mostOwedBytes}
 	c.changed.L = &c.mu
 	go c.drain()
 	return c, buffers, nil
@@ -32,6 +38,7 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // call, or just after it, leaves in the next, so that the cost of a reply falls as load rises.
 type coalescer struct {
 	net.Conn
+	most    int
 	mu      sync.Mutex
 	changed sync.Cond
 	waiting []byte
@@ -57,6 +64,9 @@ func (c *coalescer) Write(b []byte) (int, error) {
 	defer c.mu.Unlock()
 	if c.closed {
 		return 0, net.ErrClosed
+	}
+	if len(c.waiting) > c.most {
+		return 0, errOwedTooMuch
 	}
 	c.waiting = append(c.waiting, b...)
 	c.changed.Broadcast()

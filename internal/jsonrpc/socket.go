@@ -89,7 +89,7 @@ func (k *socket) write(message []byte) {
 	k.push(message)
 }
 
-// push does not wait. A client that is behind is not read from, so it can be owed only so much.
+// push does not wait. A client that is behind is not read from, and one that is owed too much all the same is hung up on.
 func (k *socket) push(message []byte) {
 	if len(message) == 0 {
 		return

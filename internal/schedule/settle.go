@@ -37,8 +37,10 @@ func (g *Graph) Hold(e *entry.Entry, data any) *Task {
 	}
 	if e.Exact() || e.IsStep() {
 		g.Start(t)
-	} else {
-		g.unsettled = append(g.unsettled, t)
+		return t
+	}
+	if g.unsettled = append(g.unsettled, t); t.Waiters() > 0 { // a recomputed entry got here first
+		g.Urge(t)
 	}
 	return t
 }
@@ -103,6 +105,16 @@ func (g *Graph) Urge(t *Task) {
 		g.Start(t)
 	default:
 		t.stage, g.urged = urged, append(g.urged, t)
+	}
+}
+
+// UrgeThrough urges every task up to a position, for somebody who waits until all of them are stored.
+func (g *Graph) UrgeThrough(p entry.Position) {
+	for _, t := range g.own[g.executed:] {
+		if t.Entry.Position > p {
+			return
+		}
+		g.Urge(t)
 	}
 }
 

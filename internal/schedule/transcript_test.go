@@ -3,6 +3,7 @@ package schedule
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,7 +16,11 @@ import (
 
 // TestTranscripts plays testdata on a host of group a; -rewrite regenerates the answers. The commands:
 //
-//	add|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [anchor=P]
+//	add|hold|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [anchor=P] [lead=b]
+//	settle at=P [inputs=(CLAIM,…)] [void]     recompute takes these too, for an entry that is settled
+//	urge|start at=P
+//	urge-through at=P
+//	unsettled
 //	finish at=P [void]     adds 1 to each key written, unless void
 //	learn at=P values=(CLAIM,…) [void]
 //	newest key=K
@@ -29,6 +34,9 @@ func TestTranscripts(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var out strings.Builder
 			play(t, g, d, &out)
+			for _, task := range g.Urged() {
+				fmt.Fprintf(&out, "asks group %c for the inputs of %d\n", 'a'+task.Entry.Groups[0], task.Entry.Position)
+			}
 			for _, need := range g.Needs() {
 				fmt.Fprintf(&out, "needs %d from group %c\n", need.Position, 'a'+need.Group)
 			}
@@ -69,6 +77,16 @@ func describe(t *Task) string {
 	return s
 }
 
+// settlement has no inputs unless the command gives some.
+func settlement(d *datadriven.TestData, e *entry.Entry, verdict entry.Verdict) *entry.Settlement {
+	note, inputs := &entry.Settlement{Position: e.Position, Verdict: verdict}, make([]common.Hash, len(e.Claims))
+	for _, given := range claims(d, "inputs") {
+		inputs[slices.IndexFunc(e.Claims, func(c entry.Claim) bool { return c.Key == given.Key })] = given.Value
+		note.Inputs = e.PackInputs(inputs)
+	}
+	return note
+}
+
 func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) {
 	var at, anchor uint64
 	d.MaybeScanArgs(t, "anchor", &anchor)
@@ -78,6 +96,9 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 	for _, c := range claims(d, "previous") {
 		e.Previous, e.PreviousGroup = entry.Position(c.Address[1]), c.Group
 	}
+	lead := "a"
+	d.MaybeScanArgs(t, "lead", &lead)
+	e.Groups = []entry.Group{entry.Group(lead[0] - 'a')}
 	o := &entry.Outcome{Position: e.Position, Verdict: entry.Committed}
 	if d.HasArg("void") {
 		o.Verdict = entry.Void
@@ -85,8 +106,26 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 	switch d.Cmd {
 	case "add":
 		g.Add(e, nil)
+	case "hold":
+		g.Hold(e, nil)
+	case "settle":
+		if !g.Settle(settlement(d, g.Task(e.Position).Entry, o.Verdict)) {
+			fmt.Fprintln(out, "it is of no use")
+		}
+	case "urge":
+		g.Urge(g.Task(e.Position))
+	case "urge-through":
+		g.UrgeThrough(e.Position)
+	case "start":
+		g.Start(g.Task(e.Position))
+	case "unsettled":
+		fmt.Fprintln(out, g.Unsettled(3))
 	case "recompute":
-		g.Recompute(e, nil, nil)
+		var note *entry.Settlement
+		if d.HasArg("inputs") {
+			note = settlement(d, e, o.Verdict)
+		}
+		g.Recompute(e, note, nil)
 	case "learn":
 		for _, c := range claims(d, "values") {
 			o.Changes = append(o.Changes, entry.Change{Key: c.Key, After: c.Value})

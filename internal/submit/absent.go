@@ -47,12 +47,6 @@ func (a *absences) take(back <-chan struct{}) []*sender {
 	return a.waiting[back].senders
 }
 
-func (a *absences) full(back <-chan struct{}) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.waiting[back] != nil && len(a.waiting[back].senders) >= maxGroupJobs
-}
-
 func (a *absences) counts() (counts []protocol.GroupCount) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -62,14 +56,26 @@ func (a *absences) counts() (counts []protocol.GroupCount) {
 	return counts
 }
 
+// halfFull reports whether the rest of the gateway's room is kept for transactions that wait for no group.
+func (p *Pipeline) halfFull() bool {
+	return p.jobs.Load() > maxGroupJobs || p.jobBytes.Load() > maxJobBytes/2
+}
+
+func tooManyWaitFor(g entry.Group) string {
+	return fmt.Sprintf("group %d is down and too many transactions wait for it", g)
+}
+
 // waitFor holds the sender's job back until a group has returned.
 func (s *sender) waitFor(j *job, g entry.Group) {
 	back := s.hosts.Down(g)
 	switch {
 	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
-	case s.absences.full(back) && !j.saved.Load():
-		s.refuse(j, &Refusal{Message: fmt.Sprintf("group %d is down and too many transactions wait for it: try again later", g), Retry: true})
+	case s.halfFull() && !j.saved.Load():
+		s.refuse(j, &Refusal{Message: tooManyWaitFor(g) + ": try again later", Retry: true})
 	default:
+		s.mu.Lock()
+		s.absent = &g
+		s.mu.Unlock()
 		s.late, s.queued, s.runLength = true, true, 2
 		s.absences.add(g, back, s)
 		s.hold = func(first *job) bool {

@@ -34,7 +34,8 @@ type sender struct {
 	mu     *sync.Mutex // its shard's
 	jobs   []*job      // by nonce
 	after  map[entry.Key]entry.Position
-	active bool // it has a turn, or has asked for one
+	absent *entry.Group // the one that its jobs wait for, if any
+	active bool         // it has a turn, or has asked for one
 
 	// Only its turns use these, and whoever holds the lock while it is not active.
 	turn      *turn
@@ -124,7 +125,7 @@ func (s *sender) nextRun() []*job {
 	if first < 0 || s.hold != nil && s.hold(s.jobs[first]) {
 		return nil
 	}
-	s.hold = nil
+	s.hold, s.absent = nil, nil
 	until := s.restUntil
 	if s.knowNext && s.jobs[first].tx.Nonce > s.next && s.probeAt.After(until) {
 		until = s.probeAt

@@ -141,6 +141,8 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt, guest bool, orphan *entry.Entry) (
 		return nil, p.turnAway(doubt, "the gateway is full")
 	case s != nil && len(s.jobs) >= maxSenderJobs && tx.Nonce > s.jobs[0].tx.Nonce:
 		return nil, p.turnAway(doubt, fmt.Sprintf("too many transactions of %s are waiting", tx.From))
+	case s != nil && s.absent != nil && p.halfFull() && tx.Nonce > s.jobs[0].tx.Nonce:
+		return nil, p.turnAway(doubt, tooManyWaitFor(*s.absent))
 	case s == nil:
 		s = &sender{Pipeline: p, address: tx.From, mu: &shard.Mutex, runLength: 16}
 		shard.senders[tx.From] = s

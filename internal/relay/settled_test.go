@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+)
+
+func TestFollowersGetTheSettlementsThatTheyLack(t *testing.T) {
+	m := newRecent()
+	m.restart(protocol.Head{}, nil)
+	at := func(p entry.Position, g entry.Group, previous entry.Position) *entry.Entry {
+		return &entry.Entry{Place: entry.Place{Position: p, Groups: []entry.Group{g}}, Previous: previous}
+	}
+	note := func(p entry.Position) entry.Settlement {
+		return entry.Settlement{Position: p, Verdict: entry.Committed, Inputs: []byte{byte(p)}}
+	}
+	// expect takes nil to mean that the poll waits.
+	expect := func(what string, request protocol.FollowRequest, waited time.Duration, want []byte) {
+		t.Helper()
+		now := m.grewAt
+		p := &poll{FollowRequest: &request, since: now.Add(-waited)}
+		if answered := m.decide(p, now); answered != (want != nil) || p.failure != nil {
+			t.Fatalf("%s: answered: %v, %v", what, answered, p.failure)
+		} else if !answered {
+			return
+		}
+		var got []byte
+		for _, s := range p.answer.Settled {
+			got = append(got, s.Inputs...)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%s: got the settlements of %v, want %v", what, got, want)
+		}
+	}
+
+	m.append(&entry.Batch{Seq: 1, Last: 4, Entries: []*entry.Entry{at(1, 0, 0), at(2, 0, 1), at(3, 1, 2), at(4, 0, 3)}})
+	holder := protocol.FollowRequest{After: 4, Unsettled: []entry.Position{2, 4}}
+	expect("nothing is settled", holder, settledWait, nil)
+	if len(m.polls.woken) != 1 {
+		t.Error("a batch without an entry of its group would not wake the poll")
+	}
+
+	m.append(&entry.Batch{Seq: 2, Last: 4, Settled: []entry.Settlement{note(1), note(2), note(3)}})
+	expect("an entry may yet come", holder, 0, nil)
+	expect("none has come", holder, settledWait, []byte{2})
+	expect("with the entries, unless exact or foreign", protocol.FollowRequest{}, 0, []byte{2})
+
+	m.append(&entry.Batch{Seq: 3, Last: 5, Entries: []*entry.Entry{at(5, 0, 4)}, Settled: []entry.Settlement{note(4)}})
+	expect("with another entry", holder, 0, []byte{2, 4})
+
+	for seq := range uint64(windowBatches) {
+		m.append(&entry.Batch{Seq: 4 + seq, Last: 5})
+	}
+	if m.wrote(m.unwritten()); len(m.settled) > 0 {
+		t.Errorf("%d settlements outlast their batches in memory", len(m.settled))
+	}
+}
