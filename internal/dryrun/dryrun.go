@@ -110,13 +110,31 @@ func (r *Runner) Recent(after map[entry.Key]entry.Position) *View {
 // leaves out the hot keys: others will have changed them again in any case.
 func (v *View) Since(p entry.Position) *View {
 	if v.at != 0 && p > v.at {
-		v.at, v.mixed = p, true
+		v.at = p
 	}
 	return v
 }
 
-// Mixed reports whether the view's hot keys are of an earlier position than the rest.
-func (v *View) Mixed() bool { return v.mixed && len(v.hot) > 0 }
+// Torn reports whether a run read different contracts as of different positions.
+func (v *View) Torn(r *evm.Result) bool {
+	var first *evm.Access
+	for i := range r.Accesses {
+		switch a := &r.Accesses[i]; {
+		case v.known[a.Key].AsOf == entry.Forever || v.known[a.Key].AsOf == 0:
+		case first == nil:
+			first = a
+		case a.Key.Address != first.Key.Address && v.known[a.Key].AsOf != v.known[first.Key].AsOf:
+			return true
+		}
+	}
+	return false
+}
+
+// Strict makes a view that has not been used yet read everything at its own position, even if groups must catch up for that.
+func (v *View) Strict() *View {
+	v.strict = true
+	return v.Whole()
+}
 
 // Whole makes a view that has not been used yet read its hot keys at its own position too.
 func (v *View) Whole() *View {

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/certs"
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
 	"weft.dev/weft/internal/protocol"
@@ -85,8 +86,9 @@ func TestAViewReadsOnePositionUnlessItSaysOtherwise(t *testing.T) {
 	r := newRig(t)
 	expect := func(what string, v *View, hotAt, coldAt entry.Position) {
 		t.Helper()
-		if h, c := r.read(v, hot), r.read(v, cold); h != hotAt || c != coldAt || v.Mixed() != (h != c) {
-			t.Errorf("%s: the hot key at %d, the cold one at %d, mixed: %v", what, h, c, v.Mixed())
+		both := &evm.Result{Accesses: []evm.Access{{Key: hot}, {Key: cold}}}
+		if h, c := r.read(v, hot), r.read(v, cold); h != hotAt || c != coldAt || v.Torn(both) != (h != c) {
+			t.Errorf("%s: the hot key at %d, the cold one at %d, torn: %v", what, h, c, v.Torn(both))
 		}
 	}
 	expect("plain", r.Recent(nil), 10, 10)

@@ -25,7 +25,7 @@ type View struct {
 	exact  bool
 	at     entry.Position // if it is not exact, 0 stands for the newest of each key
 	after  map[entry.Key]entry.Position
-	mixed  bool
+	strict bool
 	sender uint32 // tells senders apart, near enough
 	hot    map[entry.Key]hotWitness
 	known  map[entry.Key]entry.Witness
@@ -210,6 +210,9 @@ func (v *View) fetch(ctx context.Context) ([]Answer, error) {
 	wants := make([]protocol.Want, len(v.guesses))
 	for i, g := range v.guesses {
 		wants[i] = protocol.Want{Key: g.key, After: v.after[g.key], Near: v.at}
+		if v.strict {
+			wants[i].After = max(wants[i].After, v.at)
+		}
 	}
 	return v.runner.source.Witness(ctx, wants)
 }

@@ -26,7 +26,7 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
 		doubt.Stop()
 		if err != nil && len(place.Groups) > 1 && !s.widened.Swap(true) {
-			s.askOthers(true)
+			s.askOthers(true, nil)
 		} else {
 			s.end(outcome, err)
 		}
@@ -62,8 +62,9 @@ func (s *search) end(outcome *entry.Outcome, err error) {
 	}
 }
 
-func (s *search) askOthers(final bool) {
-	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
+func (s *search) askOthers(final bool, silent []entry.Group) {
+	request := &protocol.AwaitRequest{Position: s.place.Position, Silent: silent}
+	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, request, Patience, func(outcome *entry.Outcome, err error) {
 		if err == nil || final {
 			s.end(outcome, err)
 		}
@@ -79,9 +80,9 @@ func (s *search) doubt() {
 		return
 	case alive(groups[0]):
 	case len(groups) > 1 && !s.widened.Swap(true):
-		s.askOthers(false)
+		s.askOthers(false, groups[:1])
 	case !slices.ContainsFunc(groups[1:min(len(groups), 1+maxGroupsAsked)], alive):
-		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true}
+		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Silent: groups[:min(len(groups), 1+maxGroupsAsked)]}
 		Go(s.ctx, n.bystanders(s.place), protocol.Await, request, 10*silence, func(outcome *entry.Outcome, err error) {
 			if err == nil {
 				s.end(outcome, nil)

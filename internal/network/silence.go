@@ -15,7 +15,7 @@ const silence = 50 * time.Millisecond
 // lately or does not answer a ping. It may take a moment. Being wrong costs only work.
 func Silent(members []*Member) bool {
 	failing := func(m *Member) bool { return m.Suspect() && m.failing.Load() }
-	heard := func(m *Member) bool { return !failing(m) && m.Peer.HeardWithin(silence/2) }
+	heard := func(m *Member) bool { return !failing(m) && m.Peer.AnsweredWithin(silence/2) }
 	if slices.ContainsFunc(members, heard) {
 		return false
 	}
@@ -35,14 +35,21 @@ func Silent(members []*Member) bool {
 	defer time.AfterFunc(silence/4, func() { ping(members[first:]) }).Stop()
 	timeout := time.NewTimer(silence)
 	defer timeout.Stop()
-	for range members {
+	connecting := func(m *Member) bool { return m.Peer.DialedWithin(silence + silence/4) }
+	for open, extended := len(members), false; open > 0; {
 		select {
 		case ok := <-alive:
-			if ok {
+			if open--; ok {
 				return false
 			}
 		case <-timeout.C:
-			return !slices.ContainsFunc(members, heard)
+			if slices.ContainsFunc(members, heard) {
+				return false
+			} else if extended || !slices.ContainsFunc(members, connecting) {
+				return true
+			}
+			extended = true
+			timeout.Reset(silence * 2 / 3)
 		}
 	}
 	return true
@@ -80,6 +87,17 @@ func (n *Network) KnownSilent(g entry.Group) bool {
 	defer n.verdicts.mu.Unlock()
 	v := n.verdicts.current(g)
 	return v != nil && v.silent
+}
+
+// AssumeSilent takes another node's word that a group is silent, and saves the time of finding out.
+func (n *Network) AssumeSilent(g entry.Group) {
+	n.verdicts.mu.Lock()
+	defer n.verdicts.mu.Unlock()
+	if v := n.verdicts.current(g); v == nil || !v.silent {
+		v = &verdict{ready: make(chan struct{}), silent: true, until: time.Now().Add(silentFor)}
+		close(v.ready)
+		n.verdicts.groups[g] = v
+	}
 }
 
 // GroupSilent is Silent for a group's hosts.

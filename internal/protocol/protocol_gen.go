@@ -603,13 +603,17 @@ func (z *Admission) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Part))
 	o = msgp.AppendBool(o, z.Recompute)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
+	for za0001 := range z.Silent {
+		o = msgp.AppendUint16(o, uint16(z.Silent[za0001]))
+	}
 	return
 }
 
@@ -621,8 +625,8 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -648,13 +652,39 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recompute")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Silent")
+		return
+	}
+	if zb0004 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Silent) >= int(zb0004) {
+		z.Silent = (z.Silent)[:zb0004]
+	} else {
+		z.Silent = make([]entry.Group, zb0004)
+	}
+	for za0001 := range z.Silent {
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent", za0001)
+				return
+			}
+			z.Silent[za0001] = entry.Group(zb0005)
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z AwaitRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize
+func (z *AwaitRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Silent) * (msgp.Uint16Size))
 	return
 }
 

@@ -108,11 +108,11 @@ func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
 	view := recent()
 	err := view.Predict(s.ctx, predictions, runBudget)
 	// A revert may come of reading one pool at two positions. Asking again is cheaper than a void.
-	if err == nil && view.Mixed() && slices.ContainsFunc(predictions, func(p *dryrun.Prediction) bool { return p.Claims != nil && p.Result.Err != nil }) {
+	if err == nil && slices.ContainsFunc(predictions, func(p *dryrun.Prediction) bool { return p.Claims != nil && p.Result.Err != nil && view.Torn(p.Result) }) {
 		for i, p := range predictions {
 			predictions[i] = &dryrun.Prediction{Message: p.Message, Envs: p.Envs, Also: p.Also}
 		}
-		err = recent().Whole().Predict(s.ctx, predictions, runBudget)
+		err = recent().Strict().Predict(s.ctx, predictions, runBudget)
 	}
 	return predictions, err
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	promptTurns = 768
+	promptTurns = 1536
 	// Each resizeEvery the backlog's turns shrink if a tenth of the prompt ones took longer than slowTurn, and otherwise grow.
 	leastLateTurns = 16
 	mostLateTurns  = 512
@@ -37,7 +37,7 @@ type turnQueue struct {
 type turn struct {
 	turns *turns
 	queue *turnQueue // nil once it has ended
-	due   time.Time
+	due   time.Time  // the earliest goes first
 	work  func(*turn)
 }
 

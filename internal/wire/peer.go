@@ -34,7 +34,7 @@ type Peer struct {
 	addr string
 	tls  *tls.Config
 
-	heardAt atomic.Int64 // on the clock of uptime; ahead of it while a connection is being made
+	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
 
 	mu       sync.Mutex
 	link     *link
@@ -78,8 +78,20 @@ var started = time.Now().Add(-time.Hour)
 
 func uptime() time.Duration { return time.Since(started) }
 
+// AnsweredWithin reports whether the peer has answered anything lately.
+func (p *Peer) AnsweredWithin(d time.Duration) bool {
+	return uptime()-time.Duration(p.heardAt.Load()) < d
+}
+
+// DialedWithin reports whether the connection is that new.
+func (p *Peer) DialedWithin(d time.Duration) bool {
+	return uptime()-time.Duration(p.dialedAt.Load()) < d
+}
+
 // HeardWithin reports whether the peer has answered anything lately, or has hardly had the chance.
-func (p *Peer) HeardWithin(d time.Duration) bool { return uptime()-time.Duration(p.heardAt.Load()) < d }
+func (p *Peer) HeardWithin(d time.Duration) bool {
+	return p.AnsweredWithin(d) || p.heardAt.Load() == 0 && p.DialedWithin(d+connectGrace)
+}
 
 // Ping calls done when the peer has answered a call that costs it nothing.
 func (p *Peer) Ping(done func(error)) {
@@ -101,7 +113,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	if p.link == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		p.link = &link{out: newOutbox(), open: map[uint64]func([]byte, error){}, cancel: cancel}
-		p.heardAt.Store(int64(uptime() + connectGrace))
+		p.dialedAt.Store(int64(uptime()))
 		go p.run(ctx, p.link)
 	}
 	calls[method].Add(1)
@@ -131,6 +143,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 func (p *Peer) run(ctx context.Context, l *link) {
 	err := p.converse(ctx, l)
 	p.heardAt.Store(0)
+	p.dialedAt.Store(0)
 	l.cancel()
 	p.mu.Lock()
 	if p.link == l {
