@@ -17,6 +17,9 @@ const (
 	// Past this many in flight, a transaction whose sender is still waiting for another is never sent.
 	maxInFlight = 1 << 21
 
+	// When so many are refused again and again that their resends would be a flood, they slow down to about this.
+	refusedPerSecond = 10_000
+
 	firstBackoff, longestBackoff = 10 * time.Millisecond, time.Second
 	maxReleased                  = 64 // of one sender's transactions that waited for a gap to close
 	maxReasons                   = 20
@@ -138,7 +141,7 @@ func (c *courier) try(f *flight) {
 }
 
 var (
-	numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|nonce:? \d+|\d{4,}`)
+	numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|nonce:? \d+| \d{4,}`)
 	blame   = regexp.MustCompile(`group (\d+) .*try again`)
 )
 
@@ -169,7 +172,11 @@ func (c *courier) retry(f *flight, err error) {
 		before.behind = f
 		return
 	}
-	f.backoff = min(max(2*f.backoff, firstBackoff), longestBackoff)
+	longest := longestBackoff
+	if code != codeUnknown && code != codeNonceGap {
+		longest = max(longest, time.Duration(len(c.flying)-c.attacks)*time.Second/refusedPerSecond)
+	}
+	f.backoff = min(max(2*f.backoff, firstBackoff), longest)
 	time.AfterFunc(f.backoff/2+rand.N(f.backoff/2), func() { c.try(f) })
 }
 
