@@ -31,7 +31,7 @@ func (l Limits) WithDefaults() Limits {
 	l.BatchCalls = cmp.Or(l.BatchCalls, 1000)
 	l.Connections = cmp.Or(l.Connections, 20_000)
 	l.Subscriptions = cmp.Or(l.Subscriptions, 4096)
-	l.Sends = cmp.Or(l.Sends, 150_000) // a group's pause holds many
+	l.Sends = cmp.Or(l.Sends, 400_000) // more than a gateway keeps for groups that are down, so that others get in
 	l.Reads = cmp.Or(l.Reads, 8192)
 	l.HeldBytes = cmp.Or(l.HeldBytes, 512<<20)
 	l.CallGas = cmp.Or(l.CallGas, 50_000_000)

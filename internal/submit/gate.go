@@ -22,8 +22,8 @@ type limits struct {
 // the hosts and back, a few trips to the sequencer, or a busy pool would idle.
 // Whatever they allow beyond that is a queue, and delays all who share the key.
 func limitsFor(roundTrip time.Duration, gateways int) limits {
-	way := 5*min(roundTrip, 15*time.Millisecond) + 25*time.Millisecond
-	return limits{work: way / time.Duration(max(gateways, 1)), age: way}
+	way := 2*min(roundTrip, 20*time.Millisecond) + 10*time.Millisecond
+	return limits{work: way / time.Duration(max(gateways, 1)), age: 2*way + 10*time.Millisecond}
 }
 
 func (l limits) times(n, d time.Duration) limits { return limits{l.work * n / d, l.age * n / d} }

@@ -30,7 +30,7 @@ const (
 	maxJobs       = 300_000
 	maxJobBytes   = 512 << 20
 	maxSenderJobs = 8192
-	maxGroupJobs  = 150_000
+	maxGroupJobs  = 120_000
 	maxGateJobs   = 100_000
 )
 
@@ -144,6 +144,8 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt, guest bool, orphan *entry.Entry) (
 		return nil, p.turnAway(doubt, fmt.Sprintf("too many transactions of %s are waiting", tx.From))
 	case s != nil && s.absent != nil && p.halfFull() && tx.Nonce > s.jobs[0].tx.Nonce:
 		return nil, p.turnAway(doubt, tooManyWaitFor(*s.absent))
+	case s != nil && len(s.jobs) > 0 && p.halfFull() && tx.Nonce > s.jobs[0].tx.Nonce && time.Since(s.jobs[0].timeline.Arrived) > time.Second:
+		return nil, p.turnAway(doubt, fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", tx.From))
 	case s == nil:
 		s = &sender{Pipeline: p, address: tx.From, mu: &shard.Mutex, runLength: 16}
 		shard.senders[tx.From] = s
