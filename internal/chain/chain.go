@@ -52,6 +52,14 @@ func (c *Chain) Head(ctx context.Context) (Head, error) {
 	return Head{*head}, nil
 }
 
+// HeadFor covers a position if that is saved. For a recent one it takes no round trip.
+func (c *Chain) HeadFor(ctx context.Context, p entry.Position) (Head, error) {
+	if head, ok := c.network.HeadAround(p); ok {
+		return Head{head}, nil
+	}
+	return c.Head(ctx)
+}
+
 // Number is the latest block's. The open block counts once it has an entry, so
 // that the number is never below a receipt's.
 func (h Head) Number() uint64 {
@@ -86,6 +94,9 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 		return Point{}, head.Has(p)
 	case p > head.Sealed:
 		return Point{p, head.Block, head.Time}, nil
+	}
+	if around, ok := c.network.HeadAround(p); ok {
+		return Point{p, around.Block, around.Time}, nil
 	}
 	block, err := c.describe(ctx, &protocol.BlockRequest{Seq: head.Seq, At: p, Open: true})
 	if err != nil {

@@ -84,3 +84,23 @@ func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 		t.Error("a network's files were overwritten")
 	}
 }
+
+func TestFirstHostsAreSpreadEvenly(t *testing.T) {
+	var machines []Machine
+	for i := range 9 {
+		machines = append(machines, Machine{Address: fmt.Sprint("m", i), Weights: map[cluster.Role]float64{cluster.Host: 1}})
+	}
+	machines = append(machines, Machine{Address: "rest", Weights: map[cluster.Role]float64{cluster.Sequencer: 1, cluster.Gateway: 1}})
+	nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 36, Replicas: 3}, Ports{Base: 7100, RPC: 8545})
+	if err != nil {
+		t.Fatal(err)
+	}
+	firsts := map[string]int{}
+	for _, n := range nodes {
+		if n.Role == cluster.Host && strings.HasSuffix(n.Name, "-0") {
+			if firsts[n.Machine()]++; firsts[n.Machine()] > 4 {
+				t.Fatalf("%s has more than its share of first hosts", n.Machine())
+			}
+		}
+	}
+}

@@ -21,6 +21,7 @@ type site struct {
 	Machine
 	nodes    map[cluster.Role]int
 	total    int
+	firsts   int // nodes that are the first of their team
 	nextPort int
 }
 
@@ -53,7 +54,9 @@ func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node
 		if n.Role == cluster.Gateway {
 			n.RPC = s.address(ports.RPC + s.nodes[n.Role])
 		}
-		teams[t] = append(teams[t], s)
+		if teams[t] = append(teams[t], s); len(teams[t]) == 1 {
+			s.firsts++
+		}
 		s.nodes[n.Role]++
 		s.total++
 		s.nextPort += 2
@@ -77,7 +80,12 @@ func choose(sites []*site, role cluster.Role, team []*site) *site {
 			}
 		}
 		load := float64(s.nodes[role]+1) / s.Weights[role]
-		cost := []float64{load, inZone, float64(s.total)}
+		// A group's first host does most of its work, so those must not all land on every third machine.
+		firsts := float64(s.firsts)
+		if len(team) > 0 {
+			firsts = -firsts
+		}
+		cost := []float64{load, inZone, float64(s.total), firsts}
 		if replica {
 			cost[0], cost[1] = inZone, load
 		}

@@ -104,12 +104,16 @@ func (b *backend) number(ctx context.Context, r blockRef) (chain.Head, uint64, e
 }
 
 // point returns the head, and the state that r names.
-func (b *backend) point(ctx context.Context, r blockRef) (chain.Head, chain.Point, error) {
-	head, err := b.chain.Head(ctx)
+func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at chain.Point, err error) {
+	if r.kind == byPosition {
+		head, err = b.chain.HeadFor(ctx, entry.Position(r.value))
+	} else {
+		head, err = b.chain.Head(ctx)
+	}
 	if err != nil {
 		return head, chain.Point{}, err
 	}
-	at := head.Point()
+	at = head.Point()
 	switch r.kind {
 	case pending:
 		at.Block = head.Block

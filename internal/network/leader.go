@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/wire"
 )
@@ -98,6 +99,38 @@ type heads struct {
 	mu      sync.Mutex
 	waiting []func(*protocol.Head, error)
 	asking  bool
+	known   []protocol.Head // the last heard of in each recent block
+}
+
+const knownBlocks = 16
+
+func (h *heads) remember(head protocol.Head) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n := len(h.known); n > 0 {
+		switch last := &h.known[n-1]; {
+		case head.Seq <= last.Seq:
+			return
+		case head.Block == last.Block:
+			h.known = h.known[:n-1]
+		case head.Block == last.Block+1:
+			last.Seq, last.Position = head.Seq, head.Sealed
+		}
+	}
+	h.known = append(h.known[max(len(h.known)-knownBlocks, 0):], head)
+}
+
+// HeadAround returns, without asking anyone, a head whose open block holds a recent
+// position, if this node has heard of one. Its Seq may be that of a later batch.
+func (n *Network) HeadAround(p entry.Position) (protocol.Head, bool) {
+	n.heads.mu.Lock()
+	defer n.heads.mu.Unlock()
+	for _, head := range slices.Backward(n.heads.known) {
+		if head.Sealed < p && p <= head.Position {
+			return head, true
+		}
+	}
+	return protocol.Head{}, false
 }
 
 // Latest returns the end of the log: it covers everything saved before the call.
@@ -128,6 +161,9 @@ func (n *Network) askHeads() {
 		head, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{})
 		if err == nil && n.lacksPlacements(head) {
 			_, err = n.Moves(ctx)
+		}
+		if err == nil {
+			n.heads.remember(*head)
 		}
 		cancel()
 		for _, done := range waiting {

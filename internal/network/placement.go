@@ -39,8 +39,10 @@ func (n *Network) Moves(ctx context.Context) ([]protocol.MoveState, error) {
 	return reply.Moves, nil
 }
 
-// NoteHead has the placement brought up to date, in the background, if a head shows that it is not.
+// NoteHead remembers a head that the leader has told, and has the placement
+// brought up to date, in the background, if the head shows that it is not.
 func (n *Network) NoteHead(head *protocol.Head) {
+	n.heads.remember(*head)
 	if n.lacksPlacements(head) {
 		n.latest(func(*protocol.Head, error) {})
 	}

@@ -7,7 +7,7 @@ import "weft.dev/weft/internal/wire"
 // Sequencers call these on each other.
 var (
 	// Raft delivers one message. If it offers a snapshot, the reply comes when that has been fetched.
-	Raft = wire.Define[RaftRequest, None](10, "Raft", sequencer)
+	Raft = wire.Define[RaftRequest, None](10, "Raft", sequencer).Trunk()
 	// RaftSnapshot returns a piece of a snapshot's file; an empty one at its end.
 	RaftSnapshot = wire.Define[RaftSnapshotRequest, RaftSnapshotReply](11, "RaftSnapshot", sequencer)
 )

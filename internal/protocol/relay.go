@@ -16,7 +16,7 @@ var (
 	// Follow returns a group's next entries.
 	Follow = wire.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
 	// Tail returns the next batches, waiting up to a second for the first.
-	Tail = wire.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, operator)
+	Tail = wire.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, operator).Trunk()
 	// Entries returns the entries at the given positions, in that order.
 	Entries = wire.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.

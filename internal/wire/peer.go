@@ -118,6 +118,9 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	}
 	calls[method].Add(1)
 	l := p.link
+	if trunks[method] {
+		l.out.trunk.Store(true)
+	}
 	if p.Log != nil && p.Log.Load() != l.log {
 		log := p.Log.Load()
 		if err := l.out.put(noReply, logMethod, text(binary.BigEndian.AppendUint64(nil, log))); err != nil {

@@ -49,6 +49,7 @@ type outbox struct {
 	mu     sync.Mutex
 	frames []byte
 	wake   chan struct{}
+	trunk  atomic.Bool
 }
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
@@ -100,7 +101,9 @@ func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
 		if cap(frames) > keepBufferBytes {
 			frames = nil
 		}
-		time.Sleep(pace)
+		if !o.trunk.Load() {
+			time.Sleep(pace)
+		}
 	}
 }
 

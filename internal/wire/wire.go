@@ -73,6 +73,7 @@ type Method[Request, Reply any] struct {
 
 var (
 	methodNames = [256]string{pingMethod: "Ping"}
+	trunks      [256]bool
 	calls       [256]atomic.Uint64
 )
 
@@ -117,6 +118,12 @@ func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, n
 	methodNames[id] = name
 	Bodies = append(Bodies, func() Body { return Q(new(Request)) }, func() Body { return R(new(Reply)) })
 	return &Method[Request, Reply]{id, name, callers}
+}
+
+// Trunk declares that the method's callers gather their work into few calls, so the connections that carry it need no pace.
+func (m *Method[Request, Reply]) Trunk() *Method[Request, Reply] {
+	trunks[m.id] = true
+	return m
 }
 
 // Go starts a call, having encoded the request by the time it returns. It calls
