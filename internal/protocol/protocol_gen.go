@@ -2410,6 +2410,64 @@ func (z *FollowRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Forecast) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Claims.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Cost)
+	o = msgp.AppendBool(o, z.Failed)
+	o = msgp.AppendBool(o, z.Unfunded)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Forecast) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Claims.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	z.Cost, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cost")
+		return
+	}
+	z.Failed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Failed")
+		return
+	}
+	z.Unfunded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unfunded")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Forecast) Msgsize() (s int) {
+	s = 1 + z.Claims.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z GroupCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -3590,6 +3648,48 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Membership) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Moment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Moment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Moment) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -5017,6 +5117,232 @@ func (z *Placing) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PredictReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forecasts)))
+	for za0001 := range z.Forecasts {
+		o, err = z.Forecasts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forecasts", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Blocked)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PredictReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Forecasts")
+		return
+	}
+	if zb0002 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Forecasts) >= int(zb0002) {
+		z.Forecasts = (z.Forecasts)[:zb0002]
+	} else {
+		z.Forecasts = make([]Forecast, zb0002)
+	}
+	for za0001 := range z.Forecasts {
+		bts, err = z.Forecasts[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forecasts", za0001)
+			return
+		}
+	}
+	z.Blocked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Blocked")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PredictReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Forecasts {
+		s += z.Forecasts[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PredictRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Questions)))
+	for za0001 := range z.Questions {
+		o, err = z.Questions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Questions", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
+	for za0002 := range z.After {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.After[za0002].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0002, "Key")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z.After[za0002].After))
+		o = msgp.AppendUint64(o, uint64(z.After[za0002].Near))
+	}
+	o = msgp.AppendUint64(o, uint64(z.Since))
+	o = msgp.AppendUint64(o, uint64(z.Finished))
+	o = msgp.AppendDuration(o, z.Budget)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PredictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Questions")
+		return
+	}
+	if zb0002 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Questions) >= int(zb0002) {
+		z.Questions = (z.Questions)[:zb0002]
+	} else {
+		z.Questions = make([]Question, zb0002)
+	}
+	for za0001 := range z.Questions {
+		bts, err = z.Questions[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Questions", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	if zb0003 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.After) >= int(zb0003) {
+		z.After = (z.After)[:zb0003]
+	} else {
+		z.After = make([]Want, zb0003)
+	}
+	for za0002 := range z.After {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0002)
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		bts, err = z.After[za0002].Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0002, "Key")
+			return
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", za0002, "After")
+				return
+			}
+			z.After[za0002].After = entry.Position(zb0005)
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", za0002, "Near")
+				return
+			}
+			z.After[za0002].Near = entry.Position(zb0006)
+		}
+	}
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		z.Since = entry.Position(zb0007)
+	}
+	{
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		z.Finished = entry.Position(zb0008)
+	}
+	z.Budget, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Budget")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PredictRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Questions {
+		s += z.Questions[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.After {
+		s += 1 + z.After[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5101,6 +5427,100 @@ func (z *Proposal) Msgsize() (s int) {
 			s += z.Requests[za0001].Msgsize()
 		}
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Transaction.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Transaction")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
+	for za0001 := range z.Blocks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Blocks[za0001].Number)
+		o = msgp.AppendUint64(o, z.Blocks[za0001].Time)
+	}
+	o, err = z.Also.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Also")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Transaction.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Transaction")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Blocks")
+		return
+	}
+	if zb0002 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Blocks) >= int(zb0002) {
+		z.Blocks = (z.Blocks)[:zb0002]
+	} else {
+		z.Blocks = make([]Moment, zb0002)
+	}
+	for za0001 := range z.Blocks {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Blocks[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks", za0001, "Number")
+			return
+		}
+		z.Blocks[za0001].Time, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks", za0001, "Time")
+			return
+		}
+	}
+	bts, err = z.Also.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Also")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Question) Msgsize() (s int) {
+	s = 1 + z.Transaction.Msgsize() + msgp.ArrayHeaderSize + (len(z.Blocks) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + z.Also.Msgsize()
 	return
 }
 
