@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/placement"
@@ -27,8 +26,6 @@ const (
 // that transactions for them can wait without asking again and again.
 type Hosts struct {
 	network *network.Network
-	own     entry.Group
-	local   Local // nil at a gateway
 
 	mu       sync.RWMutex
 	down     map[entry.Group]chan struct{} // closed on the group's return
@@ -150,17 +147,12 @@ func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.
 				request.Wants[j].After = max(wants[i].After, since)
 			}
 		}
-		answered := func(reply *protocol.WitnessReply, err error) {
+		network.Go(ctx, h.network.Hosts(s.group), protocol.Witness, request, network.Patience, func(reply *protocol.WitnessReply, err error) {
 			if s.err = err; err == nil {
 				s.values = reply.Witnesses
 			}
 			done <- s
-		}
-		if h.local != nil && s.group == h.own {
-			crew.Go(func() { answered(h.local(ctx, request)) }) // it may have to wait
-			return
-		}
-		network.Go(ctx, h.network.Hosts(s.group), protocol.Witness, request, network.Patience, answered)
+		})
 	})
 }
 

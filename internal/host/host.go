@@ -36,7 +36,6 @@ func Run(ctx context.Context, env *node.Env) error {
 	h := &host{env: env, metrics: newMetrics(env.Metrics)}
 	h.life = newLifeMetrics(h)
 	h.serve()
-	h.servePredictions(ctx)
 	env.OnHealth(h.describe)
 	h.servePeers()
 	ctx, cancel := context.WithCancel(ctx)

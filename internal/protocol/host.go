@@ -14,7 +14,7 @@ import (
 // A key that the group does not host at the position in question is wire.Moved.
 var (
 	// Witness returns a recent version of each key: unless told otherwise, the newest finished.
-	Witness = wire.Define[WitnessRequest, WitnessReply](60, "Witness", host, gateway, operator)
+	Witness = wire.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)
 	// Read returns keys exactly as of a position.
 	Read = wire.Define[ReadRequest, ReadReply](61, "Read", gateway, operator)
 	// Await returns an entry's outcome.

@@ -102,11 +102,18 @@ func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
 		})
 		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: s.log.envs(j.voids > 0), Also: slices.Concat(j.also, home)}
 	}
-	txs := make([]*evm.Tx, len(run))
-	for i, j := range run {
-		txs[i] = j.tx
+	recent := func() *dryrun.View {
+		return s.runner.Recent(s.unfinished()).Since(entry.Position(s.lastRunOf(s.address).Load()))
 	}
-	err := s.runner.PredictAtHost(s.ctx, txs, predictions, s.unfinished(), entry.Position(s.lastRunOf(s.address).Load()), runBudget)
+	view := recent()
+	err := view.Predict(s.ctx, predictions, runBudget)
+	// A revert may come of reading one pool at two positions. Asking again is cheaper than a void.
+	if err == nil && slices.ContainsFunc(predictions, func(p *dryrun.Prediction) bool { return p.Claims != nil && p.Result.Err != nil && view.Torn(p.Result) }) {
+		for i, p := range predictions {
+			predictions[i] = &dryrun.Prediction{Message: p.Message, Envs: p.Envs, Also: p.Also}
+		}
+		err = recent().Strict().Predict(s.ctx, predictions, runBudget)
+	}
 	return predictions, err
 }
 
