@@ -34,20 +34,16 @@ These were not measured one by one, so we cannot say how much each gives.
   The key's own group may itself be waiting for that one, so asking it was two hops.
 - **Too soon.** The sequencer puts off, once, a submission that would make a busy chain wait for an input which another group
   has only just been given. About 0.3% of submissions at 18,000 tx/s.
-- **Standing by.** Everyone in a zone asks the same host of a group. The other two take their entries every 25 ms, when the
+- **Standing by.** Everyone in a zone asks the same host of a group. The other two take their entries in batches, when the
   inputs already exist. In a profile on one machine a host that stands by uses 40% of the CPU of the one that is asked.
 - **Pacing.** A connection writes at most once in 0.8 ms.
 - **Hedge only past silence.** Asking a second host after 15 ms tripled the load just when all three were waiting for the same
   entry. One run ended with relays at 11 GB, serving a storm of needless recomputation. Now a host that answers other calls gets
   three times the patience, and a relay serves two such lookups at a time.
 
-## What still limits it
+## What we thought still limited it
 
-At 25,000 tx/s the network falls behind in its first second and does not recover. The offline replay names the links: direct
-calls to the pool (`sync`), 1% of the traffic. The chain runs in the fee contract's group, because only that group sees all the
-swaps that share the fee. A direct call does not touch it, so the chain goes to the pool's group and back: two hops, some 10 ms
-here, up to a hundred times a second. That is a diagnosis from a model, not yet a measured cause.
+On those machines 25,000 tx/s fell behind in its first second. The offline replay blamed direct calls to the pool (`sync`), 1% of the traffic:
+each sends the chain from the fee contract's group to the pool's and back. We proposed to let the chain's lead run such entries, against the design's rule.
 
-The cure is plain and the design rules it out: let the chain's lead run such an entry although it hosts none of its contracts. It has
-every input, and it would cost microseconds. We think the rule "a group executes only the entries that touch its contracts"
-should allow that. Admitting such entries in convoys would stay within the rule, at the price of their own latency; it is not built.
+Measured, they were at most 15% of the chain's stalls, and 25,000 tx/s holds without bending the rule: see [call-results.md](call-results.md).

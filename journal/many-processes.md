@@ -25,7 +25,7 @@ rest the shared binary. A host limits its `GOMAXPROCS` itself, from the cluster 
 case did the same, 80 groups on 4 cores at 400 tx/s: after a few seconds the 240 hosts had 8,231 connections, had asked
 for 9,173 results and recomputed 2,936 entries, and spent 35% of their time in TLS handshakes. The likely loop: a first call to a
 host waits for a handshake, outlasts the caller's patience, and so causes more first calls and recomputation.
-Short handshakes (Ed25519, X25519 only) were not enough.
+Short handshakes (Ed25519, X25519 only) were not enough. [Taking call results out of the mesh](call-results.md) was.
 
 ## Ports
 A port from the kernel can be taken by an outgoing connection while its node is down, which is just when a fault test needs

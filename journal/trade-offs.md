@@ -13,7 +13,7 @@ of the two changes: `hot-pool` takes next to no leases, and `mint` has one parti
 | everyone runs | 16.6, 12.8, 12.1 | 170, 79, 77 | 1,750, 1,652, 1,648 | 1,693, 1,557, 1,546 |
 | the lead runs | 11.3, 9.6, 9.0 | 25, 29, 19 | 1,391, 1,368, 1,345 | 7,640, 7,657, 7,599 |
 
-**Adopting is kept.** We expected it to lose, and built it only because it had to be measured: with a swap at 15 µs, running
+**Adopting was kept, at first.** We expected it to lose, and built it only because it had to be measured: with a swap at 15 µs, running
 it seemed cheaper than receiving it. That overlooked the cold start. Twelve hosts each interpreted and recorded every path, and
 the slowest of them set the pace for whoever needed its keys. By the sixth second the two are close (p99 20 to 23 against 15 to 21 ms).
 
@@ -21,7 +21,8 @@ It costs five times the bytes, and it gives up some checking: groups that adopt 
 version kept, a host that stands by takes the outcome from its own group, the lead's own replicas still all run the entry, and every
 participant runs one entry in 32 for the audit. If the lead is silent, a participant runs the entry from its inputs as before.
 
-On separate machines it did not raise the rate at which the network collapses ([hot-chain.md](hot-chain.md)).
+With many groups its messages sank the network. Since `29bab80` **every participant runs the entry again**, but on inputs that come through the log,
+with only the lead in a hurry: see [call-results.md](call-results.md). `bd7cb42` is the last commit that adopts.
 
 ## A lease for each batch, or a standing lease
 

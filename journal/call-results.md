@@ -1,0 +1,56 @@
+# How call results travel
+
+## The problem
+
+With 8 groups, 25,000 tx/s of `hot-pool` held on 14 machines (p99 64 ms). The same machines carried 16,000 with 32 groups. With 100 groups
+they carried next to nothing of 15,000 and never recovered, and each machine had 15,000 connections.
+
+Until then every host that did not run an entry asked another for its outcome: about ten calls for each transaction, between any two
+groups. Among 8 groups those share packets. Among 100 each is a packet and a wake-up of its own, and the first is a TLS handshake. Handshakes made
+peers look silent, so hosts dialled others and recomputed, fetching 512 entries at a time.
+
+## Options
+
+| | Verdict |
+|---|---|
+| Route each call through a relay | Our own earlier plan. Not built: it removes the handshakes, but doubles the packets and puts them on a few machines. |
+| The lead pushes whole outcomes to the relays | Not built. On paper 16 KB more for each transaction out of the relays, and a second way for data to travel. |
+| A relay runs every contended entry, and delivers it with its inputs | Not built. No chain would ever cross the network, but one machine would execute most of the traffic, which is what Weft exists to avoid. |
+| **The settlement carries the inputs** | Built (`29bab80`). The gateway already notes each verdict in the log, and every host already follows the log. No new connection and hardly a new packet. |
+
+What makes it work is that almost nobody is in a hurry. Of the ten or so hosts that run an entry, a client waits for one. The others can
+have the inputs 6 ms or 300 ms later, unless a read or a later entry comes first; then they ask the lead.
+
+It brought back "every participant runs the entry" ([trade-offs.md](trade-offs.md)). That had lost because twelve hosts each had to keep up with the hot
+chain, from a cold start. Now only one has to.
+
+## What each step gave
+
+Single runs of `hot-pool` from a cold start, 10 to 15 s, on 8-core virtual machines. The machines were added to on the way, so compare only within a row.
+
+| Step | Groups, machines for hosts, tx/s offered | Before | After |
+|---|---|---|---|
+| inputs in the settlement | 32, 6, 25,000 | carried 16,200; hosts sent 21,400 B/tx | carried 20,000; 2,700 B/tx |
+| | 100, 6, 15,000 | never recovered | carried 7,400, and drained |
+| quiet hosts rest up to 350 ms, and [no goroutines or hand-over](gateway.md) | 400, 16, 15,000 | carried 12,000; hosts took 5,600 µs/tx | p99 127 ms, 25 after 2 s; 2,700 µs/tx |
+| outputs in the settlement; a sender's chain kept off busy keys; rationed races; backlog by due time | 400, 16 then 20, 25,000 | carried 12,900; once 231,000 entries recomputed | p99 about 40 ms after the first seconds; none recomputed |
+
+## What we got wrong
+
+- **Inputs alone were not enough.** Once the network lagged, witnesses were old, so leads needed inputs from long-finished entries of any
+  group, and the handshakes came back. Settlements now carry outputs too, and the relay hands a lead those that it needs.
+- **Every time-out is an amplifier.** Hosts gave up waiting for a settlement after a second: 1,200 of them then asked the one slow lead. Gateways
+  asked a second host after 15 ms: that woke the hosts that stand by. The first is now 3 s, and the second is rationed to about twenty races a second.
+- **Direct calls to the pool were not the main stall.** We had said so from a model. Sampling what the lead's 60th unfinished entry really waited for,
+  in a backlog at 400 groups, gave: a sender's previous attempt in another group 55%, nothing (it was running) 22%, a low slot of another group's contract (the pool's or
+  an app's) 15%, the rest 8%. A backlog is full of senders with several transactions. Now an attempt on a busy key is not chained to one from elsewhere.
+  So the rule that a group executes only its own entries did not have to bend.
+- **The first machines misled us.** They had a round trip of 3 to 9 ms and lost up to 45% of their CPU time. The code that collapsed there at 15,000 tx/s
+  held 25,000 with 8 groups on machines with a round trip of 1 ms.
+
+## What it costs
+
+- The log is about a quarter larger, by the bytes that sequencers send.
+- Each of some nine hosts runs the entry, where before three did. A quiet host does that on cold caches, at several times a busy one's cost.
+- A host trusts the logged inputs of *other* groups' keys, as it trusts witnesses. For keys whose writer it runs itself it waits for its own
+  result, unless urged, so replicas still compute their state independently. `weft verify` checks the logged inputs against the oracle.
