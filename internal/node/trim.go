@@ -7,6 +7,8 @@ package node
 #ifdef __GLIBC__
 #include <malloc.h>
 static void trim(void) { malloc_trim(0); }
+// Goroutines wander among threads. With an arena for each, every one would in time keep the most that Pebble ever took.
+__attribute__((constructor)) static void oneArena(void) { mallopt(M_ARENA_MAX, 1); }
 #else
 static void trim(void) {}
 #endif
