@@ -30,7 +30,7 @@ var planted = []struct {
 	{"a witness that is slightly out of date is believed", promise.P2, "pause", []edit{
 		{"order/order.go", "w.position > c.AsOf {", "w.position > c.AsOf+2 || w.position > c.AsOf && c.Kind != entry.Storage {"}}},
 	{"latest is a little old", promise.P3, "pause", []edit{
-		{"ethapi/ref.go", "at := head.Point()", "at := head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
+		{"ethapi/ref.go", "at = head.Point()", "at = head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
 	{"a read at a position sees the next", promise.P3, "pause", []edit{
 		{"schedule/versions.go", "writers[i].Entry.Position > p })", "writers[i].Entry.Position > p+1 })"}}},
 	{"a range of logs lacks its first position", promise.P3, "pause", []edit{
