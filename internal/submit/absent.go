@@ -3,11 +3,16 @@ package submit
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
 )
+
+// While later nonces wait behind a job that waits for a group, the log is asked
+// ever more rarely whether that job's nonce has been used through another gateway.
+const firstLook, rarestLook = 250 * time.Millisecond, 8 * time.Second
 
 // absences lists the senders that wait for each group that is down.
 type absences struct {
@@ -78,31 +83,75 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 		s.mu.Unlock()
 		s.late, s.runLength = true, 2
 		s.absences.add(g, back, s)
+		watched := j.saved.Load() // its nonce is its own
 		s.hold = func(first *job) bool {
-			select {
-			case <-back:
+			if over(back) || first != j || j.overtaken { // another is first if an earlier nonce has come, or needs a retry
 				return false
-			default:
-				return first == j // or else an earlier nonce has come, or needs a retry
 			}
+			if !watched && s.jobs[len(s.jobs)-1] != j {
+				watched = true
+				s.watchNonce(j, back, firstLook)
+			}
+			return true
 		}
 	}
+}
+
+func over(absence <-chan struct{}) bool {
+	select {
+	case <-absence:
+		return true
+	default:
+		return false
+	}
+}
+
+// watchNonce ends a job's wait for a group if a rival or a copy takes its nonce meanwhile.
+func (s *sender) watchNonce(j *job, back <-chan struct{}, after time.Duration) {
+	look := func(*turn) {
+		if _, known := s.byHash.Load(j.tx.Hash); !known || over(back) || s.ctx.Err() != nil {
+			return
+		}
+		if s.firstFreeNonce() <= j.tx.Nonce {
+			s.watchNonce(j, back, min(2*after, rarestLook))
+			return
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		j.overtaken = true
+		s.wakeLocked()
+	}
+	time.AfterFunc(after, func() { s.turns.takeLate(time.Now(), look) })
+}
+
+// firstFreeNonce returns the first that has no attempt in the log, or 0 if the relays do not say.
+func (s *sender) firstFreeNonce() uint64 {
+	head := s.log.news.Load().head
+	request := &protocol.SenderRequest{Seq: head.Seq, Address: s.address, At: head.Position}
+	known, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Sender, request, network.Patience)
+	if err != nil {
+		return 0
+	}
+	return known.Pending
 }
 
 // turnsOutUsed deals with a job whose nonce the log already has. Such a duplicate needs
 // no group, wherever a dry run on today's state leads, and must not hold up later nonces.
 func (s *sender) turnsOutUsed(j *job) bool {
-	if j.saved.Load() || s.knowNext && j.tx.Nonce >= s.next {
+	s.mu.Lock()
+	overtaken := j.overtaken
+	j.overtaken = false
+	s.mu.Unlock()
+	if j.saved.Load() || !overtaken && s.knowNext && j.tx.Nonce >= s.next {
 		return false
 	}
-	head := s.log.news.Load().head
-	request := &protocol.SenderRequest{Seq: head.Seq, Address: s.address, At: head.Position}
-	known, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Sender, request, network.Patience)
+	next := s.firstFreeNonce()
 	// The empty request brings the news up to whatever that relay knew.
-	if err != nil || known.Pending <= j.tx.Nonce || s.log.send(&part{}) != nil {
+	if next <= j.tx.Nonce || s.log.send(&part{}) != nil {
 		return false
 	}
+	s.knowNext = false
 	s.markPlaced(j)
-	go s.findOriginal(j, known.Pending)
+	go s.findOriginal(j, next)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,39 +21,77 @@ import (
 	"weft.dev/weft/internal/node"
 	"weft.dev/weft/internal/node/nodetest"
 	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/sequencer"
 )
 
-func TestTransactionsBehindOneThatWaitsForAGroupCannotFillTheGateway(t *testing.T) {
-	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
+// withGroupDown starts gateways on a network of two groups, of which group 1 stays down.
+func withGroupDown(t *testing.T, gateways int) (context.Context, []*Pipeline) {
+	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: gateways})
 	c.StartAll(cluster.Sequencer, sequencer.Run)
-	c.Start("host-0-0", host.Run) // group 1 stays down
-	pipelines := make(chan *Pipeline)
+	c.Start("host-0-0", host.Run)
+	started := make(chan *Pipeline, gateways)
 	c.StartAll(cluster.Gateway, func(ctx context.Context, env *node.Env) error {
-		pipelines <- New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID))
+		started <- New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID))
 		<-ctx.Done()
 		return nil
 	})
-	p := <-pipelines
+	pipelines := make([]*Pipeline, gateways)
+	for i := range pipelines {
+		pipelines[i] = <-started
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
+	return ctx, pipelines
+}
 
-	keyIn := func(g entry.Group) *ecdsa.PrivateKey {
-		for {
-			if key, _ := crypto.GenerateKey(); placement.ByHash(crypto.PubkeyToAddress(key.PublicKey), 2) == g {
-				return key
-			}
+func keyIn(g entry.Group) *ecdsa.PrivateKey {
+	for {
+		if key, _ := crypto.GenerateKey(); placement.ByHash(crypto.PubkeyToAddress(key.PublicKey), 2) == g {
+			return key
 		}
 	}
+}
+
+// callInto returns a transaction to a new address in a group.
+func callInto(g entry.Group, key *ecdsa.PrivateKey, nonce uint64) *evm.Tx {
+	signer, to := types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), crypto.PubkeyToAddress(keyIn(g).PublicKey)
+	raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &to, Gas: 21000}).MarshalBinary()
+	tx, _ := evm.Check(raw, cluster.DevChainID)
+	return tx
+}
+
+func TestATransactionWhoseNonceIsTakenWhileItWaitsHoldsUpNoLaterOne(t *testing.T) {
+	ctx, pipelines := withGroupDown(t, 2)
+	home, other, key := pipelines[0], pipelines[1], keyIn(0)
+	// Each stays where it is sent, as it does when it finds that gateway quiet.
+	send := func(p *Pipeline, tx *evm.Tx) <-chan error {
+		end := make(chan error, 1)
+		p.newSend(ctx, tx, func(_ Result, err error) { end <- err }).stay(false)
+		return end
+	}
+	loser := send(home, callInto(1, key, 0))
+	for !slices.ContainsFunc(home.absences.counts(), func(c protocol.GroupCount) bool { return c.Group == 1 }) && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err := <-send(other, callInto(0, key, 0)); err != nil {
+		t.Fatalf("the rival: %v", err)
+	}
+	if err := <-send(home, callInto(0, key, 1)); err != nil {
+		t.Fatalf("the next nonce: %v", err)
+	}
+	if refusal, ok := errors.AsType[*Refusal](<-loser); !ok || !refusal.Used {
+		t.Errorf("the one that lost its nonce: %v", refusal)
+	}
+}
+
+func TestTransactionsBehindOneThatWaitsForAGroupCannotFillTheGateway(t *testing.T) {
+	ctx, pipelines := withGroupDown(t, 1)
+	p := pipelines[0]
 	// account returns the transactions of a new account, which touch only one group.
 	account := func(g entry.Group) func(nonce uint64) *evm.Tx {
-		key, address := keyIn(g), crypto.PubkeyToAddress(keyIn(g).PublicKey)
-		return func(nonce uint64) *evm.Tx {
-			signer := types.LatestSignerForChainID(big.NewInt(cluster.DevChainID))
-			raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &address, Gas: 21000}).MarshalBinary()
-			tx, _ := evm.Check(raw, cluster.DevChainID)
-			return tx
-		}
+		key := keyIn(g)
+		return func(nonce uint64) *evm.Tx { return callInto(g, key, nonce) }
 	}
 	delayed := account(1)
 	p.Go(ctx, delayed(0), func(Result, error) {})

@@ -14,12 +14,14 @@ import (
 // A job is one transaction in its sender's queue.
 //
 // It belongs to its sender's turns, except while it is placed: then it belongs
-// to whoever waits for the outcome. The sender's lock guards placed.
+// to whoever waits for the outcome. The sender's lock guards placed and overtaken.
 type job struct {
 	tx      *evm.Tx
 	placed  bool
 	adopted bool // it is an orphan
 	guest   bool // its sender's home is another gateway
+	// overtaken means that the log got its nonce while it waited for a group.
+	overtaken bool
 
 	doubt    bool           // a submission of it may be applied without our hearing
 	funded   bool           // the sender was seen to have the value
