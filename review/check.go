@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,9 +34,12 @@ func check(calls []*call, outages []outage) *verdicts {
 	}
 	h.replay(v)
 	h.checkChain(v)
+	h.checkPositions(v)
+	h.checkSubscriptions(v)
 	h.checkHosts(v)
 	for _, o := range outages {
 		h.checkOutage(v, o)
+		h.checkReadsInOutage(v, o)
 	}
 	stuck := slices.DeleteFunc(slices.Clone(h.calls), func(c *call) bool { return c.Method != gaveUp })
 	v.expect(5, "runs in which everything finished", len(stuck) == 0, "the client gave up %d times, first on %+v", len(stuck), append(stuck, nil)[0])
@@ -111,6 +115,44 @@ func (h *history) checkChain(v *verdicts) {
 	}
 }
 
+// beyondTheEnd says whether a call was told that its position or block does not exist yet.
+func beyondTheEnd(c *call) bool {
+	return strings.Contains(c.Error, "beyond the end") || c.Error == "header not found"
+}
+
+// checkPositions demands that every gateway knows a position that any has told.
+func (h *history) checkPositions(v *verdicts) {
+	for _, c := range h.calls {
+		if n := len(c.Params); n > 1 && (c.found() || beyondTheEnd(c)) {
+			if at := uint64(decode[atPosition](c.Params[n-1]).Position); at != 0 && at <= h.floor(c.Began) {
+				v.expect(3, "positions known everywhere once told", c.found(), "%s at %d, after %d was told: %s", c.Method, at, h.floor(c.Began), c.Error)
+			}
+		}
+	}
+}
+
+// checkSubscriptions demands a stretch of the contract's logs with no gap, which misses nothing sent after it was granted.
+func (h *history) checkSubscriptions(v *verdicts) {
+	logs := map[common.Address][]event{}
+	for _, s := range h.ran {
+		for _, e := range s.receipt.Logs {
+			logs[e.Address] = append(logs[e.Address], e)
+		}
+	}
+	for _, c := range h.calls {
+		if c.Method != subscribe {
+			continue
+		}
+		got, all := decode[[]event](c.Result), logs[decode[struct{ Address common.Address }](c.Params[1]).Address]
+		if len(got) == 0 {
+			continue
+		}
+		i := slices.IndexFunc(all, func(e event) bool { return e.Position == got[0].Position })
+		right := i >= 0 && reflect.DeepEqual(got, all[i:min(i+len(got), len(all))]) && (i == 0 || uint64(all[i-1].Position) <= h.ceiling(c.Began))
+		v.expect(3, "subscriptions without a gap", right, "%d logs from position %d are not the receipts', or begin too late", len(got), got[0].Position)
+	}
+}
+
 // checkHosts compares what single hosts say of their state: the only answers whose source a client knows.
 func (h *history) checkHosts(v *verdicts) {
 	type groupAt struct {
@@ -165,6 +207,36 @@ func (h *history) checkOutage(v *verdicts, o outage) {
 	}
 	v.expect(5, "outages with traffic around them", len(waits) > 0, "nothing avoided group %d", o.group)
 	v.remark("group %d down: %d of %d calls to it finished meanwhile; the others waited %s", o.group, early, touching, spread(waits))
+}
+
+func (h *history) checkReadsInOutage(v *verdicts, o outage) {
+	var waits []time.Duration
+	for _, c := range h.calls {
+		if c.Began < o.from || c.Began > o.to-outageSlack {
+			continue
+		}
+		if g, known := h.groups[subject(c)]; known && g != o.group {
+			waits = append(waits, time.Duration(c.Ended-c.Began))
+			v.expect(5, "reads answered while another group was down", (c.found() || beyondTheEnd(c)) && c.Ended < o.to,
+				"%s %s, asked at %d, took %v: %s", c.Method, c.Params, c.Began, waits[len(waits)-1], c.Error)
+		}
+	}
+	v.remark("group %d down: reads of other groups waited %s", o.group, spread(waits))
+}
+
+// subject returns the only account that a read needs, or else zero.
+func subject(c *call) (only common.Address) {
+	switch c.Method {
+	case "eth_getStorageAt", "eth_getBalance":
+		return decode[common.Address](c.Params[0])
+	case "eth_call":
+		return decode[struct{ To common.Address }](c.Params[0]).To
+	case "eth_getLogs":
+		if addresses := decode[logRange](c.Params[0]).Address; len(addresses) == 1 {
+			return addresses[0]
+		}
+	}
+	return only
 }
 
 // avoids says whether a transaction is known to reach none of a group's accounts, on any state that it could have met.

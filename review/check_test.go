@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"weft.dev/weft/internal/cluster"
@@ -108,6 +109,24 @@ var mutations = []struct {
 		c, s := again(h, lastCall(h, "eth_getTransactionCount", "")), lastRan(h)
 		c.Params = []json.RawMessage{must(json.Marshal(s.from)), must(json.Marshal(atPosition{s.receipt.Position - 1}))}
 		c.Result = must(json.Marshal(hexutil.Uint64(s.Nonce() + 1)))
+	}},
+	{"reads of state", func(h *history) { // in another block than the receipt's
+		c := last(h.calls, func(c *call) bool {
+			return c.Method == "eth_call" && c.found() && bytes.Equal(decode[callArgs](c.Params[0]).Data, almanac)
+		})
+		c.Result = spoil(c.Result, "")
+	}},
+	{"positions known everywhere once told", func(h *history) {
+		c := again(h, lastCall(h, "eth_getBalance", ""))
+		c.Params = []json.RawMessage{c.Params[0], must(json.Marshal(atPosition{lastRan(h).receipt.Position}))}
+		c.Result, c.Code, c.Error = nil, -32000, "beyond the end of the log"
+	}},
+	{"subscriptions without a gap", func(h *history) {
+		c := last(h.calls, func(c *call) bool { return c.Method == subscribe && len(decode[[]event](c.Result)) > 2 })
+		c.Result = must(json.Marshal(slices.Delete(decode[[]json.RawMessage](c.Result), 1, 2)))
+	}},
+	{"reads answered while another group was down", func(h *history) {
+		last(h.calls, func(c *call) bool { return c.Method == "eth_getLogs" && subject(c) != common.Address{} }).Ended += instant(time.Hour)
 	}},
 	{"ends of the log", func(h *history) { lastCall(h, "weft_position", "").Result = []byte(`"0x1"`) }},
 	{"blocks equal to the receipts", func(h *history) {

@@ -3,11 +3,14 @@ package main
 import (
 	"math/big"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
@@ -15,6 +18,14 @@ func number(below int64) *big.Int { return big.NewInt(rand.N(below)) }
 
 // holder is one of a few addresses that hold tokens and do nothing.
 func holder() common.Address { return common.Address{0: 0x77, 19: byte(rand.N(32))} }
+
+// stamp is creation code. Its contracts differ only in an immutable, which they add to a sum, and log with the sum.
+func stamp() []byte {
+	immutable := common.BigToHash(number(1 << 62))
+	p := program.New().Op(vm.PUSH32).Append(immutable[:]).Op(vm.PUSH0, vm.SLOAD, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE)
+	p.Push(33).Op(vm.PUSH0, vm.PUSH0, vm.CODECOPY).Push(33).Op(vm.PUSH0, vm.LOG1)
+	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
+}
 
 // drawDeed favours the first knot, the hot contract.
 func (c *client) drawDeed(s *sender) deed {
@@ -45,6 +56,8 @@ func (c *client) drawDeed(s *sender) deed {
 		return deed{&c.knots[6], 0, knot.Call(pick([]string{"tick", "tick", "mint", "spawn", "water"}))}
 	case n < 75 && s.rich:
 		return deed{new(pick(c.wealthy)), value, nil}
+	case n >= 94:
+		return deed{new(pick(c.stamps)), 0, []byte("mark")}
 	}
 	return deed{new(pick(c.tokens)), 0, token.Call("transfer", holder(), number(1e9))}
 }
@@ -61,7 +74,7 @@ func (c *client) drawErrand() (errand func(*sender) bool, size int) {
 	case n < 24:
 		return c.duplicate, 1
 	case n < 32:
-		return c.rivals, 1
+		return c.rivals, 2
 	case n < 42:
 		return c.spare(c.walkAway), 1
 	case n < 44:
@@ -111,10 +124,19 @@ func (c *client) duplicate(s *sender) bool {
 	return c.settle(t)
 }
 
+// rivals sends two transactions with one nonce, and the next nonce as soon as either has run.
 func (c *client) rivals(s *sender) bool {
 	first := c.sign(s, c.drawDeed(s))
 	s.nonce--
-	return c.settleAll(first, c.sign(s, c.drawDeed(s))) > 0
+	both := []*sending{first, c.sign(s, c.drawDeed(s))}
+	var next sync.Once
+	certain := false
+	each(len(both), len(both), func(i int) {
+		if c.settle(both[i]) {
+			next.Do(func() { certain = c.settle(c.sign(s, c.drawDeed(s))) })
+		}
+	})
+	return certain
 }
 
 // walkAway sends once and never again: if the answer is "saved", the network has to finish alone.

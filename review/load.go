@@ -19,12 +19,13 @@ import (
 )
 
 const (
-	devKey    = "ac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80"
-	sendWait  = 8 * time.Second
-	readWait  = 3 * time.Second
-	patience  = 45 * time.Second // after the load, for everything to finish
-	maxErrand = 12_000           // errands under way; further ones are skipped
-	richCount = 400
+	devKey      = "ac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80"
+	sendWait    = 8 * time.Second
+	readWait    = 3 * time.Second
+	patience    = 45 * time.Second // after the load, for everything to finish
+	maxErrand   = 12_000           // errands under way; further ones are skipped
+	richCount   = 400
+	subscribers = 4
 )
 
 var funderAddress = newSender(must(crypto.HexToECDSA(devKey))).address
@@ -63,11 +64,12 @@ type client struct {
 	signer   types.Signer
 	deadline time.Time
 
-	knots, tokens []common.Address
-	mint, factory common.Address
-	wealthy       []common.Address
-	rich, poor    chan *sender // the idle ones
+	knots, tokens, stamps []common.Address
+	mint, factory         common.Address
+	wealthy               []common.Address
+	rich, poor            chan *sender // the idle ones
 
+	echoes          sync.WaitGroup
 	position, block atomic.Uint64 // of a recent receipt
 	mu              sync.Mutex
 	sendings        []*sending
@@ -92,6 +94,13 @@ func load(path string, urls []string, rate float64, duration time.Duration) erro
 	var all sync.WaitGroup
 	all.Go(func() { c.keepReading(end) })
 	all.Go(func() { c.follow(firstBlock, end) })
+	for i := range subscribers {
+		all.Go(func() {
+			for time.Now().Before(end) {
+				c.watch(pick(c.knots[:1+5*i])) // one always has the hot contract
+			}
+		})
+	}
 	room, skipped := make(chan struct{}, maxErrand), 0
 	for due := began; due.Before(end); {
 		time.Sleep(time.Until(due))
@@ -105,6 +114,7 @@ func load(path string, urls []string, rate float64, duration time.Duration) erro
 		}
 	}
 	all.Wait()
+	c.echoes.Wait()
 	fmt.Printf("%d transactions signed, %d errands skipped, drained in %.1f s\n", len(c.sendings), skipped, time.Since(end).Seconds())
 	c.demand(firstBlock)
 	return r.close()
@@ -130,6 +140,7 @@ func (c *client) setUp() error {
 	for range 16 {
 		c.knots = append(c.knots, deploy(knot.Deploy()))
 		c.tokens = append(c.tokens, deploy(token.Deploy(common.Address{}, [3]common.Address{})))
+		c.stamps = append(c.stamps, deploy(stamp()))
 	}
 	c.mint, c.factory = deploy(mint.Deploy()), deploy(factory.Deploy())
 	for range richCount {
@@ -203,7 +214,10 @@ func (c *client) send(gateway int, t *sending, hold time.Duration) *call {
 	if answer.saved() {
 		t.saved.Store(true)
 	}
-	c.note(t, answer)
+	first := !t.done.Load()
+	if c.note(t, answer); first && answer.found() && t.from != funderAddress && rand.N(echoEvery) == 0 {
+		c.echoes.Go(func() { c.echo(t, answer) })
+	}
 	return answer
 }
 

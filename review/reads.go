@@ -13,7 +13,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 )
 
-const readGap = 3 * time.Millisecond
+const (
+	readGap   = 3 * time.Millisecond
+	echoEvery = 8 // receipts
+)
 
 type (
 	atPosition struct {
@@ -95,6 +98,25 @@ func (c *client) read() {
 	}
 }
 
+// echo asks another gateway about a receipt, the moment that it has come.
+func (c *client) echo(t *sending, answer *call) {
+	gateway, r := (answer.Gateway+1)%len(c.urls), decode[receipt](answer.Result)
+	at := pick([]any{atPosition{r.Position}, atPosition{r.Position}, atPosition{r.Position - 1}, "latest"})
+	switch n := rand.N(5); {
+	case n == 0:
+		c.askAt(gateway, readWait, "eth_call", callArgs{Data: almanac}, atPosition{r.Position})
+	case n == 1:
+		c.askAt(gateway, readWait, "eth_getTransactionReceipt", t.hash)
+	case n == 2 || len(r.Logs) == 0:
+		c.askAt(gateway, readWait, "eth_getTransactionCount", t.from, at)
+	default:
+		c.askAt(gateway, readWait, "eth_getStorageAt", pick(r.Logs).Address, common.Hash{31: byte(rand.N(2))}, at)
+	}
+}
+
+// almanac is creation code that returns the block's number and time.
+var almanac = program.New().Op(vm.NUMBER, vm.PUSH0, vm.MSTORE, vm.TIMESTAMP).Push(32).Op(vm.MSTORE).Return(0, 64).Bytes()
+
 // survey is creation code that returns several knots' digests and balances: one read of several groups.
 func survey(knots ...common.Address) []byte {
 	p := program.New().Mstore(knot.Call("digest"), 1) // what a creation returns must not begin with 0xef
@@ -116,7 +138,7 @@ func (c *client) follow(next uint64, end time.Time) {
 
 // demand asks the mended network for everything once more.
 func (c *client) demand(firstBlock uint64) {
-	const atOnce = 64
+	const atOnce = 256
 	c.deadline = time.Now().Add(patience)
 	each(len(c.sendings), atOnce, func(i int) {
 		if t := c.sendings[i]; t.saved.Load() && !t.done.Load() {

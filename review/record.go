@@ -30,12 +30,26 @@ type instant int64
 type call struct {
 	Began, Ended instant
 	Gateway      int
+	Socket       bool `json:",omitempty"` // over WebSocket
 	Method       string
 	Params       []json.RawMessage
 	Result       json.RawMessage `json:",omitempty"`
 	Code         int             `json:",omitempty"` // 0 with an Error: no answer came
 	Error        string          `json:",omitempty"`
 	Final        bool            `json:",omitempty"` // asked of the mended network, after the load
+}
+
+type reply struct {
+	ID     uint64
+	Result json.RawMessage
+	Error  struct {
+		Code    int
+		Message string
+	}
+}
+
+func (c *call) request(id uint64) []byte {
+	return must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": id, "method": c.Method, "params": c.Params}))
 }
 
 func (c *call) found() bool { return c.Error == "" && string(c.Result) != "null" }
@@ -54,10 +68,11 @@ func decode[T any](text json.RawMessage) (value T) {
 	return value
 }
 
-// A recorder makes calls, each exactly once, and writes them down.
+// A recorder makes calls, each exactly once, half of them over WebSocket, and writes them down.
 type recorder struct {
 	urls   []string
 	http   http.Client
+	lines  []line
 	opened time.Time
 
 	mu    sync.Mutex
@@ -73,6 +88,9 @@ func newRecorder(path string, urls []string) (*recorder, error) {
 	}
 	r := &recorder{urls: urls, opened: time.Now(), file: file, zip: must(gzip.NewWriterLevel(file, gzip.BestSpeed))}
 	r.http.Transport = &http.Transport{MaxIdleConnsPerHost: 4096, DisableCompression: true}
+	for range len(urls) * socketsPerGateway {
+		r.lines = append(r.lines, line{turn: make(chan struct{}, 1)})
+	}
 	return r, nil
 }
 
@@ -86,46 +104,43 @@ func (r *recorder) ask(wait time.Duration, method string, params ...any) *call {
 }
 
 func (r *recorder) askAt(gateway int, wait time.Duration, method string, params ...any) *call {
-	c := &call{Gateway: gateway, Method: method, Params: []json.RawMessage{}}
+	c := &call{Gateway: gateway, Socket: rand.N(2) == 0, Method: method, Params: []json.RawMessage{}}
 	for _, p := range params {
 		c.Params = append(c.Params, must(json.Marshal(p)))
 	}
 	c.Began = r.now()
-	if err := r.post(c, wait); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	carry := r.post
+	if c.Socket {
+		carry = r.overSocket
+	}
+	if answer, err := carry(ctx, c); err != nil {
 		c.Error = err.Error()
+	} else {
+		c.Result, c.Code, c.Error = answer.Result, answer.Error.Code, answer.Error.Message
 	}
 	c.Ended = r.now()
 	r.write(c)
 	return c
 }
 
-func (r *recorder) post(c *call, wait time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), wait)
-	defer cancel()
-	body := must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": c.Method, "params": c.Params}))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.urls[c.Gateway], bytes.NewReader(body))
+func (r *recorder) post(ctx context.Context, c *call) (answer reply, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.urls[c.Gateway], bytes.NewReader(c.request(1)))
 	if err != nil {
-		return err
+		return answer, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := r.http.Do(request)
 	if err != nil {
-		return err
+		return answer, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
-		return err
+	body, err := io.ReadAll(response.Body)
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
 	}
-	var reply struct {
-		Result json.RawMessage
-		Error  struct {
-			Code    int
-			Message string
-		}
-	}
-	err = json.Unmarshal(body, &reply)
-	c.Result, c.Code, c.Error = reply.Result, reply.Error.Code, reply.Error.Message
-	return err
+	return answer, err
 }
 
 func (r *recorder) write(c *call) {
@@ -144,6 +159,11 @@ func (r *recorder) finalize() {
 
 func (r *recorder) close() error {
 	r.http.CloseIdleConnections()
+	for _, l := range r.lines {
+		if l.open != nil {
+			l.open.conn.Close()
+		}
+	}
 	return errors.Join(r.zip.Close(), r.file.Close())
 }
 
