@@ -84,6 +84,7 @@ func benchCommand() *cobra.Command {
 	f.IntVar(&b.StateChecks, "state-checks", b.StateChecks, "read about this many values back, drawn at random if the load wrote more")
 	f.BoolVar(&b.verify, "verify", true, "with --dir or --cluster, and without --release, end with weft verify")
 	f.DurationVar(&b.Patience, "patience", b.Patience, "give up on the transactions in flight when no receipt has come for this long")
+	f.IntVar(&b.ResendRate, "resend-rate", 0, "slow the resends of refused transactions to about so many a second in all (0: each at least once a second)")
 	f.IntVar(&b.Sockets, "sockets", b.Sockets, "WebSockets to each endpoint")
 	f.BoolVar(&b.Sync, "sync", false, "on a node that is not Weft, wait in eth_sendRawTransactionSync instead of watching blocks")
 	f.Int64Var(&b.gasPrice, "gas-price", 0, "wei; for a node on which gas is not free, where every sender must then be funded")

@@ -38,6 +38,8 @@ type Config struct {
 	Window   int           // if not zero, the loop is closed: keep this many in flight and ignore the schedule
 	StartAt  time.Time     // zero for as soon as the setup is done
 	Patience time.Duration // how long to go on waiting when no receipt comes
+	// ResendRate, if not zero, slows the resends of refused transactions to about so many a second in all.
+	ResendRate int
 
 	Split  string  // cold, busiest, one of the plan's Landmarks, SplitPoolOnly or a group's number; empty for none
 	Events []Event // in order of time
@@ -167,6 +169,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if err != nil {
 		return nil, err
 	}
+	c.resendRate = b.ResendRate
 	defer c.stop()
 	c.position = b.position
 	report.StartUnix = float64(c.start.UnixMilli()) / 1000

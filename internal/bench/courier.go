@@ -17,9 +17,6 @@ const (
 	// Past this many in flight, a transaction whose sender is still waiting for another is never sent.
 	maxInFlight = 1 << 21
 
-	// When so many are refused again and again that their resends would be a flood, they slow down to about this.
-	refusedPerSecond = 10_000
-
 	firstBackoff, longestBackoff = 10 * time.Millisecond, time.Second
 	maxReleased                  = 64 // of one sender's transactions that waited for a gap to close
 	maxReasons                   = 20
@@ -66,6 +63,8 @@ type courier struct {
 	stop  context.CancelFunc
 	start time.Time
 	moved chan struct{} // signalled when a flight ends
+
+	resendRate int // see Config
 
 	mu       sync.Mutex
 	records  []record // by index; never reallocated
@@ -173,8 +172,8 @@ func (c *courier) retry(f *flight, err error) {
 		return
 	}
 	longest := longestBackoff
-	if code != codeUnknown && code != codeNonceGap {
-		longest = max(longest, time.Duration(len(c.flying)-c.attacks)*time.Second/refusedPerSecond)
+	if c.resendRate > 0 && code != codeUnknown && code != codeNonceGap {
+		longest = max(longest, time.Duration(len(c.flying)-c.attacks)*time.Second/time.Duration(c.resendRate))
 	}
 	f.backoff = min(max(2*f.backoff, firstBackoff), longest)
 	time.AfterFunc(f.backoff/2+rand.N(f.backoff/2), func() { c.try(f) })

@@ -40,7 +40,8 @@ var planted = []struct {
 	{"a time-out is a refusal", promise.P4, "pause", []edit{
 		{"ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", promise.P5, "lone-entry", []edit{
-		{"network/silence.go", "silent := Silent(", "silent := false && Silent("}}},
+		{"host/inputs.go", "if e.env.Network.KnownSilent(g) {", "if false {"},
+		{"host/inputs.go", "for !e.env.Network.GroupSilent(g) {", "for true {"}}},
 	{"a contract that is entered again misses its own write", promise.P6, "pause", []edit{
 		{"evm/world.go", "	sender      common.Address", "	sender, callee common.Address"},
 		{"evm/statedb.go", "w.mark(*to, warm)", "w.mark(*to, warm); w.callee = *to"},

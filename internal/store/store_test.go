@@ -218,6 +218,7 @@ func TestAgreesWithAModelThroughCrashes(t *testing.T) {
 				a, b := max(recent(), 1), max(recent(), 1)
 				m.checkResults(t, s, min(a, b), max(a, b)) // first, because a scan empties the buffer
 				m.checkState(t, s, a)
+				m.checkResults(t, s, min(a, b), max(a, b))
 			}
 		})
 	}
