@@ -47,7 +47,7 @@ type engine struct {
 	code      *lru.SizeConstrainedCache[common.Hash, []byte]
 	executors sync.Pool
 	follower  follower
-	rescuer   rescuer
+	fetcher   fetcher
 	unstored  signal
 	storeNow  signal
 	shared    atomic.Pointer[sharedOutcome] // a recent one, for the audit
@@ -81,6 +81,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
 		unstored: make(signal, 1), storeNow: make(signal, 1),
+		fetcher:  fetcher{wake: make(signal, 1), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: map[entry.Position][]watcher{},
 	}
@@ -94,6 +95,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 func (e *engine) run() error {
 	e.loops.Go(e.followLog)
 	e.loops.Go(e.fetchMarks)
+	e.loops.Go(e.fetchEntries)
 	e.loops.Go(e.storeResults)
 	e.loops.Go(e.forget)
 	defer e.dismissWatchers(func(entry.Position, time.Time) bool { return true })
@@ -299,7 +301,7 @@ func (e *engine) forget() error {
 			return e.ctx.Err()
 		}
 		e.change(e.graph.Forget)
-		e.rescuer.forget()
+		e.fetcher.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
 }

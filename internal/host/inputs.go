@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,49 +12,8 @@ import (
 	"weft.dev/weft/internal/schedule"
 )
 
-const (
-	// doubtAfter is how long an input may take before its group's health is checked.
-	doubtAfter = 25 * time.Millisecond
-)
-
-// A rescuer keeps the entries that recomputation has fetched, since one usually brings along the next that is needed.
-type rescuer struct {
-	mu      sync.Mutex
-	entries map[entry.Position]*fetched
-}
-
-type fetched struct {
-	*entry.Entry
-	note *entry.Settlement
-}
-
-func (r *rescuer) forget() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.entries = nil
-}
-
-func (r *rescuer) find(p entry.Position) *fetched {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.entries[p]
-}
-
-func (r *rescuer) keep(reply *protocol.EntriesReply) (first *fetched) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.entries == nil {
-		r.entries = map[entry.Position]*fetched{}
-	}
-	notes := map[entry.Position]*entry.Settlement{}
-	for i := range reply.Settled {
-		notes[reply.Settled[i].Position] = &reply.Settled[i]
-	}
-	for _, en := range reply.Entries {
-		r.entries[en.Position] = &fetched{en, notes[en.Position]}
-	}
-	return r.entries[reply.Entries[0].Position]
-}
+// doubtAfter is how long an input may take before its group's health is checked.
+const doubtAfter = 25 * time.Millisecond
 
 // askLead gets the inputs of a task that cannot wait for its settlement. If they
 // are not to be had, the task looks for them itself: nothing depends on the lead but speed.
@@ -90,7 +48,7 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 			switch {
 			case !e.lacking(need):
 			case need.Group == g:
-				go e.rescue(need)
+				e.fetch(need.Position, need)
 			default:
 				e.ask(need.Group, needs[i:i+1])
 			}
@@ -138,11 +96,7 @@ func (e *engine) lacking(need schedule.Need) bool {
 
 // rescue does without a group. It runs the entry itself if the log has its inputs,
 // or if the other participants do not answer either.
-func (e *engine) rescue(need schedule.Need) {
-	en := e.fetchEntry(need.Position)
-	if en == nil {
-		return
-	}
+func (e *engine) rescue(need schedule.Need, en *fetched) {
 	others := slices.DeleteFunc(slices.Clone(en.Groups), func(g entry.Group) bool {
 		return g == need.Group || g == e.env.Self.Group || e.env.Network.KnownSilent(g)
 	})
@@ -162,21 +116,4 @@ func (e *engine) rescue(need schedule.Need) {
 func (e *engine) recompute(en *fetched) {
 	msg := message(en.Entry)
 	e.change(func() { e.graph.Recompute(en.Entry, en.note, msg) })
-}
-
-// fetchEntry returns the entry at p, or nil if the engine stops first.
-func (e *engine) fetchEntry(p entry.Position) *fetched {
-	if en := e.rescuer.find(p); en != nil {
-		return en
-	}
-	for request := (&protocol.EntriesRequest{Positions: []entry.Position{p}, Sources: true}); ; time.Sleep(maxWait) {
-		reply, err := network.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, 4*network.Patience)
-		switch {
-		case err == nil && len(reply.Entries) > 0:
-			return e.rescuer.keep(reply)
-		case e.ctx.Err() != nil:
-			return nil
-		}
-		e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)
-	}
 }

@@ -178,11 +178,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		e.graph.Urge(t)
 	case request.Recompute:
 		e.watch(p, tell)
-		go func() {
-			if found := e.fetchEntry(p); found != nil {
-				e.recompute(found)
-			}
-		}()
+		e.fetch(p)
 	case p > e.graph.Mark() && !e.current():
 		tell(nil)
 	case p > e.graph.Mark():

@@ -18,6 +18,7 @@ import (
 type job struct {
 	tx      *evm.Tx
 	placed  bool
+	counted bool // among the unfinished attempts
 	adopted bool // it is an orphan
 	guest   bool // its sender's home is another gateway
 	// overtaken means that the log got its nonce while it waited for a group.

@@ -75,7 +75,10 @@ func (s *sender) await(j *job, a protocol.Admission, claims entry.Claims, t *tic
 
 // conclude ends a job, or prepares its next attempt. It does not block.
 func (s *sender) conclude(j *job, place entry.Place, claims entry.Claims, t *ticket, outcome *entry.Outcome, err error) {
-	s.gate.leave(t)
+	if s.gate.leave(t); j.counted {
+		j.counted = false
+		s.inLog.Add(-1)
+	}
 	s.lastRunOf(s.address).Store(uint64(place.Position))
 	s.mu.Lock()
 	for i := range claims {

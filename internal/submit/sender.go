@@ -108,6 +108,9 @@ func (s *sender) takeTurn(t *turn) {
 	case <-s.log.heard:
 	case <-s.ctx.Done():
 	}
+	for s.inLog.Load() >= maxUnfinished && s.ctx.Err() == nil {
+		time.Sleep(retryPause / 4)
+	}
 	if s.turn = t; s.ctx.Err() != nil {
 		return
 	}
@@ -267,6 +270,8 @@ func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *tic
 		}
 	}
 	s.mu.Unlock()
+	s.inLog.Add(1)
+	j.counted = true
 	s.await(j, a, claims, t)
 }
 

@@ -31,6 +31,8 @@ const (
 	maxJobBytes   = 512 << 20
 	maxSenderJobs = 8192
 	maxGroupJobs  = 120_000
+	// maxUnfinished bounds the attempts in the log. If the hosts are all slow, more would only slow them further.
+	maxUnfinished = 4096
 	maxGateJobs   = 100_000
 )
 
@@ -61,7 +63,7 @@ type Pipeline struct {
 	turns    *turns
 	absences absences
 
-	jobs, jobBytes atomic.Int64
+	inLog, jobs, jobBytes atomic.Int64
 	// lastRun bounds where each sender's last attempt ran, so that its next is not
 	// predicted on older state. Senders share cells, which does no harm.
 	lastRun [1 << 16]atomic.Uint64

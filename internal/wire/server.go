@@ -14,7 +14,13 @@ import (
 	"weft.dev/weft/internal/cluster"
 )
 
-const handshakeTimeout = 5 * time.Second
+const (
+	handshakeTimeout = 5 * time.Second
+	// maxWorking bounds the calls that hold a goroutine.
+	maxWorking = 16384
+)
+
+var errOverloaded = Errorf(NotReady, "the node has too many calls open")
 
 type handler func(c *caller, id uint64, body []byte)
 
@@ -26,6 +32,7 @@ type Server struct {
 
 	handlers    [256]atomic.Pointer[handler]
 	connections atomic.Int64
+	working     atomic.Int64
 }
 
 // Connections is how many callers are connected.

@@ -174,7 +174,15 @@ func Wait[T any](ctx context.Context, start func(done func(*T, error))) (*T, err
 // ends with the connection; a handler that waits must also bound its wait.
 func (m *Method[Request, Reply]) Handle(s *Server, handle func(context.Context, *Request) (*Reply, error)) {
 	m.HandleInline(s, func(ctx context.Context, request *Request, reply func(*Reply, error)) {
-		crew.Go(func() { reply(handle(ctx, request)) })
+		if s.working.Add(1) > maxWorking {
+			s.working.Add(-1)
+			reply(nil, errOverloaded)
+			return
+		}
+		crew.Go(func() {
+			defer s.working.Add(-1)
+			reply(handle(ctx, request))
+		})
 	})
 }
 
