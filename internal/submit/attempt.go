@@ -31,6 +31,11 @@ const (
 
 // attempt tries to give positions to the start of a run.
 func (s *sender) attempt(run []*job) {
+	// Two gateways with every other nonce can probe in step, each just after the other, and never be told of a gap.
+	skips := s.knowNext && run[0].tx.Nonce > s.next
+	if skips && s.goHome(run[0]) {
+		return
+	}
 	// A lease sends all of a key's writers through one lane, so a busy key takes more evidence.
 	if first := run[0]; first.steering != nil && (first.voids > 3 || !s.gate.busy(first.steering)) {
 		s.lane.acquire(first.steering, first.voids > 3)
@@ -57,8 +62,9 @@ func (s *sender) attempt(run []*job) {
 	// A transaction that is counted on in a lane and then does not run upsets all that
 	// follow it there. So a gap is probed directly, and earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
-	case holder == "" || s.knowNext && run[0].tx.Nonce > s.next:
+	case holder == "" || skips:
 		s.direct(run, predictions)
+	case s.goHome(run[0]): // only there are its earlier attempts known
 	case s.first() == run[0]:
 		s.throughLane(holder, key, run[:len(predictions)], predictions)
 	default:
