@@ -115,8 +115,13 @@ func (e *engine) followLog() error {
 // entries in large batches, with their settlements: the same work
 // for a fraction of the messages and wake-ups.
 func (e *engine) standingBy() bool {
+	return !e.first() && time.Since(started)-time.Duration(e.follower.calledAt.Load()) > standbyAfter
+}
+
+// first reports whether everyone in this host's zone asks it before the group's others.
+func (e *engine) first() bool {
 	hosts := e.env.Network.Hosts(e.env.Self.Group)
-	return len(hosts) > 0 && hosts[0].Name != e.env.Self.Name && time.Since(started)-time.Duration(e.follower.calledAt.Load()) > standbyAfter
+	return len(hosts) == 0 || hosts[0].Name == e.env.Self.Name
 }
 
 // called notes that somebody is waiting for this host.
@@ -154,7 +159,9 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	e.follower.deaf.Store(false)
 	e.env.Network.LearnPlacements(reply.Placements)
 	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })
-	settled, leading := reply.Settled, !e.standingBy()
+	// One that is asked only now and then starts just what it is asked for. If it started all
+	// that its group leads, it would ask other groups, and wake those that stand by there in turn.
+	settled, leading := reply.Settled, e.first()
 	settleUpTo := func(p entry.Position) {
 		for ; len(settled) > 0 && settled[0].Position <= p; settled = settled[1:] {
 			if e.graph.Settle(&settled[0]) {
@@ -162,7 +169,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			}
 		}
 	}
-	if leading && len(reply.Known) > 0 {
+	if len(reply.Known) > 0 && !e.standingBy() {
 		e.change(func() {
 			for _, part := range reply.Known {
 				e.graph.Learn(part)

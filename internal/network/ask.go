@@ -99,7 +99,7 @@ func (q *question[Request, Reply]) advance() {
 
 // mayOvertake reports whether to ask another member as well as one that has used up its patience.
 func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
-	switch {
+	switch lost := slack.stretch(lost); {
 	case m.Peer.HeardWithin(q.patience): // it is probably waiting, as the next would, for the same entry
 		return q.delays >= maxDelays && (m.Suspect() || races.spend())
 	case m.Suspect() || !m.Peer.HeardWithin(lost) && time.Duration(q.delays+1)*q.patience >= lost:

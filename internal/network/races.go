@@ -32,3 +32,28 @@ func (a *allowance) spend() bool {
 	next := max(spent, now()-savedRaces*int64(raceEvery)) + int64(raceEvery)
 	return next <= now() && a.spentTo.CompareAndSwap(spent, next)
 }
+
+// slack remembers that live nodes have lately been slow to answer pings. Time-outs stretch with
+// it, or an overloaded network would take itself for dead, and add recomputation to its load.
+var slack slowness
+
+const (
+	slackFor  = 2 * time.Second
+	mostSlack = time.Second // an answer later than this ended a pause
+)
+
+type slowness struct{ worst, until atomic.Int64 }
+
+func (s *slowness) note(took time.Duration) {
+	if took < mostSlack && (int64(took) > s.worst.Load()/2 || now() > s.until.Load()) {
+		s.worst.Store(int64(took))
+		s.until.Store(now() + int64(slackFor))
+	}
+}
+
+func (s *slowness) stretch(d time.Duration) time.Duration {
+	if now() > s.until.Load() {
+		return d
+	}
+	return max(d, 3*time.Duration(s.worst.Load()))
+}

@@ -14,6 +14,7 @@ const silence = 50 * time.Millisecond
 // Silent reports whether none of the members is of any use now: each has failed
 // lately or does not answer a ping. It may take a moment. Being wrong costs only work.
 func Silent(members []*Member) bool {
+	silence := slack.stretch(silence)
 	failing := func(m *Member) bool { return m.Suspect() && m.failing.Load() }
 	heard := func(m *Member) bool { return !failing(m) && m.Peer.AnsweredWithin(silence/2) }
 	if slices.ContainsFunc(members, heard) {
@@ -25,7 +26,12 @@ func Silent(members []*Member) bool {
 			if failing(m) {
 				alive <- false
 			} else {
-				m.Peer.Ping(func(err error) { alive <- err == nil })
+				sent := now()
+				m.Peer.Ping(func(err error) {
+					if alive <- err == nil; err == nil {
+						slack.note(time.Duration(now() - sent))
+					}
+				})
 			}
 		}
 	}
@@ -55,11 +61,8 @@ func Silent(members []*Member) bool {
 	return true
 }
 
-// How long a verdict on a group is in force.
-const (
-	aliveFor  = silence / 2
-	silentFor = 4 * silence
-)
+// silentFor is how long a verdict of silence is in force.
+const silentFor = 4 * silence
 
 // verdicts are on the health of groups. All who wait for a group share one.
 type verdicts struct {
@@ -116,7 +119,7 @@ func (n *Network) GroupSilent(g entry.Group) bool {
 	silent := Silent(n.Hosts(g))
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	if v.silent, v.until = silent, time.Now().Add(aliveFor); silent {
+	if v.silent, v.until = silent, time.Now().Add(slack.stretch(silence)/2); silent {
 		v.until = time.Now().Add(silentFor)
 	}
 	close(v.ready)

@@ -78,6 +78,7 @@ func (s *sender) conclude(j *job, place entry.Place, claims entry.Claims, t *tic
 	if s.gate.leave(t); j.counted {
 		j.counted = false
 		s.inLog.Add(-1)
+		s.turns.noteOutcome(time.Since(j.timeline.Arrived) - j.timeline.Placed)
 	}
 	s.lastRunOf(s.address).Store(uint64(place.Position))
 	s.mu.Lock()

@@ -114,7 +114,9 @@ func (s *sender) takeTurn(t *turn) {
 	if s.turn = t; s.ctx.Err() != nil {
 		return
 	}
-	if s.inLine == nil {
+	if !s.late && s.inLine == nil && time.Since(t.due) > lateAfter {
+		s.late = true // a burst joins the backlog, which goes at the pace that the hosts can bear
+	} else if s.inLine == nil {
 		s.mu.Lock()
 		run := s.nextRun()
 		s.mu.Unlock()

@@ -32,7 +32,7 @@ const (
 	maxSenderJobs = 8192
 	maxGroupJobs  = 120_000
 	// maxUnfinished bounds the attempts in the log. If the hosts are all slow, more would only slow them further.
-	maxUnfinished = 4096
+	maxUnfinished = 2048
 	maxGateJobs   = 100_000
 )
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	promptTurns = 1536
+	promptTurns = 384
 	// Each resizeEvery the backlog's turns shrink if a tenth of the prompt ones took longer than slowTurn, and otherwise grow.
 	leastLateTurns = 16
 	mostLateTurns  = 512
@@ -25,7 +25,7 @@ type turns struct {
 	mu           sync.Mutex
 	prompt, late turnQueue
 	resizedAt    time.Time
-	ended, slow  int // prompt turns since then
+	ended, slow  int // prompt turns and outcomes since then
 }
 
 type turnQueue struct {
@@ -91,15 +91,26 @@ func (t *turn) end() {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if q.taken--; q == &ts.prompt {
-		if ts.ended++; now.Sub(t.due) > slowTurn {
-			ts.slow++
-		}
+		ts.count(now.Sub(t.due) > slowTurn)
 	}
 	if now.Sub(ts.resizedAt) > resizeEvery {
 		ts.resize()
 		ts.resizedAt, ts.ended, ts.slow = now, 0, 0
 	}
 	q.start()
+}
+
+// noteOutcome counts how long the hosts took over an attempt, which a turn does not wait for.
+func (ts *turns) noteOutcome(took time.Duration) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.count(took > 2*slowTurn)
+}
+
+func (ts *turns) count(slow bool) {
+	if ts.ended++; slow {
+		ts.slow++
+	}
 }
 
 func (ts *turns) resize() {
