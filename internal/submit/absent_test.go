@@ -26,7 +26,7 @@ import (
 )
 
 // withGroupDown starts gateways on a network of two groups, of which group 1 stays down.
-func withGroupDown(t *testing.T, gateways int) (context.Context, []*Pipeline) {
+func withGroupDown(t *testing.T, gateways int) (context.Context, *nodetest.Cluster, []*Pipeline) {
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: gateways})
 	c.StartAll(cluster.Sequencer, sequencer.Run)
 	c.Start("host-0-0", host.Run)
@@ -42,7 +42,7 @@ func withGroupDown(t *testing.T, gateways int) (context.Context, []*Pipeline) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	return ctx, pipelines
+	return ctx, c, pipelines
 }
 
 func keyIn(g entry.Group) *ecdsa.PrivateKey {
@@ -62,7 +62,7 @@ func callInto(g entry.Group, key *ecdsa.PrivateKey, nonce uint64) *evm.Tx {
 }
 
 func TestATransactionWhoseNonceIsTakenWhileItWaitsHoldsUpNoLaterOne(t *testing.T) {
-	ctx, pipelines := withGroupDown(t, 2)
+	ctx, _, pipelines := withGroupDown(t, 2)
 	home, other, key := pipelines[0], pipelines[1], keyIn(0)
 	// Each stays where it is sent, as it does when it finds that gateway quiet.
 	send := func(p *Pipeline, tx *evm.Tx) <-chan error {
@@ -85,8 +85,32 @@ func TestATransactionWhoseNonceIsTakenWhileItWaitsHoldsUpNoLaterOne(t *testing.T
 	}
 }
 
+func TestAGroupThatAnswersOnlyPingsCannotTakeEveryTurn(t *testing.T) {
+	ctx, c, pipelines := withGroupDown(t, 1)
+	p := pipelines[0]
+	c.Start("host-1-0", func(ctx context.Context, env *node.Env) error {
+		protocol.Witness.Handle(env.Server, func(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessReply, error) {
+			if len(request.Wants) > 0 { // as if its disk hung
+				<-ctx.Done()
+			}
+			return &protocol.WitnessReply{}, ctx.Err()
+		})
+		<-ctx.Done()
+		return nil
+	})
+	for p.hosts.Down(1) != nil || p.env.Network.GroupSilent(1) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for range promptTurns + mostLateTurns {
+		p.Go(ctx, callInto(1, keyIn(1), 0), func(Result, error) {})
+	}
+	if _, err := p.Send(ctx, callInto(0, keyIn(0), 0)); err != nil {
+		t.Fatalf("a transaction that needs only group 0: %v", err)
+	}
+}
+
 func TestTransactionsBehindOneThatWaitsForAGroupCannotFillTheGateway(t *testing.T) {
-	ctx, pipelines := withGroupDown(t, 1)
+	ctx, _, pipelines := withGroupDown(t, 1)
 	p := pipelines[0]
 	// account returns the transactions of a new account, which touch only one group.
 	account := func(g entry.Group) func(nonce uint64) *evm.Tx {

@@ -76,7 +76,9 @@ func (s *sender) attempt(run []*job) {
 // that is none, it has dealt with the reason.
 func (s *sender) predict(run []*job) []*dryrun.Prediction {
 	predictions, err := s.dryRun(run)
-	if err != nil {
+	if s.ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		s.env.Log.Warn("a dry run failed", "tx", run[0].tx.Hash, "err", err)
 		s.rest(retryPause)
 		return nil

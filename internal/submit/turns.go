@@ -15,6 +15,9 @@ const (
 	mostLateTurns  = 512
 	slowTurn       = 40 * time.Millisecond
 	resizeEvery    = 50 * time.Millisecond
+	// Work that lasts longer goes on without its turn. It is waiting for a node that is alive
+	// but stuck, and must not keep the turn from those who need no such node.
+	longestTurn = 500 * time.Millisecond
 )
 
 // turns bounds how many senders are making attempts. The others wait here without a
@@ -22,6 +25,8 @@ const (
 //
 // Senders that have been held up take turns of their own, and only as many as leave the prompt ones prompt.
 type turns struct {
+	longest time.Duration
+
 	mu           sync.Mutex
 	prompt, late turnQueue
 	resizedAt    time.Time
@@ -33,7 +38,7 @@ type turnQueue struct {
 	waiting      turnHeap
 }
 
-// A turn belongs to one goroutine.
+// A turn is the right to work now. The lock of its turns guards queue.
 type turn struct {
 	turns *turns
 	queue *turnQueue // nil once it has ended
@@ -56,10 +61,10 @@ func (h *turnHeap) Pop() any {
 }
 
 func newTurns() *turns {
-	return &turns{prompt: turnQueue{limit: promptTurns}, late: turnQueue{limit: mostLateTurns / 8}}
+	return &turns{longest: longestTurn, prompt: turnQueue{limit: promptTurns}, late: turnQueue{limit: mostLateTurns / 8}}
 }
 
-// take has work run in a turn, now or later. The turn ends when work returns, unless work ends it sooner.
+// take has work run in a turn, now or later. The turn ends when work returns, unless it ends sooner.
 func (ts *turns) take(work func(*turn)) { ts.add(&turn{ts, &ts.prompt, time.Now(), work}) }
 
 // takeLate is take for the backlog, which is served in the order in which it was due.
@@ -76,7 +81,9 @@ func (q *turnQueue) start() {
 	for ; q.taken < q.limit && len(q.waiting) > 0; q.taken++ {
 		t := heap.Pop(&q.waiting).(*turn)
 		crew.Go(func() {
+			overdue := time.AfterFunc(t.turns.longest, t.end)
 			t.work(t)
+			overdue.Stop()
 			t.end()
 		})
 	}
@@ -84,12 +91,13 @@ func (q *turnQueue) start() {
 
 // end lets another have the turn. It may be called again.
 func (t *turn) end() {
-	ts, q, now := t.turns, t.queue, time.Now()
+	ts, now := t.turns, time.Now()
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	q := t.queue
 	if t.queue = nil; q == nil {
 		return
 	}
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
 	if q.taken--; q == &ts.prompt {
 		if ts.ended++; now.Sub(t.due) > slowTurn {
 			ts.slow++

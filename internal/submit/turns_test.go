@@ -23,7 +23,7 @@ func hold(t *testing.T, ts *turns, late bool, n int) <-chan struct{} {
 }
 
 func smallTurns(limit int) *turns {
-	return &turns{prompt: turnQueue{limit: limit}, late: turnQueue{limit: limit}}
+	return &turns{longest: time.Hour, prompt: turnQueue{limit: limit}, late: turnQueue{limit: limit}}
 }
 
 func TestTurnsAreTakenInOrder(t *testing.T) {
