@@ -164,8 +164,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	defer func() { report.Watched = watching() }()
 
 	tasks, taskCtx := errgroup.WithContext(ctx)
-	start := time.Now().Add(max(time.Until(b.StartAt), 0)) // on the monotonic clock
-	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, start)
+	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, b.StartAt)
 	if err != nil {
 		return nil, err
 	}

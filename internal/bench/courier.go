@@ -78,12 +78,14 @@ type courier struct {
 	recent   []uint32       // waits since progress was last shown
 }
 
-// newCourier returns a courier for at most capacity transactions, whose times count from start.
+// newCourier returns a courier for at most capacity transactions, whose times count from start
+// or, if that is later, from when it is ready: making room for millions of records can take seconds.
 func newCourier(ctx context.Context, e *endpoint, capacity int, start time.Time) (*courier, error) {
 	c := &courier{
-		endpoint: e, start: start, moved: make(chan struct{}, 1), records: make([]record, 0, capacity),
+		endpoint: e, moved: make(chan struct{}, 1), records: make([]record, 0, capacity),
 		flying: map[int]*flight{}, byHash: map[common.Hash]*flight{}, reasons: map[string]int{},
 	}
+	c.start = time.Now().Add(max(time.Until(start), 0)) // on the monotonic clock
 	c.ctx, c.stop = context.WithCancel(ctx)
 	if e.sync {
 		return c, nil

@@ -17,7 +17,8 @@ const (
 	// snapshotPatience is well within the sequencer's memory of writers.
 	snapshotPatience = time.Second
 	// A key that is fetched for two senders within hotWithin is hot, until it is unused for as long.
-	hotWithin  = 30 * time.Millisecond
+	// One that is used less often than snapshots are taken would cost more calls than it saves.
+	hotWithin  = 8 * time.Millisecond
 	maxHotKeys = 1024
 )
 
