@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/snapshot"
 )
 
@@ -18,6 +19,7 @@ const (
 	prunesPerRetention = 8
 	holdAfterUse       = 5 * time.Second
 	longestHold        = time.Hour
+	blockInterval      = 100 * time.Millisecond
 
 	// A scrub reads a megabyte at each step, and then rests.
 	scrubStep = 250 * time.Millisecond
@@ -75,19 +77,19 @@ func (r *replica) prune(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// oldMilestones dates some stored results by the log's time, as if the newest of
-// them were of now. Without them a host that restarts often would never prune.
+// oldMilestones dates some stored results, as if the newest of them were of now. Without them a host that
+// restarts often would never prune. It counts blocks: a jump of the leader's clock adds only one.
 func (r *replica) oldMilestones() (milestones []milestone) {
+	var records []protocol.Record
 	first, last := r.store.Oldest(), r.position()
 	for i := range entry.Position(prunesPerRetention) {
 		if results, _, _ := r.store.Results(first+(last-first)*i/prunesPerRetention, 0, 0); len(results) > 0 {
-			record := results[0].Record
-			milestones = append(milestones, milestone{record.Position, time.Unix(int64(record.Time), 0)})
+			records = append(records, results[0].Record)
 		}
 	}
-	for i := range milestones {
-		age := milestones[len(milestones)-1].at.Sub(milestones[i].at)
-		milestones[i].at = time.Now().Add(time.Second - age) // the log counts whole seconds
+	for _, record := range records {
+		age := time.Duration(records[len(records)-1].Block-record.Block) * blockInterval
+		milestones = append(milestones, milestone{record.Position, time.Now().Add(time.Second - age)}) // with a second to spare
 	}
 	return milestones
 }

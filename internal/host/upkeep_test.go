@@ -1,0 +1,40 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/store"
+)
+
+func TestAJumpOfTheLogsTimeAgesNothingThatAHostStartsWith(t *testing.T) {
+	s, err := store.Open(vfs.NewMem(), "state", store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	const last = 800 // one result in each block, for 80 s
+	for p := entry.Position(1); p <= last; p++ {
+		record := protocol.Record{Position: p, Block: uint64(p), Time: uint64(p / 10)}
+		if p > last/2 {
+			record.Time += 7200
+		}
+		if err := s.Apply([]protocol.Result{{Record: record, Outcome: &entry.Outcome{Position: p, Verdict: entry.Committed}}}, p); err != nil {
+			t.Fatal(err)
+		}
+	}
+	before := time.Now()
+	milestones := (&replica{store: s}).oldMilestones()
+	for _, m := range milestones {
+		if age, real := before.Sub(m.at), time.Duration(last-m.position)*time.Second/10; age > real {
+			t.Errorf("position %d is taken to be %v old, and is %v", m.position, age, real)
+		}
+	}
+	if age := time.Since(milestones[0].at); age < time.Minute {
+		t.Errorf("the oldest is taken to be only %v old", age)
+	}
+}
