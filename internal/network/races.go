@@ -44,8 +44,31 @@ const (
 
 type slowness struct{ worst, until atomic.Int64 }
 
+// time pings a node. One late answer may be the end of a pause or a partition, which must not
+// blind this process to the next outage. So it counts in full only if another ping is slow too.
+func (s *slowness) time(ping func(done func(error)), done func(error)) {
+	sent := now()
+	ping(func(err error) {
+		answered := now()
+		if done(err); err != nil {
+			return
+		}
+		took := time.Duration(answered - sent)
+		if took >= mostSlack {
+			return
+		}
+		if s.note(min(took, silence)); took > silence {
+			ping(func(err error) {
+				if err == nil {
+					s.note(min(took, time.Duration(now()-answered)))
+				}
+			})
+		}
+	})
+}
+
 func (s *slowness) note(took time.Duration) {
-	if took < mostSlack && (int64(took) > s.worst.Load()/2 || now() > s.until.Load()) {
+	if int64(took) > s.worst.Load()/2 || now() > s.until.Load() {
 		s.worst.Store(int64(took))
 		s.until.Store(now() + int64(slackFor))
 	}

@@ -26,12 +26,7 @@ func Silent(members []*Member) bool {
 			if failing(m) {
 				alive <- false
 			} else {
-				sent := now()
-				m.Peer.Ping(func(err error) {
-					if alive <- err == nil; err == nil {
-						slack.note(time.Duration(now() - sent))
-					}
-				})
+				slack.time(m.Peer.Ping, func(err error) { alive <- err == nil })
 			}
 		}
 	}
