@@ -28,6 +28,18 @@ about 15,000; after it, no more. It was kept for the drain after a pause, which 
 
 The figures for each event are in [docs/results.md](../docs/results.md).
 
-The baseline was not run through these events: it could not carry 5,000 tx/s without them.
+## Against the baseline
+
+A group of `hot-pool` is paused for 10 s on a quiet 32-core machine; one run each. The baseline cannot carry 5,000 tx/s, so it was given 2,000.
+A p99 is that of the transactions that do not touch the group, in their worst second.
+
+| Paused | | tx/s | p99 while it is down | p99 afterwards | Backlog gone |
+|---|---|---|---|---|---|
+| the pool's group | baseline, `754e492` | 2,000 | 154 ms | 5,952 ms | 11.6 s |
+| | `bad56da` | 5,000 | 67 ms | 1,294 ms | 5.0 s |
+| | `9f585cf` | 5,000 | 11 ms | 89 ms | 2.8 s |
+| a cold group | baseline, `754e492` | 2,000 | 157 ms | 2,107 ms | 3.5 s |
+| | `bad56da` | 5,000 | 23 ms | 264 ms | 2.3 s |
+| | `9f585cf` | 5,000 | 66 ms | 155 ms | 1.3 s |
 
 ![p99 of the others, second by second](../docs/pictures/pause.svg)

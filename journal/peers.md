@@ -3,8 +3,8 @@
 Weft has to beat one machine that holds all the state, so those must be measured at their best. `scripts/peers.sh` gives
 each rate a fresh node: anvil 1.7.1 in memory, and geth 1.17.10 `--dev`. Every receipt was checked.
 
-**These are rough.** Each is one run of 5 s, on a 32-core machine that was shared, with a load average between 30 and 140.
-The peers will do better on a quiet one. Run them again beside Weft before comparing.
+[docs/results.md](../docs/results.md#beside-anvil-and-geth) has them beside Weft, in one run on a quiet machine. The figures here are the earlier
+search for their best settings, and **are rough**: each is one run of 5 s, on a shared 32-core machine with a load average between 30 and 140.
 
 p99 in ms at the offered rate, with 1,000 senders and 100 contracts unless noted. Two figures are two runs. A transaction
 counts as answered once a block lists it.

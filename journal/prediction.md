@@ -8,9 +8,7 @@ Fetching each key when the EVM asks costs a round trip a key: 15 for a swap. So 
 seen; for an unseen slot, what the same call last found in that contract), all keys are fetched at once, and the run is
 repeated until no guess was wrong. That is usually one round trip and two runs.
 
-Running the dry run at a host was **not built**. A swap spans four groups, so that host would still fetch from three, and
-it would put two more EVM runs for each swap on the machines that carry the pool's chain. That is an argument and not a
-measurement.
+Running the dry run at a host was built too, and is measured in [trade-offs.md](trade-offs.md).
 
 ## The first bottleneck: torn reads
 
@@ -51,9 +49,15 @@ What went wrong:
   key that is busy with successful traffic takes four voids to lease.
 - **Reverted dry runs slipped past the lease**, because they write nothing. The factory made 2,784 voids in 5,831
   transactions; sending those to the lane too made it 66 in 6,010.
+- **Guests spoiled the lane.** Once transactions were attempted where they arrive, a nonce could reach the lane while its predecessor
+  was at another gateway. The factory then carried 1,490 of 4,000 tx/s. Sending a guest home before it enters a lane made that all of them (`9f585cf`).
 
 ## One sender
 
 Each of a sender's entries needs the verdict of the one before. With transfers in random groups that is a hop for every
 transaction: 1,933 tx/s, and a growing queue. Making the sender's home group a participant of a busy sender's entries keeps
 that chain in one process: 2,500 tx/s at p99 39 ms. It is dropped while the home group is down.
+
+Guests broke this too, in about one run of five. Two gateways each held every other nonce, and probed in step, each just after the other. So neither
+was told of a gap, which was what sent a guest home, and p99 was 898 ms. We first blamed a gateway that did not know its neighbour yet; a log of
+every submission showed otherwise. Now a guest goes home as soon as it would skip a nonce.

@@ -38,4 +38,21 @@ The variant is the plain one: it learns again, from voids, that a lease is neede
 
 ## The dry run at the gateway, or at a host
 
-Only the gateway's side was built. [prediction.md](prediction.md) says why.
+Commit `9b01377` has the host's side; `4ddd5ec` is its parent. The gateway sends a sender's run to a host of the called contract's group.
+That host predicts with the same code, snapshots and guesses, reading its own keys in its own process and fetching the rest. Lanes, the study
+of voids and `eth_call` stay at the gateway. Three alternating runs of 4 to 7 s each, from a cold start, with every answer checked:
+
+| | Dry run at | p50, ms | p99, ms | gateways' CPU, µs/tx | hosts' CPU, µs/tx | busiest host, cores |
+|---|---|---|---|---|---|---|
+| `hot-pool`, 12,000 tx/s | the gateway | 17.3, 10.4, 10.9 | 1,013, 31, 39 | 525, 485, 494 | 1,049, 810, 825 | 1.0, 1.1, 1.0 |
+| | a host | 11.3, 12.3, 13.3 | 25, 39, 39 | 365, 366, 378 | 1,044, 1,049, 1,030 | 1.8, 1.9, 1.7 |
+| `steady`, 12,000 tx/s | the gateway | 9.1, 8.9, 9.9 | 30, 28, 49 | 498, 484, 508 | 810, 798, 827 | 0.8, 0.9, 0.8 |
+| | a host | 9.1, 10.9, 10.4 | 31, 37, 49 | 373, 388, 384 | 998, 1,040, 1,082 | 1.9, 1.6, 1.7 |
+| `order-book`, 2,000 tx/s | the gateway | 33, 37, 31 | 128, 94, 100 | 1,119, 1,056, 1,004 | 1,995, 1,714, 1,413 | 0.6, 0.6, 0.6 |
+| | a host | 34, 36, 41 | 56, 136, 119 | 742, 805, 887 | 1,775, 2,148, 2,421 | 1.0, 1.1, 1.2 |
+
+**The gateway's side is kept,** but not for its speed: the waits differ by less than the runs do. The one bad run, which was the machine's first,
+was the gateway's. What decides is where the work lands. Gateways save about 120 µs a transaction and hosts spend about 220 more, and the
+busiest host's load nearly doubles, because all who call one router go to one process. Gateways can be added, and that host cannot.
+
+We expected the host's side to be clearly slower, with a hop more. On loopback it was not. It was not tried on separate machines.
