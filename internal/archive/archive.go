@@ -12,6 +12,7 @@
 package archive
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -136,9 +137,19 @@ func (a *Archive) Spared() entry.Position {
 }
 
 // Flush makes all that has been written survive a crash, and returns its Seq.
-func (a *Archive) Flush() (uint64, error) {
+// On a full disk it waits for room, or the end of the context.
+func (a *Archive) Flush(ctx context.Context) (uint64, error) {
 	seq := a.Head().Seq
-	return seq, a.db.Flush()
+	flushed, err := a.db.AsyncFlush()
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-flushed:
+		return seq, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 }
 
 // DB returns the database, for copying it whole.

@@ -177,7 +177,7 @@ func TestAnswersAreTheLogsThroughPruningAndPowerLoss(t *testing.T) {
 	grow(t, log, a, 150)
 	equal(t, "pruned within the retention", check(t, log, a), 0)
 	grow(t, log, a, 300)
-	durable, err := a.Flush()
+	durable, err := a.Flush(t.Context())
 	must(t, err)
 	grow(t, log, a, 50)
 

@@ -66,7 +66,7 @@ func (r *Relay) close(save bool) (err error) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
 	if save {
-		err = errors.Join(r.archive.Write(r.recent.unwritten()), r.flush())
+		err = errors.Join(r.archive.Write(r.recent.unwritten()), r.flush(context.Background()))
 	}
 	err = errors.Join(err, r.archive.Close())
 	r.archive = nil
@@ -114,7 +114,7 @@ func (r *Relay) maintain(ctx context.Context) error {
 	for {
 		select {
 		case <-flush.C:
-			if err := r.flush(); err != nil {
+			if err := r.flush(ctx); err != nil {
 				return err
 			}
 		case <-prune.C:
@@ -125,8 +125,8 @@ func (r *Relay) maintain(ctx context.Context) error {
 	}
 }
 
-func (r *Relay) flush() error {
-	seq, err := r.archive.Flush()
+func (r *Relay) flush(ctx context.Context) error {
+	seq, err := r.archive.Flush(ctx)
 	if err == nil {
 		r.durable.Store(seq)
 	}

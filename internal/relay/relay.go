@@ -92,7 +92,8 @@ func (r *Relay) run(ctx context.Context, damage <-chan error) error {
 	for {
 		why := r.use(ctx, damage)
 		if ctx.Err() != nil {
-			return r.close(true)
+			// If its sequencer has failed, the disk may be full, and saving would never end.
+			return r.close(errors.Is(context.Cause(ctx), context.Canceled))
 		}
 		r.env.Log.Warn("the relay replaces its archive", "why", why.Error())
 		r.durable.Store(0)
