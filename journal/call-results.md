@@ -54,3 +54,22 @@ Single runs of `hot-pool` from a cold start, 10 to 15 s, on 8-core virtual machi
 - Each of some nine hosts runs the entry, where before three did. A quiet host does that on cold caches, at several times a busy one's cost.
 - A host trusts the logged inputs of *other* groups' keys, as it trusts witnesses. For keys whose writer it runs itself it waits for its own
   result, unless urged, so replicas still compute their state independently. `weft verify` checks the logged inputs against the oracle.
+
+## A burst still sank it
+
+`hot-pool` then held for ten minutes on 400 groups. The next run began with the load generator standing still for two seconds, and **the 50,000 transactions
+that followed at once stopped the network for good**: no receipts after 40 s, and a sequencer killed at 16 GB. We made that burst a test, by pausing the generator.
+
+| | After the burst |
+|---|---|
+| as it was | Hosts asked relays for entries 30,000 times a second each: every need had a retry loop of its own, and a relay had no bound on open calls. |
+| one fetch at a time for each host; bounds on open calls and on a gateway's attempts in the log (`eed18bd`) | No crash, and it ended by itself, but it carried 1,000 to 6,000 tx/s meanwhile, and recomputed 1.1 million entries. |
+| and the three below (`103f96b`) | It drained at 34,000 to 39,000 tx/s, in 5 s, and recomputed 360. |
+
+- **An epidemic.** A host that stood by began to lead as soon as anybody asked it anything. It then asked other groups, lost patience, and woke theirs. Counting calls by
+  method showed it: hosts that should have stood by made 2.8 million of 4.3 million. Now such a host starts only what it is asked for.
+- **Time-outs stretch** when live nodes answer pings late. We had tried that before and dropped it, because the mesh sank the network either way.
+- **A burst is a backlog.** 9,000 predictions at once only made each take longer than any time-out. There are a quarter as many turns now, and whoever waits long for one joins the backlog.
+
+These three were not measured apart. And with little headroom a burst still does not drain: in one run, whose gateways' tunnels were at their limit of packets, about 22,000 of 25,000 tx/s
+were carried for four minutes, until we ended it. Fetching ahead fewer hot keys (`bba6bd2`) was our answer, along with more gateways; we did not repeat that run.
