@@ -48,7 +48,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 	}
 	e.called()
 	var placed *placement.Map
-	versions := make([]schedule.Version, 0, len(request.Wants))
+	versions, urged := make([]schedule.Version, 0, len(request.Wants)), 0
 	err := e.until(ctx, func() entry.Position {
 		placed = e.env.Network.Placement()
 		for _, want := range request.Wants[len(versions):] {
@@ -60,6 +60,9 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 			}
 			v, missing := e.version(placed, want)
 			if missing != 0 {
+				for ; missing <= e.graph.Mark() && urged < len(request.Wants); urged++ {
+					e.urgeWriter(request.Wants[urged].Key, max(request.Wants[urged].After, request.Wants[urged].Near))
+				}
 				return missing
 			}
 			versions = append(versions, v)
@@ -81,7 +84,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 }
 
 func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*protocol.ReadReply, error) {
-	versions := make([]schedule.Version, 0, len(request.Keys))
+	versions, urged := make([]schedule.Version, 0, len(request.Keys)), 0
 	var placed *placement.Map
 	err := e.until(ctx, func() entry.Position {
 		if request.At > e.graph.Mark() {
@@ -94,6 +97,9 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 			}
 			v, unfinished := e.graph.Answer(placed, k, request.At, false)
 			if unfinished != 0 {
+				for ; urged < len(request.Keys); urged++ {
+					e.urgeWriter(request.Keys[urged], request.At)
+				}
 				return unfinished
 			}
 			versions = append(versions, v)
@@ -111,6 +117,17 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 		}
 	}
 	return reply, nil
+}
+
+// urgeWriter urges the entry that a key's version waits for, if any. A request's
+// keys may each have another, and one after another they would each take a round trip. The lock is held.
+func (e *engine) urgeWriter(k entry.Key, p entry.Position) {
+	if p > e.graph.Mark() {
+		return
+	}
+	if _, unfinished := e.graph.At(k, p); unfinished != 0 {
+		e.graph.Urge(e.graph.Task(unfinished))
+	}
 }
 
 // version returns what is wanted, or what must arrive or finish first. The lock is held.
