@@ -44,13 +44,17 @@ Single runs of `hot-pool` from a cold start, 10 to 15 s, on 8-core virtual machi
 - **Direct calls to the pool were not the main stall.** We had said so from a model. Sampling what the lead's 60th unfinished entry really waited for,
   in a backlog at 400 groups, gave: a sender's previous attempt in another group 55%, nothing (it was running) 22%, a low slot of another group's contract (the pool's or
   an app's) 15%, the rest 8%. A backlog is full of senders with several transactions. Now an attempt on a busy key is not chained to one from elsewhere.
-  So the rule that a group executes only its own entries did not have to bend.
+  So the rule that a group executes only its own entries did not have to bend. But with that stall gone, direct calls *are* the main one: 7 of 10 samples, when 400 groups
+  on noisy machines carried only 21,000 tx/s. A gate twice as loose changed nothing. Next we would have the leader admit such entries in convoys, so that several share one round trip.
 - **The first machines misled us.** They had a round trip of 3 to 9 ms and lost up to 45% of their CPU time. The code that collapsed there at 15,000 tx/s
   held 25,000 with 8 groups on machines with a round trip of 1 ms.
 
+- **Urging one writer at a time.** A lane reads what its last batch wrote, in many entries that the tokens' groups were holding. Each was a round trip to the lead, and the order
+  book's p99 went from 39 to 110 ms. We noticed only because every workload was measured again. Now a request urges all its writers at once (`85ad1d7`): 30 to 42 ms.
+
 ## What it costs
 
-- The log is about a quarter larger, by the bytes that sequencers send.
+- The log is larger: outputs and inputs add a few hundred bytes to a contended entry.
 - Each of some nine hosts runs the entry, where before three did. A quiet host does that on cold caches, at several times a busy one's cost.
 - A host trusts the logged inputs of *other* groups' keys, as it trusts witnesses. For keys whose writer it runs itself it waits for its own
   result, unless urged, so replicas still compute their state independently. `weft verify` checks the logged inputs against the oracle.
