@@ -5,11 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
-
 	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
 )
@@ -22,40 +18,6 @@ const firstLook, rarestLook = 250 * time.Millisecond, 8 * time.Second
 type absences struct {
 	mu      sync.Mutex
 	waiting map[<-chan struct{}]*absence // by the channel that closes when it is over
-	refused *lru.Cache[common.Address, refusedFor]
-}
-
-// Refusals are remembered for so many senders, and so long.
-const (
-	maxRefused  = 1 << 19
-	refusedLife = 2 * time.Minute
-)
-
-// refusedFor is a transaction for which there was no room to wait for a group.
-type refusedFor struct {
-	hash  common.Hash
-	nonce uint64
-	group entry.Group
-	back  <-chan struct{}
-	at    time.Time
-}
-
-// stillRefused reports whether tx is such a transaction or follows one, and the group is still down.
-// Otherwise each resend would take a turn, and each later nonce would wait for the gap, in the place of healthy traffic.
-func (a *absences) stillRefused(tx *evm.Tx) (entry.Group, bool) {
-	r, ok := a.refused.Peek(tx.From)
-	if !ok || tx.Nonce < r.nonce {
-		return 0, false
-	}
-	select {
-	case <-r.back:
-	default:
-		if time.Since(r.at) < refusedLife && (tx.Nonce > r.nonce || tx.Hash == r.hash) {
-			return r.group, true
-		}
-	}
-	a.refused.Remove(tx.From)
-	return 0, false
 }
 
 type absence struct {
@@ -114,7 +76,6 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 	switch {
 	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
 	case s.halfFull() && !j.saved.Load():
-		s.absences.refused.Add(s.address, refusedFor{j.tx.Hash, j.tx.Nonce, g, back, time.Now()})
 		s.refuse(j, &Refusal{Message: tooManyWaitFor(g) + ": try again later", Retry: true})
 	default:
 		s.mu.Lock()

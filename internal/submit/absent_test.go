@@ -139,24 +139,3 @@ func TestTransactionsBehindOneThatWaitsForAGroupCannotFillTheGateway(t *testing.
 		}
 	}
 }
-
-func TestNoncesAfterARefusedOneTakeNoRoomUntilItIsReplaced(t *testing.T) {
-	ctx, _, pipelines := withGroupDown(t, 1)
-	p, key := pipelines[0], keyIn(0)
-	if _, err := p.Send(ctx, callInto(0, keyIn(0), 0)); err != nil { // so group 0 has started
-		t.Fatal(err)
-	}
-	p.jobs.Add(maxGroupJobs + 1)
-	refused := callInto(1, key, 0)
-	for _, tx := range []*evm.Tx{refused, callInto(0, key, 1), refused} {
-		_, err := p.Send(ctx, tx)
-		if refusal, ok := errors.AsType[*Refusal](err); !ok || !refusal.Retry || !strings.Contains(refusal.Message, "group 1") {
-			t.Fatalf("nonce %d: %v", tx.Nonce, err)
-		}
-	}
-	for nonce := range uint64(2) {
-		if _, err := p.Send(ctx, callInto(0, key, nonce)); err != nil {
-			t.Fatalf("nonce %d, which needs only group 0: %v", nonce, err)
-		}
-	}
-}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/dryrun"
@@ -79,7 +78,7 @@ type Pipeline struct {
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
-		turns: newTurns(), absences: absences{waiting: map[<-chan struct{}]*absence{}, refused: lru.NewCache[common.Address, refusedFor](maxRefused)},
+		turns: newTurns(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
 	}
 	for i := range p.shards {
 		p.shards[i].senders = map[common.Address]*sender{}
@@ -138,9 +137,6 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt, guest bool, orphan *entry.Entry) (
 	defer shard.Unlock()
 	if j, ok := p.byHash.Load(tx.Hash); ok {
 		return j.(*job), nil
-	}
-	if g, refused := p.absences.stillRefused(tx); refused && orphan == nil && p.halfFull() {
-		return nil, p.turnAway(doubt, tooManyWaitFor(g))
 	}
 	s := shard.senders[tx.From]
 	switch {
