@@ -1,6 +1,5 @@
-// Package host is one replica of one group. It follows the log, runs the entries
-// that the group leads and adopts the outcomes of its others, stores its own
-// contracts' state, and tells others what it found.
+// Package host is one replica of one group. It follows the log, runs the group's
+// entries, stores its own contracts' state, and tells others what it found.
 //
 // Its state is a function of the log, so replicas need no agreement among
 // themselves, and nothing is synced for a transaction's sake.
