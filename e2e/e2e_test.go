@@ -19,6 +19,7 @@ func TestRealClients(t *testing.T) {
 	if _, err := exec.LookPath("npm"); err != nil || testing.Short() {
 		t.Skip("needs Node.js and npm, and a minute or two")
 	}
+	dependOn(t, ".", "contracts", "ignition/modules", "scenarios", "tools")
 	run(t, nil, "npm", "install", "--no-save")
 	config, url := start(t, cluster.Shape{Groups: groups, Replicas: 2})
 	env := []string{"WEFT=" + config.Binary, "WEFT_DIR=" + config.Dir, "WEFT_RPC=" + url, "WEFT_GROUPS=" + strconv.Itoa(groups)}
@@ -26,10 +27,20 @@ func TestRealClients(t *testing.T) {
 }
 
 func TestTheSwapExample(t *testing.T) {
+	dependOn(t, "../examples/swap")
 	_, url := start(t, cluster.Shape{})
 	output := run(t, nil, "go", "run", "../examples/swap", "--rpc", url)
 	if !regexp.MustCompile(`(?s)committed.*gold -1000000, silver \+996999.*groups \[\d \d \d.*reverted.*gold \+0, silver \+0`).MatchString(output) {
 		t.Fatal("want one swap that commits on three groups or more, and one that changes nothing")
+	}
+}
+
+// dependOn keeps go test from reusing a result after a change to files that only other processes read.
+func dependOn(t *testing.T, folders ...string) {
+	for _, folder := range folders {
+		if _, err := os.ReadDir(folder); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"weft.dev/weft/internal/devnet"
 	"weft.dev/weft/internal/promise"
 )
 
@@ -60,6 +61,8 @@ func TestPlantedBugs(t *testing.T) {
 	if os.Getenv("WEFT_PLANTED") == "" {
 		t.Skip("it takes minutes: set WEFT_PLANTED=1")
 	}
+	_, err := devnet.Build(t.Context(), t.TempDir()) // so that the result depends on all of weft's sources
+	must(t, err)
 	for _, bug := range planted {
 		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
 			t.Parallel()

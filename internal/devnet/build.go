@@ -2,16 +2,49 @@ package devnet
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 )
 
+const mainPackage = "weft.dev/weft/cmd/weft"
+
 // Build compiles weft into a folder and returns its path, for a test's Config.Binary.
+//
+// go test reuses a result until a file changes that the test's own process looked at
+// while its tests ran. So Build looks at weft's sources, and TestMain may not call it.
 func Build(ctx context.Context, dir string) (string, error) {
+	if !flag.Parsed() { // as m.Run does first
+		return "", errors.New("build weft from a test, not from TestMain: go test would reuse the result after weft has changed")
+	}
+	looked := make(chan error, 1)
+	go func() { looked <- lookAtSources(ctx) }()
 	binary := filepath.Join(dir, "weft")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "weft.dev/weft/cmd/weft").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, mainPackage).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	return binary, nil
+	return binary, <-looked
+}
+
+// listSources has go list print what this module gives to a package. The folder stands for files yet to be added.
+const listSources = `{{if and .Module .Module.Main}}{{println .Module.GoMod}}{{println .Dir}}
+{{- range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}
+{{- range .CgoFiles}}{{$.Dir}}/{{println .}}{{end}}
+{{- range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}{{end}}`
+
+func lookAtSources(ctx context.Context) error {
+	paths, err := exec.CommandContext(ctx, "go", "list", "-deps", "-f", listSources, mainPackage).Output()
+	if err != nil {
+		return fmt.Errorf("go list: %w", err)
+	}
+	for path := range strings.Lines(string(paths)) {
+		if _, err := os.Stat(strings.TrimSpace(path)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

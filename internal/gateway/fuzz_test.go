@@ -56,7 +56,7 @@ func samples(t testing.TB) []sample {
 func probe(t *testing.T, method, params string) gjson.Result {
 	name, _ := json.Marshal(method)
 	request := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%s,"params":%s}`, name, params)
-	response, err := http.Post(network.URLs()[1], "application/json", strings.NewReader(request))
+	response, err := http.Post(network().URLs()[1], "application/json", strings.NewReader(request))
 	if err != nil {
 		t.Fatalf("%s: %v", request, err)
 	}

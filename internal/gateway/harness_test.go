@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,7 +27,8 @@ import (
 )
 
 // The tests share one network of real processes, and leave it healthy.
-var network *devnet.Network
+// It starts with the first test that needs it, as devnet.Build demands.
+var network func() *devnet.Network
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "weft-gateway")
@@ -34,25 +36,31 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(dir)
-	config := devnet.Config{Dir: dir, Shape: cluster.Shape{Groups: 3, Replicas: 2, Gateways: 2}}
-	if config.Binary, err = devnet.Build(context.Background(), dir); err != nil {
-		log.Panic(err)
-	}
-	if network, err = devnet.Start(context.Background(), config); err != nil {
-		log.Panic(err)
-	}
-	defer network.Stop()
+	stop := func() {}
+	defer func() { stop() }()
+	network = sync.OnceValue(func() *devnet.Network {
+		binary, err := devnet.Build(context.Background(), dir)
+		if err != nil {
+			log.Panic(err)
+		}
+		n, err := devnet.Start(context.Background(), devnet.Config{Dir: dir, Binary: binary, Shape: cluster.Shape{Groups: 3, Replicas: 2, Gateways: 2}})
+		if err != nil {
+			log.Panic(err)
+		}
+		stop = n.Stop
+		return n
+	})
 	m.Run()
 }
 
 // breakUntilCleanup applies a fault and, after the test, its remedy.
 func breakUntilCleanup(t *testing.T, fault, remedy launch.Action, target string) {
-	if _, err := network.Do(t.Context(), fault, target); err != nil {
+	if _, err := network().Do(t.Context(), fault, target); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		_, err := network.Do(context.Background(), remedy, target)
-		if err = errors.Join(err, network.WaitReady(context.Background(), target)); err != nil {
+		_, err := network().Do(context.Background(), remedy, target)
+		if err = errors.Join(err, network().WaitReady(context.Background(), target)); err != nil {
 			t.Error(err)
 		}
 	})
@@ -75,7 +83,7 @@ func newUser(t testing.TB) *user {
 	u.address = crypto.PubkeyToAddress(u.key.PublicKey)
 	for i, client := range []**rpc.Client{&u.sends, &u.reads} {
 		var err error
-		if *client, err = rpc.Dial(strings.Replace(network.URLs()[i], "http", "ws", 1)); err != nil {
+		if *client, err = rpc.Dial(strings.Replace(network().URLs()[i], "http", "ws", 1)); err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup((*client).Close)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,41 +20,45 @@ import (
 	"weft.dev/weft/internal/verify"
 )
 
-var binary string
+// binary builds weft for the first test that asks, as devnet.Build demands.
+var binary func() (string, error)
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "weft")
-	if err == nil {
-		defer os.RemoveAll(dir)
-		binary, err = devnet.Build(context.Background(), dir)
-	}
 	if err != nil {
 		log.Fatal(err)
 	}
+	defer os.RemoveAll(dir)
+	binary = sync.OnceValues(func() (string, error) { return devnet.Build(context.Background(), dir) })
 	m.Run()
 }
 
 // An operator runs a dev network.
 type operator struct {
 	*Editor
-	t   *testing.T
-	ctx context.Context
-	dir string
-	net *devnet.Network
+	t      *testing.T
+	ctx    context.Context
+	dir    string
+	binary string
+	net    *devnet.Network
 }
 
 func newOperator(t *testing.T, shape cluster.Shape) *operator {
 	t.Parallel()
+	weft, err := binary()
+	if err != nil {
+		t.Fatal(err)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	o := &operator{t: t, ctx: ctx, dir: t.TempDir()}
+	o := &operator{t: t, ctx: ctx, dir: t.TempDir(), binary: weft}
 	o.start(shape)
 	return o
 }
 
 func (o *operator) start(shape cluster.Shape) {
 	var err error
-	o.net, err = devnet.Start(o.ctx, devnet.Config{Dir: o.dir, Binary: binary, Shape: shape, OnCrash: func(p launch.Process) {
+	o.net, err = devnet.Start(o.ctx, devnet.Config{Dir: o.dir, Binary: o.binary, Shape: shape, OnCrash: func(p launch.Process) {
 		o.t.Errorf("%s crashed:\n%s", p.Name, p.LogTail(30))
 	}})
 	o.must(err)
