@@ -53,9 +53,10 @@ type Archive struct {
 	db         *pebble.DB
 	placements []entry.Placement
 
-	mu     sync.RWMutex // makes these two change together with the database
+	mu     sync.RWMutex // makes these change together with the database
 	head   protocol.Head
 	layout layout
+	sieves sieves
 }
 
 // A layout says what is where. Its slices and maps are replaced, never changed.
@@ -101,6 +102,7 @@ func Open(options Options) (*Archive, error) {
 	if err := a.load(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	a.sieves.from = a.head.Position + 1
 	return a, nil
 }
 

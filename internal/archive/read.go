@@ -133,7 +133,11 @@ func walk(steps []byte) iter.Seq[entry.Position] {
 // Find returns a transaction's attempts, oldest first.
 func (v *View) Find(hash common.Hash) []*entry.Entry {
 	var attempts []*entry.Entry
+	lately := v.sieves.mayHold(hash)
 	for _, in := range v.Eras {
+		if !lately && in.First >= v.sieves.from {
+			break
+		}
 		for k := range v.ascend(in.table(hashes).bytes(hash[:hashBytes]), prefixBytes+hashBytes) {
 			if e := v.entry(in.table(entries).position(k.lastPosition())); e.Hash == hash {
 				attempts = append(attempts, e)

@@ -21,6 +21,7 @@ type View struct {
 	Head protocol.Head
 
 	archive *Archive
+	sieves  sieves
 	points  *pebble.Iterator
 	failure error // of the disk; it outranks any answer
 }
@@ -29,7 +30,7 @@ type View struct {
 func (a *Archive) Read(read func(*View) error) (err error) {
 	a.mu.RLock()
 	points, err := a.db.NewIter(nil)
-	v := &View{layout: a.layout, Head: a.head, archive: a, points: points}
+	v := &View{layout: a.layout, Head: a.head, archive: a, sieves: a.sieves, points: points}
 	a.mu.RUnlock()
 	if err != nil {
 		return err

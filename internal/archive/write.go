@@ -74,7 +74,8 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		}
 	}
 	w.indexGroups(all)
-	w.indexAttempts(slices.DeleteFunc(all, (*entry.Entry).IsStep))
+	attempts := slices.DeleteFunc(all, (*entry.Entry).IsStep)
+	w.indexAttempts(attempts)
 	for _, b := range log {
 		w.settle(&layout, b)
 		for _, c := range b.Code {
@@ -95,6 +96,9 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		return err
 	}
 	a.head, a.layout = head, layout
+	for _, e := range attempts {
+		a.sieves.add(e, layout.Eras[0].First)
+	}
 	return nil
 }
 

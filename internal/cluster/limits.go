@@ -15,6 +15,8 @@ type Limits struct {
 	Sends     int `json:"sends,omitempty"`
 	Reads     int `json:"reads,omitempty"`
 	HeldBytes int `json:"heldBytes,omitempty"`
+	// Waiting bounds the transactions that wait for a group, a contract or an earlier nonce.
+	Waiting int `json:"waiting,omitempty"`
 	// CallGas bounds eth_call and its like. Transactions have the protocol's own limit.
 	CallGas uint64 `json:"callGas,omitempty"`
 	// CallsPerSecond is the rate of each client address that shows no key.
@@ -31,7 +33,8 @@ func (l Limits) WithDefaults() Limits {
 	l.BatchCalls = cmp.Or(l.BatchCalls, 1000)
 	l.Connections = cmp.Or(l.Connections, 20_000)
 	l.Subscriptions = cmp.Or(l.Subscriptions, 4096)
-	l.Sends = cmp.Or(l.Sends, 400_000) // more than a gateway keeps for groups that are down, so that others get in
+	l.Waiting = cmp.Or(l.Waiting, 120_000)
+	l.Sends = cmp.Or(l.Sends, l.Waiting+280_000) // far more than may wait, so that others get in
 	l.Reads = cmp.Or(l.Reads, 8192)
 	l.HeldBytes = cmp.Or(l.HeldBytes, 512<<20)
 	l.CallGas = cmp.Or(l.CallGas, 50_000_000)
@@ -39,5 +42,5 @@ func (l Limits) WithDefaults() Limits {
 }
 
 func (l Limits) negative() bool {
-	return min(l.RequestBytes, l.ReplyBytes, l.BatchCalls, l.Connections, l.Subscriptions, l.Sends, l.Reads, l.HeldBytes) < 0 || l.CallsPerSecond < 0
+	return min(l.RequestBytes, l.ReplyBytes, l.BatchCalls, l.Connections, l.Subscriptions, l.Sends, l.Reads, l.HeldBytes, l.Waiting) < 0 || l.CallsPerSecond < 0
 }

@@ -26,7 +26,7 @@ import (
 
 // A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
 type Pipeline interface {
-	Go(ctx context.Context, tx *evm.Tx, done func(submit.Result, error))
+	Receive(ctx context.Context, raw []byte, done func(*evm.Tx, submit.Result, error))
 	Pending(common.Hash) *evm.Tx
 }
 

@@ -34,16 +34,14 @@ const (
 // sendRaw is eth_sendRawTransaction.
 func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 1)
-	var tx *evm.Tx
-	if err == nil {
-		tx, err = evm.Check(raw, b.chainID)
-	}
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	b.send(ctx, tx, sendWait, func(result submit.Result, err error) {
+	b.send(ctx, raw, sendWait, func(tx *evm.Tx, result submit.Result, err error) {
 		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+		case isInvalid(err):
+			done(nil, err)
 		case refused && refusal.Retry:
 			done(nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", refusal.Message))
 		case refused:
@@ -67,13 +65,10 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		done(nil, err)
 		return
 	}
-	tx, err := evm.Check(raw, b.chainID)
-	if err != nil {
-		done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
-		return
-	}
-	b.send(ctx, tx, wait, func(result submit.Result, err error) {
+	b.send(ctx, raw, wait, func(tx *evm.Tx, result submit.Result, err error) {
 		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+		case isInvalid(err):
+			done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
 		case refused && refusal.Gap:
 			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)})
 		case refused:
@@ -86,11 +81,16 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 	})
 }
 
-func (b *backend) send(ctx context.Context, tx *evm.Tx, wait time.Duration, done func(submit.Result, error)) {
+func isInvalid(err error) bool {
+	_, invalid := errors.AsType[submit.Invalid](err)
+	return invalid
+}
+
+func (b *backend) send(ctx context.Context, raw []byte, wait time.Duration, done func(*evm.Tx, submit.Result, error)) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
-	b.pipeline.Go(ctx, tx, func(result submit.Result, err error) {
+	b.pipeline.Receive(ctx, raw, func(tx *evm.Tx, result submit.Result, err error) {
 		cancel()
-		done(result, err)
+		done(tx, result, err)
 	})
 }
 

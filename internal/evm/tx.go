@@ -25,9 +25,8 @@ const (
 // A Tx is a signed message.
 type Tx struct {
 	Message
-	Hash   common.Hash
-	Raw    []byte
-	Signed *types.Transaction
+	Hash common.Hash
+	Raw  []byte
 }
 
 var anyHead = &types.Header{Number: new(big.Int), Difficulty: new(big.Int), GasLimit: entry.BlockGasLimit}
@@ -65,12 +64,12 @@ func Check(raw []byte, chainID uint64) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
-	tx.Hash, tx.Signed = crypto.Keccak256Hash(raw), signed
+	tx.Hash = crypto.Keccak256Hash(raw)
 	return tx, nil
 }
 
 // Decode reads a transaction that has passed Check, without the cost of its
-// signature. Hash and Signed are left unset, and Data points into raw.
+// signature. Hash is left unset, and Data points into raw.
 func Decode(raw []byte, sender common.Address) (*Tx, error) {
 	txType, body := byte(types.LegacyTxType), raw
 	if len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType) {

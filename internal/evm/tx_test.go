@@ -82,7 +82,10 @@ func FuzzCheck(f *testing.F) {
 		if err != nil {
 			return
 		}
-		want := tx.Signed
+		want := new(types.Transaction)
+		if err := want.UnmarshalBinary(raw); err != nil {
+			t.Fatal(err)
+		}
 		sameTuple := func(x, y types.AccessTuple) bool {
 			return x.Address == y.Address && slices.Equal(x.StorageKeys, y.StorageKeys)
 		}

@@ -151,7 +151,11 @@ func compare(ctx context.Context, pre types.GenesisAlloc, tx *evm.Tx) (*entry.En
 
 	oracle := verify.New(chainID)
 	oracle.Load(pre)
-	msg, err := core.TransactionToMessage(tx.Signed, signer, nil)
+	signed := new(types.Transaction)
+	if err := signed.UnmarshalBinary(tx.Raw); err != nil {
+		return nil, err
+	}
+	msg, err := core.TransactionToMessage(signed, signer, nil)
 	if err != nil {
 		return nil, err
 	}

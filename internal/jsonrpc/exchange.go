@@ -154,7 +154,8 @@ func (c *call) conclude(b, reply []byte, err error) []byte {
 // send starts a send. deliver is called once, with a reply that it must not keep, and must not block.
 func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]byte)) {
 	var over atomic.Bool
-	admitted := false
+	admitted, params := false, first(c.params, maxParams)
+	c = &call{id: strings.Clone(c.id), method: strings.Clone(c.method)} // a long wait must not keep the request's text
 	done := func(result Result, err error) {
 		if over.Swap(true) {
 			return
@@ -176,7 +177,7 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 		done(nil, e.exceeded("sends in flight"))
 	} else {
 		e.calls.WithLabelValues("send").Inc()
-		send(ctx, first(c.params, maxParams), done)
+		send(ctx, params, done)
 	}
 }
 

@@ -69,9 +69,10 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 func (e *exchange) start(request []byte) {
 	k, parsed := e.socket, parse(request)
 	if c, err := parseCall(parsed); err == nil && e.api.Sends[c.method] != nil {
+		held := int64(cap(request)) // it stands for what the pipeline keeps
 		e.send(k.ctx, &c, e.api.Sends[c.method], func(reply []byte) {
 			k.push(reply)
-			e.release(request)
+			e.heldBytes.Release(held)
 		})
 		<-e.starting
 		return

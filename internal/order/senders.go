@@ -105,6 +105,15 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	}
 }
 
+// Nonces returns the first nonce of each sender that no transaction has taken.
+func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply {
+	reply := &protocol.NoncesReply{Seq: m.head.Seq, Free: make([]uint64, len(request.Senders))}
+	for i, sender := range request.Senders {
+		reply.Free[i] = m.senders.nonces.get(sender) + uint64(len(m.senders.pending[sender]))
+	}
+	return reply
+}
+
 // Orphans returns attempts whose gateway seems to have dropped them.
 func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansReply {
 	orphaned := func(a *attempt) bool {

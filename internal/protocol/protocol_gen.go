@@ -22,8 +22,8 @@ func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "NextBlocks"
 	o = append(o, 0x87, 0xaa, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NextBlocks)))
-	for za0015 := range z.NextBlocks {
-		o = msgp.AppendUint64(o, z.NextBlocks[za0015])
+	for za0017 := range z.NextBlocks {
+		o = msgp.AppendUint64(o, z.NextBlocks[za0017])
 	}
 	// string "Rate"
 	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
@@ -34,54 +34,54 @@ func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GroupRates"
 	o = append(o, 0xaa, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x52, 0x61, 0x74, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.GroupRates)))
-	for za0016 := range z.GroupRates {
-		o = msgp.AppendFloat64(o, z.GroupRates[za0016])
+	for za0018 := range z.GroupRates {
+		o = msgp.AppendFloat64(o, z.GroupRates[za0018])
 	}
 	// string "Contracts"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
-	for za0017 := range z.Contracts {
+	for za0019 := range z.Contracts {
 		// map header, size 3
 		// string "Key"
 		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-		o, err = z.Contracts[za0017].Key.MarshalMsg(o)
+		o, err = z.Contracts[za0019].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Contracts", za0017, "Key")
+			err = msgp.WrapError(err, "Contracts", za0019, "Key")
 			return
 		}
 		// string "Group"
 		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Contracts[za0017].Group))
+		o = msgp.AppendUint16(o, uint16(z.Contracts[za0019].Group))
 		// string "Rate"
 		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-		o = msgp.AppendFloat64(o, z.Contracts[za0017].Rate)
+		o = msgp.AppendFloat64(o, z.Contracts[za0019].Rate)
 	}
 	// string "Keys"
 	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0018 := range z.Keys {
+	for za0020 := range z.Keys {
 		// map header, size 3
 		// string "Key"
 		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-		o, err = z.Keys[za0018].Key.MarshalMsg(o)
+		o, err = z.Keys[za0020].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0018, "Key")
+			err = msgp.WrapError(err, "Keys", za0020, "Key")
 			return
 		}
 		// string "Group"
 		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Keys[za0018].Group))
+		o = msgp.AppendUint16(o, uint16(z.Keys[za0020].Group))
 		// string "Rate"
 		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-		o = msgp.AppendFloat64(o, z.Keys[za0018].Rate)
+		o = msgp.AppendFloat64(o, z.Keys[za0020].Rate)
 	}
 	// string "Latest"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Latest)))
-	for za0019 := range z.Latest {
-		o, err = z.Latest[za0019].MarshalMsg(o)
+	for za0021 := range z.Latest {
+		o, err = z.Latest[za0021].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Latest", za0019)
+			err = msgp.WrapError(err, "Latest", za0021)
 			return
 		}
 	}
@@ -126,10 +126,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.NextBlocks = make([]uint64, zb0002)
 			}
-			for za0015 := range z.NextBlocks {
-				z.NextBlocks[za0015], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0017 := range z.NextBlocks {
+				z.NextBlocks[za0017], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "NextBlocks", za0015)
+					err = msgp.WrapError(err, "NextBlocks", za0017)
 					return
 				}
 			}
@@ -161,10 +161,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.GroupRates = make([]float64, zb0003)
 			}
-			for za0016 := range z.GroupRates {
-				z.GroupRates[za0016], bts, err = msgp.ReadFloat64Bytes(bts)
+			for za0018 := range z.GroupRates {
+				z.GroupRates[za0018], bts, err = msgp.ReadFloat64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "GroupRates", za0016)
+					err = msgp.WrapError(err, "GroupRates", za0018)
 					return
 				}
 			}
@@ -184,11 +184,11 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Contracts = make([]Heat, zb0004)
 			}
-			for za0017 := range z.Contracts {
+			for za0019 := range z.Contracts {
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Contracts", za0017)
+					err = msgp.WrapError(err, "Contracts", za0019)
 					return
 				}
 				if zb0005 > za60609bdlimitMaps {
@@ -199,14 +199,14 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Contracts", za0017)
+						err = msgp.WrapError(err, "Contracts", za0019)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Key":
-						bts, err = z.Contracts[za0017].Key.UnmarshalMsg(bts)
+						bts, err = z.Contracts[za0019].Key.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0017, "Key")
+							err = msgp.WrapError(err, "Contracts", za0019, "Key")
 							return
 						}
 					case "Group":
@@ -214,21 +214,21 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0006 uint16
 							zb0006, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Contracts", za0017, "Group")
+								err = msgp.WrapError(err, "Contracts", za0019, "Group")
 								return
 							}
-							z.Contracts[za0017].Group = entry.Group(zb0006)
+							z.Contracts[za0019].Group = entry.Group(zb0006)
 						}
 					case "Rate":
-						z.Contracts[za0017].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Contracts[za0019].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0017, "Rate")
+							err = msgp.WrapError(err, "Contracts", za0019, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0017)
+							err = msgp.WrapError(err, "Contracts", za0019)
 							return
 						}
 					}
@@ -250,11 +250,11 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Keys = make([]Heat, zb0007)
 			}
-			for za0018 := range z.Keys {
+			for za0020 := range z.Keys {
 				var zb0008 uint32
 				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0018)
+					err = msgp.WrapError(err, "Keys", za0020)
 					return
 				}
 				if zb0008 > za60609bdlimitMaps {
@@ -265,14 +265,14 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Keys", za0018)
+						err = msgp.WrapError(err, "Keys", za0020)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Key":
-						bts, err = z.Keys[za0018].Key.UnmarshalMsg(bts)
+						bts, err = z.Keys[za0020].Key.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0018, "Key")
+							err = msgp.WrapError(err, "Keys", za0020, "Key")
 							return
 						}
 					case "Group":
@@ -280,21 +280,21 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0009 uint16
 							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Keys", za0018, "Group")
+								err = msgp.WrapError(err, "Keys", za0020, "Group")
 								return
 							}
-							z.Keys[za0018].Group = entry.Group(zb0009)
+							z.Keys[za0020].Group = entry.Group(zb0009)
 						}
 					case "Rate":
-						z.Keys[za0018].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Keys[za0020].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0018, "Rate")
+							err = msgp.WrapError(err, "Keys", za0020, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0018)
+							err = msgp.WrapError(err, "Keys", za0020)
 							return
 						}
 					}
@@ -316,10 +316,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Latest = make([]Sighting, zb0010)
 			}
-			for za0019 := range z.Latest {
-				bts, err = z.Latest[za0019].UnmarshalMsg(bts)
+			for za0021 := range z.Latest {
+				bts, err = z.Latest[za0021].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Latest", za0019)
+					err = msgp.WrapError(err, "Latest", za0021)
 					return
 				}
 			}
@@ -338,16 +338,16 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ActivityReply) Msgsize() (s int) {
 	s = 1 + 11 + msgp.ArrayHeaderSize + (len(z.NextBlocks) * (msgp.Uint64Size)) + 5 + msgp.Float64Size + 9 + msgp.Float64Size + 11 + msgp.ArrayHeaderSize + (len(z.GroupRates) * (msgp.Float64Size)) + 10 + msgp.ArrayHeaderSize
-	for za0017 := range z.Contracts {
-		s += 1 + 4 + z.Contracts[za0017].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	for za0019 := range z.Contracts {
+		s += 1 + 4 + z.Contracts[za0019].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0018 := range z.Keys {
-		s += 1 + 4 + z.Keys[za0018].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	for za0020 := range z.Keys {
+		s += 1 + 4 + z.Keys[za0020].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0019 := range z.Latest {
-		s += z.Latest[za0019].Msgsize()
+	for za0021 := range z.Latest {
+		s += z.Latest[za0021].Msgsize()
 	}
 	return
 }
@@ -3013,6 +3013,167 @@ func (z *Heat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HoldsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Held"
+	o = append(o, 0x81, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o = msgp.AppendBool(o, z.Held[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HoldsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Held":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Held) >= int(zb0002) {
+				z.Held = (z.Held)[:zb0002]
+			} else {
+				z.Held = make([]bool, zb0002)
+			}
+			for za0001 := range z.Held {
+				z.Held[za0001], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HoldsReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize + (len(z.Held) * (msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HoldsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Seq"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "Hashes"
+	o = append(o, 0xa6, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o = msgp.AppendBytes(o, (z.Hashes[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HoldsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Seq":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "Hashes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Hashes) >= int(zb0002) {
+				z.Hashes = (z.Hashes)[:zb0002]
+			} else {
+				z.Hashes = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.Hashes {
+				bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Hashes", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HoldsRequest) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z HostProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -4305,6 +4466,167 @@ func (z *MovesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z MovesRequest) Msgsize() (s int) {
 	s = 1 + 11 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Seq"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "Free"
+	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Free)))
+	for za0001 := range z.Free {
+		o = msgp.AppendUint64(o, z.Free[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Seq":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "Free":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Free")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Free) >= int(zb0002) {
+				z.Free = (z.Free)[:zb0002]
+			} else {
+				z.Free = make([]uint64, zb0002)
+			}
+			for za0001 := range z.Free {
+				z.Free[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Free", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NoncesReply) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Free) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NoncesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Senders"
+	o = append(o, 0x81, 0xa7, 0x53, 0x65, 0x6e, 0x64, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Senders)))
+	for za0001 := range z.Senders {
+		o = msgp.AppendBytes(o, (z.Senders[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NoncesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za60609bdlimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Senders":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Senders")
+				return
+			}
+			if zb0002 > za60609bdlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Senders) >= int(zb0002) {
+				z.Senders = (z.Senders)[:zb0002]
+			} else {
+				z.Senders = make([]common.Address, zb0002)
+			}
+			for za0001 := range z.Senders {
+				bts, err = msgp.ReadExactBytes(bts, (z.Senders[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Senders", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NoncesRequest) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Senders) * (20 * (msgp.ByteSize)))
 	return
 }
 

@@ -21,6 +21,8 @@ var (
 	Entries = wire.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.
 	Find = wire.Define[FindRequest, EntriesReply](33, "Find", gateway, operator)
+	// Holds says for each of many transactions whether Find would return any attempt.
+	Holds = wire.Define[HoldsRequest, HoldsReply](38, "Holds", gateway)
 	// Block describes a block, waiting until it is sealed.
 	Block = wire.Define[BlockRequest, BlockReply](34, "Block", gateway, operator)
 	// Sender counts a sender's transactions.
@@ -80,6 +82,17 @@ type EntriesRequest struct {
 type FindRequest struct {
 	Seq  uint64
 	Hash common.Hash
+}
+
+// A HoldsRequest names transactions.
+type HoldsRequest struct {
+	Seq    uint64
+	Hashes []common.Hash
+}
+
+// A HoldsReply answers for each of them.
+type HoldsReply struct {
+	Held []bool
 }
 
 // An EntriesReply holds entries.

@@ -18,6 +18,8 @@ var (
 	Latest = wire.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.
 	Orphans = wire.Define[OrphansRequest, OrphansReply](3, "Orphans", gateway, operator)
+	// Nonces reads senders' nonces from a state that holds all that was saved before the call.
+	Nonces = wire.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway)
 )
 
 // A Head is the end of the log.
@@ -102,6 +104,17 @@ type Admission struct {
 type Proposal struct {
 	WallMs   int64 // the leader's clock, in Unix milliseconds
 	Requests []*SubmitRequest
+}
+
+// A NoncesRequest names senders.
+type NoncesRequest struct {
+	Senders []common.Address
+}
+
+// A NoncesReply has, for each sender, the first nonce without any attempt in the log, even a void one.
+type NoncesReply struct {
+	Seq  uint64 // the end of that log
+	Free []uint64
 }
 
 // An OrphansRequest asks for those of the gateway's senders that have waited a while.

@@ -30,6 +30,7 @@ func (r *Relay) serve() {
 	protocol.Tail.Handle(s, r.batches)
 	protocol.Entries.Handle(s, r.entries)
 	protocol.Find.Handle(s, r.find)
+	protocol.Holds.Handle(s, r.holds)
 	protocol.Block.Handle(s, r.block)
 	protocol.Sender.Handle(s, r.sender)
 	protocol.Code.Handle(s, r.code())
@@ -155,6 +156,17 @@ func (r *Relay) find(ctx context.Context, request *protocol.FindRequest) (*proto
 	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
 	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.EntriesReply, error) {
 		return &protocol.EntriesReply{Entries: v.Find(request.Hash)}, nil
+	})
+}
+
+func (r *Relay) holds(ctx context.Context, request *protocol.HoldsRequest) (*protocol.HoldsReply, error) {
+	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
+	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.HoldsReply, error) {
+		reply := &protocol.HoldsReply{Held: make([]bool, len(request.Hashes))}
+		for i, hash := range request.Hashes {
+			reply.Held[i] = len(v.Find(hash)) > 0
+		}
+		return reply, nil
 	})
 }
 

@@ -138,6 +138,7 @@ func (s *sequencer) serveClients() {
 	})
 	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
+	serveRead(s, protocol.Nonces, (*order.Machine).Nonces)
 }
 
 // submit calls reply once the request is saved and applied.

@@ -1,12 +1,10 @@
 package submit
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
 	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
 )
 
@@ -61,22 +59,14 @@ func (a *absences) counts() (counts []protocol.GroupCount) {
 	return counts
 }
 
-// halfFull reports whether the rest of the gateway's room is kept for transactions that wait for no group.
-func (p *Pipeline) halfFull() bool {
-	return p.jobs.Load() > maxGroupJobs || p.jobBytes.Load() > maxJobBytes/2
-}
-
-func tooManyWaitFor(g entry.Group) string {
-	return fmt.Sprintf("group %d is down and too many transactions wait for it", g)
-}
-
 // waitFor holds the sender's job back until a group has returned.
 func (s *sender) waitFor(j *job, g entry.Group) {
+	j.stepAside()
 	back := s.hosts.Down(g)
 	switch {
 	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
 	case s.halfFull() && !j.saved.Load():
-		s.refuse(j, &Refusal{Message: tooManyWaitFor(g) + ": try again later", Retry: true})
+		s.finish(j, Result{}, tooManyWaitFor(g))
 	default:
 		s.mu.Lock()
 		s.absent = &g
@@ -85,7 +75,7 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 		s.absences.add(g, back, s)
 		watched := j.saved.Load() // its nonce is its own
 		s.hold = func(first *job) bool {
-			if over(back) || first != j || j.overtaken { // another is first if an earlier nonce has come, or needs a retry
+			if closed(back) || first != j || j.overtaken { // another is first if an earlier nonce has come, or needs a retry
 				return false
 			}
 			if !watched && s.jobs[len(s.jobs)-1] != j {
@@ -97,9 +87,9 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 	}
 }
 
-func over(absence <-chan struct{}) bool {
+func closed(c <-chan struct{}) bool {
 	select {
-	case <-absence:
+	case <-c:
 		return true
 	default:
 		return false
@@ -108,31 +98,21 @@ func over(absence <-chan struct{}) bool {
 
 // watchNonce ends a job's wait for a group if a rival or a copy takes its nonce meanwhile.
 func (s *sender) watchNonce(j *job, back <-chan struct{}, after time.Duration) {
-	look := func(*turn) {
-		if _, known := s.byHash.Load(j.tx.Hash); !known || over(back) || s.ctx.Err() != nil {
+	time.AfterFunc(after, func() {
+		if _, known := s.byHash.Load(j.tx.Hash); !known || closed(back) || s.ctx.Err() != nil {
 			return
 		}
-		if s.firstFreeNonce() <= j.tx.Nonce {
-			s.watchNonce(j, back, min(2*after, rarestLook))
-			return
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		j.overtaken = true
-		s.wakeLocked()
-	}
-	time.AfterFunc(after, func() { s.turns.takeLate(time.Now(), look) })
-}
-
-// firstFreeNonce returns the first that has no attempt in the log, or 0 if the relays do not say.
-func (s *sender) firstFreeNonce() uint64 {
-	head := s.log.news.Load().head
-	request := &protocol.SenderRequest{Seq: head.Seq, Address: s.address, At: head.Position}
-	known, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Sender, request, network.Patience)
-	if err != nil {
-		return 0
-	}
-	return known.Pending
+		s.freeNonce.ask(s.address, func(free uint64, _ error) {
+			if free <= j.tx.Nonce {
+				s.watchNonce(j, back, min(2*after, rarestLook))
+				return
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			j.overtaken = true
+			s.wakeLocked()
+		})
+	})
 }
 
 // turnsOutUsed deals with a job whose nonce the log already has. Such a duplicate needs
@@ -145,13 +125,12 @@ func (s *sender) turnsOutUsed(j *job) bool {
 	if j.saved.Load() || !overtaken && s.knowNext && j.tx.Nonce >= s.next {
 		return false
 	}
-	next := s.firstFreeNonce()
-	// The empty request brings the news up to whatever that relay knew.
-	if next <= j.tx.Nonce || s.log.send(&part{}) != nil {
+	free, _ := s.freeNonce.await(s.address)
+	if free <= j.tx.Nonce {
 		return false
 	}
 	s.knowNext = false
 	s.markPlaced(j)
-	go s.findOriginal(j, next)
+	go s.findOriginal(j, free)
 	return true
 }

@@ -67,7 +67,7 @@ func TestATransactionWhoseNonceIsTakenWhileItWaitsHoldsUpNoLaterOne(t *testing.T
 	// Each stays where it is sent, as it does when it finds that gateway quiet.
 	send := func(p *Pipeline, tx *evm.Tx) <-chan error {
 		end := make(chan error, 1)
-		p.newSend(ctx, tx, func(_ Result, err error) { end <- err }).stay(false)
+		p.newSend(ctx, tx, func(_ *evm.Tx, _ Result, err error) { end <- err }).stay(false)
 		return end
 	}
 	loser := send(home, callInto(1, key, 0))
@@ -123,7 +123,7 @@ func TestTransactionsBehindOneThatWaitsForAGroupCannotFillTheGateway(t *testing.
 		time.Sleep(10 * time.Millisecond)
 	}
 
-	p.jobs.Add(maxGroupJobs) // as if so many had queued behind such senders
+	p.jobs.Add(p.maxWaiting) // as if so many had queued behind such senders
 	for name, tx := range map[string]*evm.Tx{"a later nonce": delayed(1), "another sender": account(1)(0)} {
 		_, err := p.Send(ctx, tx)
 		if refusal, ok := errors.AsType[*Refusal](err); !ok || !refusal.Retry || !strings.Contains(refusal.Message, "group 1") {

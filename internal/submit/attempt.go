@@ -31,11 +31,6 @@ const (
 
 // attempt tries to give positions to the start of a run.
 func (s *sender) attempt(run []*job) {
-	// Two gateways with every other nonce can probe in step, each just after the other, and never be told of a gap.
-	skips := s.knowNext && run[0].tx.Nonce > s.next
-	if skips && s.goHome(run[0]) {
-		return
-	}
 	// A lease sends all of a key's writers through one lane, so a busy key takes more evidence.
 	if first := run[0]; first.steering != nil && (first.voids > 3 || !s.gate.busy(first.steering)) {
 		s.lane.acquire(first.steering, first.voids > 3)
@@ -60,9 +55,9 @@ func (s *sender) attempt(run []*job) {
 		s.rest(heavyRest * cost)
 	}
 	// A transaction that is counted on in a lane and then does not run upsets all that
-	// follow it there. So a gap is probed directly, and earlier attempts must end first.
+	// follow it there. So earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
-	case holder == "" || skips:
+	case holder == "":
 		s.direct(run, predictions)
 	case s.goHome(run[0]): // only there are its earlier attempts known
 	case s.first() == run[0]:
@@ -180,6 +175,7 @@ func (s *sender) checkFunds(j *job) {
 // direct submits predictions as they are, once the gate lets them through.
 func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	first := s.gate.ticket(predictions[0].Claims, predictions[0].Cost+entryCost)
+	s.lobbies.observe(&run[0].tx.Message, first, predictions[0].Result.Err != nil, !s.late && s.turn.behind)
 	placed, _ := s.count()
 	if placed > 0 && s.gate.stalls(first, s.lastTicket, placed) {
 		s.awaitEarlier()
@@ -188,14 +184,16 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	first.wake = s.wake
 	switch s.gate.enter(first, s.late) {
 	case turnedAway:
-		s.refuse(run[0], &Refusal{Message: "a contract that this transaction uses is overloaded: try again later", Retry: true})
+		s.finish(run[0], Result{}, errOverloaded)
 	case letIn:
 		s.throughGate(first, run, predictions)
 	case inLine:
 		s.inLine = &placeInLine{first, run, predictions, time.Now()}
 		// The backlog waits in its turns, and not at the gate, where its predictions would go stale.
 		if s.late {
-			s.inLine.await(predictionLife)
+			first.await(predictionLife)
+		} else if first.longLine != nil {
+			s.lobbies.noteLongLine(first.longLine)
 		}
 	}
 }

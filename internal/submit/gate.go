@@ -40,6 +40,7 @@ func (l limits) forBacklog() limits { return limits{l.work / 2, l.age} }
 // overloaded pool does not wait behind the pool's own, nor behind a backlog.
 type gate struct {
 	limits func() limits
+	full   func() bool // long lines may grow no longer
 	seed   maphash.Seed
 
 	mu      sync.Mutex
@@ -57,8 +58,13 @@ type load struct {
 
 const quietTickets = 8
 
+func (l load) exceeds(limit limits, now time.Time) bool {
+	return l.work >= limit.work || l.tickets > quietTickets && len(l.since) > 0 && now.Sub(l.since[0]) > limit.age
+}
+
 type line struct {
-	congested uint64
+	congested uint64 // the digest of keys
+	keys      []uint64
 	late      bool
 	tickets   []*ticket
 }
@@ -69,18 +75,21 @@ type ticket struct {
 	cost          time.Duration
 	admitted      chan struct{} // nil if it did not have to wait
 	wake          func()        // is called after admitted closes, and must not block
+	longLine      []uint64      // the keys of the line that it joined, if that was long
+}
+
+// shares counts the keys that the ticket has.
+func (t *ticket) shares(keys []uint64) (n int) {
+	for _, k := range keys {
+		if slices.Contains(t.writes, k) || slices.Contains(t.reads, k) {
+			n++
+		}
+	}
+	return n
 }
 
 // await reports whether a waiting ticket is admitted within some time.
 func (t *ticket) await(d time.Duration) bool {
-	select {
-	case <-t.admitted:
-		return true
-	default:
-	}
-	if d == 0 {
-		return false
-	}
 	select {
 	case <-t.admitted:
 		return true
@@ -97,8 +106,8 @@ const (
 	turnedAway // too many wait
 )
 
-func newGate(limits func() limits) *gate {
-	return &gate{limits: limits, seed: maphash.MakeSeed(), loads: map[uint64]load{}}
+func newGate(limits func() limits, full func() bool) *gate {
+	return &gate{limits: limits, full: full, seed: maphash.MakeSeed(), loads: map[uint64]load{}}
 }
 
 func (g *gate) ticket(claims entry.Claims, cost time.Duration) *ticket {
@@ -121,7 +130,7 @@ func (g *gate) ticket(claims entry.Claims, cost time.Duration) *ticket {
 func (g *gate) congested(t *ticket, within limits, now time.Time) (digest uint64) {
 	for _, keys := range [...][]uint64{t.writes, t.reads} {
 		for _, k := range keys {
-			if l := g.loads[k]; l.work >= within.work || l.tickets > quietTickets && len(l.since) > 0 && now.Sub(l.since[0]) > within.age {
+			if g.loads[k].exceeds(within, now) {
 				digest += k | 1
 			}
 		}
@@ -134,7 +143,8 @@ func (g *gate) enter(t *ticket, late bool) entrance {
 	limits, now := g.limits(), time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	congested := g.congested(t, limits.times(1, 4), now)
+	busy := limits.times(1, 4)
+	congested := g.congested(t, busy, now)
 	i := slices.IndexFunc(g.lines, func(l *line) bool { return l.congested == congested && l.late == late })
 	if late {
 		limits = limits.forBacklog()
@@ -146,12 +156,16 @@ func (g *gate) enter(t *ticket, late bool) entrance {
 		g.hold(t, now)
 		return letIn
 	case i < 0:
-		i, g.lines = len(g.lines), append(g.lines, &line{congested: congested, late: late})
-	case g.waiting >= maxGateJobs && len(g.lines[i].tickets) > maxGateJobs/100:
+		keys := slices.DeleteFunc(slices.Concat(t.writes, t.reads), func(k uint64) bool { return !g.loads[k].exceeds(busy, now) })
+		slices.Sort(keys)
+		i, g.lines = len(g.lines), append(g.lines, &line{congested: congested, keys: keys, late: late})
+	case len(g.lines[i].tickets) >= longLine && g.full():
 		return turnedAway
 	}
-	t.admitted = make(chan struct{})
-	g.lines[i].tickets = append(g.lines[i].tickets, t)
+	l := g.lines[i]
+	if t.admitted, l.tickets = make(chan struct{}), append(l.tickets, t); len(l.tickets) >= longLine {
+		t.longLine = l.keys
+	}
 	g.waiting++
 	return inLine
 }
@@ -221,7 +235,11 @@ func (g *gate) leave(t *ticket) {
 	for i := 0; i < len(g.lines); {
 		l := g.lines[i]
 		next := l.tickets[0]
-		if l.late && g.congested(next, limits.forBacklog(), now) != 0 || g.congested(next, limits, now) != 0 {
+		within := limits
+		if l.late {
+			within = limits.forBacklog()
+		}
+		if g.congested(next, within, now) != 0 {
 			i++
 			continue
 		}

@@ -25,7 +25,7 @@ type gateRig struct {
 }
 
 func newGateRig(t *testing.T) gateRig {
-	return gateRig{newGate(func() limits { return limits{work: 4 * time.Millisecond, age: time.Hour} }), t}
+	return gateRig{newGate(func() limits { return limits{work: 4 * time.Millisecond, age: time.Hour} }, func() bool { return false }), t}
 }
 
 func (r gateRig) arrive(letters string) *ticket {
@@ -128,9 +128,10 @@ func TestAFullGateRefusesOnlyTheLongLine(t *testing.T) {
 	r := newGateRig(t)
 	r.congest("P")
 	r.congest("Q")
-	for r.backlog() < maxGateJobs {
+	for r.backlog() < 2*longLine {
 		r.arrive("P")
 	}
+	r.full = func() bool { return true }
 	if r.enter(r.ticket(claiming("P"), time.Millisecond), false) != turnedAway {
 		t.Error("the long line grew past the bound")
 	}

@@ -22,7 +22,7 @@ func waitBucket(wait time.Duration) int {
 
 // describe tells the operator what the gateway is doing.
 func (p *Pipeline) describe(health *protocol.HealthReply) {
-	health.InFlight, health.AtGate = int(p.jobs.Load()), p.gate.backlog()
+	health.InFlight, health.AtGate = int(p.jobs.Load())+p.lobbies.backlog(), p.gate.backlog()+p.lobbies.backlog()
 	s := &p.stats
 	s.mu.Lock()
 	defer s.mu.Unlock()

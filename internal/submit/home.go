@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/order"
 	"weft.dev/weft/internal/protocol"
@@ -129,13 +130,13 @@ func call[Request, Reply any](n *neighbour, method *wire.Method[Request, Reply],
 }
 
 func (h *homes) takeOver(ctx context.Context, t *protocol.Transaction, reply func(*protocol.HandOverReply, error)) {
-	tx, err := decode(t)
+	tx, err := decode(t.Hash, t.Sender, t.Raw)
 	if err != nil {
 		reply(nil, err)
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, handOverFor)
-	s := h.newSend(ctx, tx, func(result Result, err error) {
+	s := h.newSend(ctx, tx, func(_ *evm.Tx, result Result, err error) {
 		r := &protocol.HandOverReply{Saved: result.Saved, Place: result.Place, Outcome: result.Outcome}
 		if errors.Is(err, context.DeadlineExceeded) || errors.As(err, &r.Refusal) {
 			err = nil

@@ -20,7 +20,9 @@ type job struct {
 	placed  bool
 	counted bool // among the unfinished attempts
 	adopted bool // it is an orphan
+	passed  bool // no lobby is to stop it
 	guest   bool // its sender's home is another gateway
+	backlog bool // it has waited in a lobby, or been turned away before
 	// overtaken means that the log got its nonce while it waited for a group.
 	overtaken bool
 
@@ -35,7 +37,8 @@ type job struct {
 	expected expectation    // of its last attempt
 	timeline Timeline
 
-	saved atomic.Bool
+	saved      atomic.Bool
+	leaveLobby func() // if it came through one: makes room for the next from there
 
 	mu     sync.Mutex
 	sends  []*send
@@ -80,8 +83,16 @@ func (j *job) leave(s *send) {
 	j.sends = slices.DeleteFunc(j.sends, func(other *send) bool { return other == s })
 }
 
+// stepAside is called when the job has ended or must wait for long.
+func (j *job) stepAside() {
+	if j.leaveLobby != nil {
+		j.leaveLobby()
+	}
+}
+
 // end tells the sends, once result and err are set.
 func (j *job) end() {
+	j.stepAside()
 	j.mu.Lock()
 	sends := j.sends
 	j.sends, j.over = nil, true

@@ -190,7 +190,8 @@ func (l *lane) place(holder string, request *protocol.PlaceRequest) (*protocol.P
 func (l *lane) enqueue(_ context.Context, request *protocol.PlaceRequest, reply func(*protocol.PlaceReply, error)) {
 	r := &laneRequest{PlaceRequest: request, reply: reply}
 	for i := range request.Candidates {
-		tx, err := decode(&request.Candidates[i].Transaction)
+		t := &request.Candidates[i].Transaction
+		tx, err := decode(t.Hash, t.Sender, t.Raw)
 		if err != nil {
 			reply(nil, err)
 			return

@@ -42,10 +42,6 @@ func (p *Pipeline) recompute(place *entry.Place) (*entry.Outcome, error) {
 	return network.Ask(ctx, p.env.Network.Participants(place.Groups), protocol.Await, request, time.Second)
 }
 
-func (p *Pipeline) settle(sender common.Address, nonce uint64, o *entry.Outcome) {
-	p.log.settle(o.Settlement(sender, nonce))
-}
-
 // await follows a placed attempt to its end, for as long as that takes. It does not
 // block. claims is nil if they are not known here.
 func (s *sender) await(j *job, a protocol.Admission, claims entry.Claims, t *ticket) {
@@ -92,7 +88,7 @@ func (s *sender) conclude(j *job, place entry.Place, claims entry.Claims, t *tic
 		s.finish(j, Result{Saved: true}, err)
 		return
 	}
-	s.settle(s.address, j.tx.Nonce, outcome)
+	s.log.settle(outcome.Settlement(s.address, j.tx.Nonce))
 	if outcome.Verdict != entry.Void {
 		s.finish(j, Result{place, outcome, true}, nil)
 		return
@@ -201,7 +197,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 // findOriginal answers a transaction whose nonce is used: by itself, or by another.
 func (s *sender) findOriginal(j *job, next uint64) {
 	for ; s.ctx.Err() == nil; time.Sleep(retryPause) {
-		request := &protocol.FindRequest{Seq: s.log.news.Load().head.Seq, Hash: j.tx.Hash}
+		request := &protocol.FindRequest{Seq: max(s.log.news.Load().head.Seq, s.noncesSeq.Load()), Hash: j.tx.Hash}
 		found, err := network.Ask(s.ctx, s.env.Network.Relays(), protocol.Find, request, network.Patience)
 		if wire.CodeOf(err) == wire.Pruned {
 			found = &protocol.EntriesReply{}
@@ -232,11 +228,14 @@ func (p *Pipeline) adoptOrphans() {
 		// Under overload all are this gateway's own and only slow: don't list them so often.
 		time.Sleep(time.Duration(len(reply.Entries)) * adoptEvery / 1000)
 		for _, e := range reply.Entries {
-			tx, err := decode(&protocol.Transaction{Hash: e.Hash, Sender: e.Sender, Raw: e.Raw})
+			tx, err := decode(e.Hash, e.Sender, e.Raw)
 			if _, known := p.byHash.Load(e.Hash); known || err != nil {
 				continue
 			}
-			if _, err := p.enqueue(tx, true, false, e); err == nil {
+			j := &job{tx: tx, doubt: true, adopted: true}
+			j.saved.Store(true)
+			follow := func(s *sender) { s.await(j, protocol.Admission{Place: e.Place}, e.Claims, nil) }
+			if queued, _ := p.enqueue(j, follow); queued == j {
 				p.metrics.adopted.Inc()
 			}
 		}

@@ -24,32 +24,35 @@ func (p *Pipeline) Send(ctx context.Context, tx *evm.Tx) (result Result, err err
 
 // Go is Send with a callback, which is called once and must not block.
 func (p *Pipeline) Go(ctx context.Context, tx *evm.Tx, done func(Result, error)) {
-	p.newSend(ctx, tx, done).route(p.homes.mustGoHome(tx.From))
+	p.newSend(ctx, tx, func(_ *evm.Tx, result Result, err error) { done(result, err) }).start()
 }
 
 // A send is one caller's wait for a transaction. It takes no goroutine, since a pause leaves many waiting.
 type send struct {
 	*Pipeline
-	tx *evm.Tx
+	tx *evm.Tx // whoever routes it may replace it, with the lock held
 
 	// Only whoever routes it uses these.
 	arrived bool // it was handed over to this gateway, and goes no further
 	doubt   bool // another gateway may have it too
+	passed  bool // no lobby is to stop it
 
 	mu    sync.Mutex
-	done  func(Result, error) // nil once called
+	done  func(*evm.Tx, Result, error) // nil once called
 	stop  func() bool
 	job   *job
 	saved bool
 }
 
-func (p *Pipeline) newSend(ctx context.Context, tx *evm.Tx, done func(Result, error)) *send {
+func (p *Pipeline) newSend(ctx context.Context, tx *evm.Tx, done func(*evm.Tx, Result, error)) *send {
 	s := &send{Pipeline: p, tx: tx, done: done}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stop = context.AfterFunc(ctx, func() { s.end(Result{}, ctx.Err()) })
 	return s
 }
+
+func (s *send) start() { s.route(s.homes.mustGoHome(s.tx.From)) }
 
 // route hands the transaction to its sender's home, if that is asked for and is
 // another gateway, and otherwise to the sender's queue here.
@@ -70,6 +73,9 @@ func (s *send) route(homeward bool) {
 		case reply.Outcome != nil:
 			s.end(Result{reply.Place, reply.Outcome, true}, nil)
 		case reply.Refusal != nil:
+			if reply.Refusal.Retry {
+				s.refusals.note(s.tx, nil)
+			}
 			s.end(Result{}, verdictOn(reply.Refusal, s.doubt))
 		default:
 			s.mu.Lock()
@@ -83,12 +89,22 @@ func (s *send) route(homeward bool) {
 	})
 }
 
-func (s *send) stay(guest bool) {
-	j, err := s.enqueue(s.tx, s.doubt, guest, nil)
-	if err != nil {
-		s.end(Result{}, err)
-		return
+func (s *send) stay(guest bool) { s.stayAs(&job{guest: guest}) }
+
+func (s *send) stayAs(j *job) {
+	j.tx, j.doubt, j.passed = s.tx, s.doubt, s.passed
+	queued, why := s.enqueue(j, nil)
+	if queued != j {
+		j.stepAside()
 	}
+	if why != nil {
+		s.turnAway(why)
+	} else {
+		s.join(queued)
+	}
+}
+
+func (s *send) join(j *job) {
 	s.mu.Lock()
 	s.job = j
 	joined := s.done == nil || j.join(s)
@@ -98,11 +114,35 @@ func (s *send) stay(guest bool) {
 	}
 }
 
+// turnAway refuses the transaction for now, unless the log has its nonce: a duplicate gets the original's answer.
+func (s *send) turnAway(why *noRoom) {
+	s.freeNonce.ask(s.tx.From, func(free uint64, err error) {
+		switch {
+		case err != nil:
+			s.end(Result{}, err)
+		case free <= s.tx.Nonce:
+			s.refusals.note(s.tx, why)
+			s.end(Result{}, verdictOn(why.refusal(), s.doubt))
+		default:
+			j := &job{tx: s.tx, doubt: s.doubt}
+			if queued, why := s.enqueue(j, func(from *sender) { from.findOriginal(j, free) }); why != nil {
+				s.end(Result{}, why) // which is no refusal
+			} else {
+				s.join(queued)
+			}
+		}
+	})
+}
+
 // hear takes the end of a job.
 func (s *send) hear(j *job) {
+	why, turnedAway := errors.AsType[*noRoom](j.err)
 	switch refusal, refused := errors.AsType[*Refusal](j.err); {
 	case j.err == errGoHome:
 		s.route(true)
+	case turnedAway:
+		s.doubt = s.doubt || j.doubt || j.saved.Load()
+		s.turnAway(why)
 	case refused: // the job may be an earlier submission's, which had no doubt
 		s.end(j.result, verdictOn(refusal, s.doubt))
 	default:
@@ -112,7 +152,7 @@ func (s *send) hear(j *job) {
 
 func (s *send) end(result Result, err error) {
 	s.mu.Lock()
-	done, j := s.done, s.job
+	done, tx, j := s.done, s.tx, s.job
 	s.done, result.Saved = nil, result.Saved || s.saved || j != nil && j.saved.Load()
 	s.mu.Unlock()
 	if done == nil {
@@ -121,5 +161,5 @@ func (s *send) end(result Result, err error) {
 	if s.stop(); j != nil {
 		j.leave(s)
 	}
-	done(result, err)
+	done(tx, result, err)
 }

@@ -26,6 +26,8 @@ const (
 	// held up by a group that is down or a log that has stalled.
 	gapPatience     = 5 * time.Second
 	longGapPatience = time.Minute
+	// When room is short, the missing one has most likely been turned away.
+	shortGapPatience = time.Second
 )
 
 // A sender is a queue of one account's jobs, which it submits in nonce order, in its
@@ -82,7 +84,7 @@ func (s *sender) wakeLocked() {
 	switch senders := s.shards[s.address[0]].senders; {
 	case s.active:
 	case s.inLine != nil:
-		if s.active = s.inLine.await(0); s.active {
+		if s.active = closed(s.inLine.admitted); s.active {
 			s.turns.take(s.takeTurn) // its ticket is keeping others out
 		}
 	case len(s.jobs) == 0:
@@ -94,10 +96,14 @@ func (s *sender) wakeLocked() {
 		if s.active = run != nil; !s.active {
 			return
 		}
-		if s.late = s.late && time.Since(run[0].timeline.Arrived) > caughtUp; s.late {
+		arrived := run[0].timeline.Arrived
+		switch s.late = run[0].backlog || s.late && time.Since(arrived) > caughtUp; {
+		case s.skips(run[0]):
+			s.probe(run[0])
+		case s.late:
 			// A long queue is mostly taken one job after another, so it has to start early to end with the rest.
-			s.turns.takeLate(run[0].timeline.Arrived.Add(-time.Duration(len(s.jobs))*headStart), s.takeTurn)
-		} else {
+			s.turns.takeLate(arrived.Add(-time.Duration(len(s.jobs))*headStart), s.takeTurn)
+		default:
 			s.turns.take(s.takeTurn)
 		}
 	}
@@ -120,14 +126,24 @@ func (s *sender) takeTurn(t *turn) {
 		s.mu.Lock()
 		run := s.nextRun()
 		s.mu.Unlock()
-		if run != nil {
-			s.attempt(run)
+		switch {
+		case run == nil || s.skips(run[0]):
+		case s.divert(run[0]):
+			return
+		default:
+			if s.attempt(run); !s.late {
+				s.lobbies.noteTurn(time.Since(t.due))
+			}
 		}
 	}
-	if p := s.inLine; p != nil && p.await(0) {
+	if p := s.inLine; p != nil && closed(p.admitted) {
 		s.inLine = nil
 		s.resume(p)
 	}
+	s.endTurn()
+}
+
+func (s *sender) endTurn() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active = false
@@ -143,7 +159,7 @@ func (s *sender) nextRun() []*job {
 	}
 	s.hold, s.absent = nil, nil
 	until := s.restUntil
-	if s.knowNext && s.jobs[first].tx.Nonce > s.next && s.probeAt.After(until) {
+	if s.skips(s.jobs[first]) && s.probeAt.After(until) {
 		until = s.probeAt
 	}
 	if wait := time.Until(until); wait > 0 {
@@ -277,10 +293,30 @@ func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *tic
 	s.await(j, a, claims, t)
 }
 
+// skips reports whether a nonce before the job's was missing when last heard.
+func (s *sender) skips(j *job) bool { return s.knowNext && j.tx.Nonce > s.next }
+
+// probe asks the log whether the nonces before a job's have come. It stands for a turn, but takes none.
+func (s *sender) probe(j *job) {
+	s.freeNonce.ask(s.address, func(free uint64, err error) {
+		switch {
+		// Two gateways with every other nonce can probe in step, each just after the other, and never be told of a gap.
+		case s.goHome(j):
+		case err != nil:
+			s.rest(retryPause)
+		case free < j.tx.Nonce:
+			s.gap(j, free)
+		default:
+			s.knowNext = false
+		}
+		s.endTurn()
+	})
+}
+
 // gap waits for a missing nonce, asking the sequencer ever more rarely whether it
 // came through another gateway, and in the end gives up on all that follow it.
 func (s *sender) gap(j *job, next uint64) {
-	if s.goHome(j) {
+	if j.stepAside(); s.goHome(j) {
 		return
 	}
 	if s.gapSince.IsZero() || next != s.next {
@@ -289,14 +325,19 @@ func (s *sender) gap(j *job, next uint64) {
 	waited := time.Since(s.gapSince)
 	s.next, s.knowNext = next, true
 	s.probeAt = time.Now().Add(min(10*time.Millisecond+waited/2, time.Second))
-	if waited < gapPatience || waited < longGapPatience && s.troubled() {
+	s.late = s.late || waited > lateAfter
+	patience, short := gapPatience, s.halfFull()
+	if short {
+		patience = shortGapPatience
+	}
+	if waited < patience || !short && waited < longGapPatience && s.troubled() {
 		return
 	}
 	s.mu.Lock()
 	var stranded []*job
 	if first := s.jobs[0]; !first.placed {
 		stranded = slices.DeleteFunc(slices.Clone(s.jobs), func(k *job) bool {
-			return k.placed || k.saved.Load() || k != j && time.Since(k.timeline.Arrived) < gapPatience
+			return k.placed || k.saved.Load() || k != j && time.Since(k.timeline.Arrived) < patience
 		})
 	}
 	s.mu.Unlock()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
@@ -24,17 +23,8 @@ import (
 	"weft.dev/weft/internal/protocol"
 )
 
-// What a gateway holds is bounded. Those who wait for one group or one key get
-// only a part of it, so that they cannot crowd out the rest.
-const (
-	maxJobs       = 300_000
-	maxJobBytes   = 512 << 20
-	maxSenderJobs = 8192
-	maxGroupJobs  = 120_000
-	// maxUnfinished bounds the attempts in the log. If the hosts are all slow, more would only slow them further.
-	maxUnfinished = 2048
-	maxGateJobs   = 100_000
-)
+// maxUnfinished bounds the attempts in the log. If the hosts are all slow, more would only slow them further.
+const maxUnfinished = 2048
 
 // A Refusal says that a submission will never execute.
 type Refusal = protocol.Refusal
@@ -62,6 +52,13 @@ type Pipeline struct {
 	lane     *lane
 	turns    *turns
 	absences absences
+	lobbies  lobbies
+	refusals refusals
+
+	maxWaiting int64
+	freeNonce  inquiry[common.Address, uint64]
+	noncesSeq  atomic.Uint64 // the batch after which freeNonce last read
+	logged     inquiry[common.Hash, bool]
 
 	inLog, jobs, jobBytes atomic.Int64
 	// lastRun bounds where each sender's last attempt ran, so that its next is not
@@ -79,13 +76,16 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
 		turns: newTurns(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
+		maxWaiting: int64(env.Cluster.Limits.WithDefaults().Waiting),
 	}
+	p.freeNonce.put, p.logged.put = p.askFreeNonces, p.askLogged
 	for i := range p.shards {
 		p.shards[i].senders = map[common.Address]*sender{}
 	}
 	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	p.log = newLogClient(ctx, env)
-	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), len(p.log.gateways())) })
+	p.lobbies.most, p.lobbies.roundTrip = int(p.maxWaiting), p.log.roundTrip
+	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), len(p.log.gateways())) }, p.halfFull)
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
 	protocol.HandOver.HandleInline(env.Server, p.homes.takeOver)
@@ -103,63 +103,45 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 // Pending returns a transaction that is in progress here, or nil.
 func (p *Pipeline) Pending(hash common.Hash) *evm.Tx {
 	if j, ok := p.byHash.Load(hash); ok {
-		return withSigned(j.(*job).tx)
+		return j.(*job).tx
 	}
 	return nil
 }
 
-// withSigned fills in what a trusted decoding leaves out.
-func withSigned(tx *evm.Tx) *evm.Tx {
-	if tx.Signed != nil {
-		return tx
-	}
-	whole := *tx
-	whole.Signed = new(types.Transaction)
-	if whole.Signed.UnmarshalBinary(tx.Raw) != nil {
-		return nil
-	}
-	return &whole
-}
-
-func decode(t *protocol.Transaction) (*evm.Tx, error) {
-	tx, err := evm.Decode(t.Raw, t.Sender)
+// decode reads a transaction that has been checked before.
+func decode(hash common.Hash, sender common.Address, raw []byte) (*evm.Tx, error) {
+	tx, err := evm.Decode(raw, sender)
 	if err == nil {
-		tx.Hash, tx.Raw = t.Hash, t.Raw
+		tx.Hash = hash
 	}
 	return tx, err
 }
 
-// enqueue adds a transaction to its sender's queue, or finds it there. If it is an
-// orphan, its attempt is awaited first: that needs no dry run, and so no group.
-func (p *Pipeline) enqueue(tx *evm.Tx, doubt, guest bool, orphan *entry.Entry) (*job, error) {
-	shard := &p.shards[tx.From[0]]
+// enqueue adds a new job to its sender's queue, unless its transaction is there
+// already, and returns the one that is. If there is no room it says why.
+//
+// A job that the log has is given room while there is any. It needs no dry run, and so no group: follow starts it.
+func (p *Pipeline) enqueue(j *job, follow func(*sender)) (*job, *noRoom) {
+	j.timeline.Arrived = time.Now()
+	before, shard := p.refusals.of(j.tx.Hash), &p.shards[j.tx.From[0]]
 	shard.Lock()
 	defer shard.Unlock()
-	if j, ok := p.byHash.Load(tx.Hash); ok {
-		return j.(*job), nil
+	if known, ok := p.byHash.Load(j.tx.Hash); ok {
+		return known.(*job), nil
 	}
-	s := shard.senders[tx.From]
-	switch {
-	case p.jobs.Load() >= maxJobs || p.jobBytes.Load() >= maxJobBytes:
-		return nil, p.turnAway(doubt, "the gateway is full")
-	case s != nil && len(s.jobs) >= maxSenderJobs && tx.Nonce > s.jobs[0].tx.Nonce:
-		return nil, p.turnAway(doubt, fmt.Sprintf("too many transactions of %s are waiting", tx.From))
-	case s != nil && s.absent != nil && p.halfFull() && tx.Nonce > s.jobs[0].tx.Nonce:
-		return nil, p.turnAway(doubt, tooManyWaitFor(*s.absent))
-	case s != nil && len(s.jobs) > 0 && p.halfFull() && tx.Nonce > s.jobs[0].tx.Nonce && time.Since(s.jobs[0].timeline.Arrived) > time.Second:
-		return nil, p.turnAway(doubt, fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", tx.From))
-	case s == nil:
-		s = &sender{Pipeline: p, address: tx.From, mu: &shard.Mutex, runLength: 16}
-		shard.senders[tx.From] = s
+	s := shard.senders[j.tx.From]
+	if why := p.roomFor(j, s, before); why != nil && (follow == nil || p.full()) {
+		return nil, why
 	}
-	j := &job{tx: tx, doubt: doubt, guest: guest, timeline: Timeline{Arrived: time.Now()}}
-	p.byHash.Store(tx.Hash, j)
+	if s == nil {
+		s = &sender{Pipeline: p, address: j.tx.From, mu: &shard.Mutex, runLength: 16}
+		shard.senders[j.tx.From] = s
+	}
+	p.byHash.Store(j.tx.Hash, j)
 	p.jobs.Add(1)
-	p.jobBytes.Add(int64(len(tx.Raw)))
-	if orphan != nil {
-		j.placed, j.adopted = true, true
-		j.saved.Store(true)
-		go s.await(j, protocol.Admission{Place: orphan.Place}, orphan.Claims, nil)
+	p.jobBytes.Add(int64(len(j.tx.Raw)))
+	if j.backlog, j.placed = j.backlog || before != nil, follow != nil; j.placed {
+		go follow(s)
 	}
 	s.add(j)
 	return j, nil
@@ -167,11 +149,7 @@ func (p *Pipeline) enqueue(tx *evm.Tx, doubt, guest bool, orphan *entry.Entry) (
 
 // troubled reports whether transactions have lately been held up for long.
 func (p *Pipeline) troubled() bool {
-	return p.stats.troubledWithin(gapPatience) || len(p.absences.counts()) > 0
-}
-
-func (p *Pipeline) turnAway(doubt bool, why string) error {
-	return verdictOn(&Refusal{Message: why + ": try again later", Retry: true}, doubt)
+	return p.stats.troubledWithin(gapPatience) || len(p.absences.counts()) > 0 || p.lobbies.any.Load()
 }
 
 // verdictOn withholds a refusal while an earlier copy of the submission may still be applied.

@@ -10,11 +10,10 @@ import (
 
 const (
 	promptTurns = 384
-	// Each resizeEvery the backlog's turns shrink if a tenth of the prompt ones took longer than slowTurn, and otherwise grow.
+	// The backlog's turns shrink while prompt ones take longer than slowTurn.
 	leastLateTurns = 16
 	mostLateTurns  = 512
 	slowTurn       = 40 * time.Millisecond
-	resizeEvery    = 50 * time.Millisecond
 	// Work that lasts longer goes on without its turn. It is waiting for a node that is alive
 	// but stuck, and must not keep the turn from those who need no such node.
 	longestTurn = 500 * time.Millisecond
@@ -29,8 +28,7 @@ type turns struct {
 
 	mu           sync.Mutex
 	prompt, late turnQueue
-	resizedAt    time.Time
-	ended, slow  int // prompt turns and outcomes since then
+	pace         // of the late ones, by prompt turns and outcomes
 }
 
 type turnQueue struct {
@@ -40,10 +38,11 @@ type turnQueue struct {
 
 // A turn is the right to work now. The lock of its turns guards queue.
 type turn struct {
-	turns *turns
-	queue *turnQueue // nil once it has ended
-	due   time.Time  // the earliest goes first
-	work  func(*turn)
+	turns  *turns
+	queue  *turnQueue // nil once it has ended
+	due    time.Time  // the earliest goes first
+	work   func(*turn)
+	behind bool // turns were running out when it began
 }
 
 type turnHeap []*turn
@@ -65,10 +64,14 @@ func newTurns() *turns {
 }
 
 // take has work run in a turn, now or later. The turn ends when work returns, unless it ends sooner.
-func (ts *turns) take(work func(*turn)) { ts.add(&turn{ts, &ts.prompt, time.Now(), work}) }
+func (ts *turns) take(work func(*turn)) {
+	ts.add(&turn{turns: ts, queue: &ts.prompt, due: time.Now(), work: work})
+}
 
 // takeLate is take for the backlog, which is served in the order in which it was due.
-func (ts *turns) takeLate(due time.Time, work func(*turn)) { ts.add(&turn{ts, &ts.late, due, work}) }
+func (ts *turns) takeLate(due time.Time, work func(*turn)) {
+	ts.add(&turn{turns: ts, queue: &ts.late, due: due, work: work})
+}
 
 func (ts *turns) add(t *turn) {
 	ts.mu.Lock()
@@ -80,6 +83,7 @@ func (ts *turns) add(t *turn) {
 func (q *turnQueue) start() {
 	for ; q.taken < q.limit && len(q.waiting) > 0; q.taken++ {
 		t := heap.Pop(&q.waiting).(*turn)
+		t.behind = len(q.waiting) > 0 || q.taken > q.limit/2
 		crew.Go(func() {
 			overdue := time.AfterFunc(t.turns.longest, t.end)
 			t.work(t)
@@ -101,9 +105,10 @@ func (t *turn) end() {
 	if q.taken--; q == &ts.prompt {
 		ts.count(now.Sub(t.due) > slowTurn)
 	}
-	if now.Sub(ts.resizedAt) > resizeEvery {
-		ts.resize()
-		ts.resizedAt, ts.ended, ts.slow = now, 0, 0
+	if l := &ts.late; ts.due() {
+		if l.limit = ts.resize(l.limit, leastLateTurns, mostLateTurns); len(l.waiting) == 0 {
+			l.limit = max(l.taken, mostLateTurns/8)
+		}
 	}
 	q.start()
 }
@@ -113,23 +118,6 @@ func (ts *turns) noteOutcome(took time.Duration) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	ts.count(took > 2*slowTurn)
-}
-
-func (ts *turns) count(slow bool) {
-	if ts.ended++; slow {
-		ts.slow++
-	}
-}
-
-func (ts *turns) resize() {
-	switch l := &ts.late; {
-	case len(l.waiting) == 0:
-		l.limit = max(l.taken, mostLateTurns/8)
-	case ts.slow*10 > ts.ended:
-		l.limit = max(l.limit*3/4, leastLateTurns)
-	default:
-		l.limit = min(l.limit+l.limit/4, mostLateTurns)
-	}
 }
 
 // backlog is how many senders wait for a turn.

@@ -86,7 +86,7 @@ func TestTheBacklogGivesWayToSlowTurnsButNeverStops(t *testing.T) {
 		for range 50 {
 			ts.resizedAt = time.Time{}
 			ts.prompt.taken++
-			(&turn{ts, &ts.prompt, asked, nil}).end()
+			(&turn{turns: ts, queue: &ts.prompt, due: asked, work: nil}).end()
 		}
 		return ts.late.limit
 	}

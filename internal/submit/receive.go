@@ -1,0 +1,134 @@
+package submit
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/crew"
+	"weft.dev/weft/internal/evm"
+)
+
+// One transaction in so many passes the lobbies whatever it looks like, so that a likeness which misleads is found.
+const spotCheckEvery = 256
+
+// An Invalid is the error for bytes that can never execute.
+type Invalid struct{ error }
+
+func (i Invalid) Unwrap() error { return i.error }
+
+// Receive is Go for bytes from a client. Unless the error is an Invalid, done is given at least the transaction's hash.
+func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(*evm.Tx, Result, error)) {
+	overloaded := p.lobbies.any.Load()
+	spotCheck := overloaded && rand.N(spotCheckEvery) == 0
+	if overloaded && !spotCheck && p.keepInLobby(ctx, raw, done) {
+		return
+	}
+	if tx, err := p.check(raw); err != nil {
+		done(nil, Result{}, err)
+	} else {
+		s := p.newSend(ctx, tx, done)
+		s.passed = spotCheck
+		s.start()
+	}
+}
+
+// check is evm.Check, but quick for bytes that have passed it before and were turned away.
+func (p *Pipeline) check(raw []byte) (*evm.Tx, error) {
+	if p.refusals.any.Load() {
+		hash := crypto.Keccak256Hash(raw)
+		if before := p.refusals.of(hash); before != nil {
+			return decode(hash, before.sender, raw)
+		}
+	}
+	tx, err := evm.Check(raw, p.env.Cluster.ChainID)
+	if err != nil {
+		return nil, Invalid{err}
+	}
+	return tx, nil
+}
+
+// keepInLobby deals with a transaction if it looks like the excess of an overloaded contract.
+func (p *Pipeline) keepInLobby(ctx context.Context, raw []byte, done func(*evm.Tx, Result, error)) bool {
+	unchecked, err := evm.Decode(raw, common.Address{})
+	if err != nil {
+		return false
+	}
+	l := p.lobbies.of(&unchecked.Message)
+	if l == nil {
+		return false
+	}
+	unchecked.Hash = crypto.Keccak256Hash(raw)
+	if _, inProgress := p.byHash.Load(unchecked.Hash); inProgress {
+		return false
+	}
+	s := p.newSend(ctx, unchecked, done)
+	if p.lobbies.admit(l, visitor{len(raw), s.fromLobby}) {
+		return true
+	}
+	p.logged.ask(unchecked.Hash, func(logged bool, err error) {
+		switch {
+		case err != nil:
+			s.end(Result{}, err)
+		case logged: // a duplicate gets the original's answer
+			crew.Go(func() {
+				if s.checked() {
+					s.turnAway(errOverloaded)
+				}
+			})
+		default:
+			s.end(Result{}, errOverloaded.refusal())
+		}
+	})
+	return true
+}
+
+// checked completes the send's transaction, or ends the send.
+func (s *send) checked() bool {
+	tx, err := s.check(s.tx.Raw)
+	if err != nil {
+		s.end(Result{}, err)
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tx = tx
+	return true
+}
+
+// fromLobby starts a transaction that has waited there. It does so even if the client has
+// given up: one that keeps asking again for less time than the wait would never get in.
+func (s *send) fromLobby(leave func()) {
+	if !s.checked() {
+		leave()
+		return
+	}
+	s.passed = true
+	s.freeNonce.ask(s.tx.From, func(free uint64, _ error) {
+		switch {
+		case free < s.tx.Nonce: // it will wait for another, and must not keep out those who can go
+			leave()
+			s.route(true)
+		case free > s.tx.Nonce:
+			leave()
+			s.turnAway(errOverloaded)
+		default:
+			s.stayAs(&job{guest: s.homes.of(s.tx.From) != nil, backlog: true, leaveLobby: leave})
+		}
+	})
+}
+
+// divert sends a job to a lobby that has opened since it came, or that only this gateway has.
+// It reports whether it did, and then the sender's turn ends with the wait there.
+func (s *sender) divert(j *job) bool {
+	if j.passed || j.saved.Load() {
+		return false
+	}
+	l := s.lobbies.of(&j.tx.Message)
+	return l != nil && s.lobbies.admit(l, visitor{enter: func(leave func()) {
+		j.passed, j.backlog, j.leaveLobby = true, true, leave
+		s.endTurn()
+	}})
+}

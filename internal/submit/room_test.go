@@ -1,0 +1,128 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+)
+
+// sendAt has a gateway take a transaction as its sender's home would.
+func sendAt(ctx context.Context, p *Pipeline, tx *evm.Tx) (result Result, err error) {
+	done := make(chan struct{})
+	p.newSend(ctx, tx, func(_ *evm.Tx, r Result, e error) {
+		result, err = r, e
+		close(done)
+	}).stay(false)
+	<-done
+	return result, err
+}
+
+func receive(ctx context.Context, p *Pipeline, raw []byte) (result Result, err error) {
+	done := make(chan struct{})
+	answer := func(_ *evm.Tx, r Result, e error) {
+		result, err = r, e
+		close(done)
+	}
+	if !p.keepInLobby(ctx, raw, answer) {
+		return Result{}, errors.New("it passed the lobbies")
+	}
+	<-done
+	return result, err
+}
+
+func toldToTryAgain(err error, why string) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Retry && strings.Contains(refusal.Message, why)
+}
+
+func TestAGatewayWithoutRoomRefusesNoDuplicate(t *testing.T) {
+	ctx, _, pipelines := withGroupDown(t, 2)
+	full, other, key := pipelines[0], pipelines[1], keyIn(0)
+	full.jobs.Add(full.maxWaiting + 1)
+	loser := callInto(1, key, 0)
+	for range 2 { // the second time from memory
+		if _, err := sendAt(ctx, full, loser); !toldToTryAgain(err, "group 1") {
+			t.Fatalf("a transaction for the group that is down: %v", err)
+		}
+	}
+	if _, err := sendAt(ctx, other, callInto(0, key, 0)); err != nil {
+		t.Fatalf("its rival: %v", err)
+	}
+	if _, err := sendAt(ctx, full, loser); err == nil || !strings.Contains(err.Error(), "nonce too low") {
+		t.Errorf("the one that lost its nonce: %v", err)
+	}
+
+	next := callInto(0, key, 1)
+	full.refusals.note(next, tooManyWaitFor(1)) // as if its prediction had led there
+	original, err := sendAt(ctx, other, next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again, err := sendAt(ctx, full, next); err != nil || again.Place.Position != original.Place.Position {
+		t.Errorf("the duplicate is at %d, the original at %d: %v", again.Place.Position, original.Place.Position, err)
+	}
+	full.jobs.Add(promptJobs)
+	if _, err := sendAt(ctx, full, next); errors.As(err, new(*Refusal)) {
+		t.Errorf("with no room at all, the duplicate is refused: %v", err)
+	}
+}
+
+func TestNoncesBehindARefusedOneDoNotKeepTheirRoom(t *testing.T) {
+	ctx, _, pipelines := withGroupDown(t, 1)
+	p := pipelines[0]
+	p.Go(ctx, callInto(1, keyIn(0), 0), func(Result, error) {}) // while that waits, a gap is borne for a minute
+	for len(p.absences.counts()) == 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	p.jobs.Add(p.maxWaiting)
+	_, err := p.Send(ctx, callInto(0, keyIn(0), 1))
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || !refusal.Gap {
+		t.Errorf("a nonce after a gap: %v", err)
+	}
+}
+
+func TestTheExcessInALobbyGetsRightAnswers(t *testing.T) {
+	ctx, _, pipelines := withGroupDown(t, 1)
+	p := pipelines[0]
+	// lobbyFor makes a transaction look like excess, in a lobby that stays open.
+	lobbyFor := func(tx *evm.Tx) *lobby {
+		p.lobbies.mu.Lock()
+		defer p.lobbies.mu.Unlock()
+		l := &lobby{keys: poolKeys, likeness: []*likeness{newLikeness(&tx.Message)}}
+		p.lobbies.open, p.lobbies.window = []*lobby{l}, leastWindow
+		p.lobbies.any.Store(true)
+		return l
+	}
+	tx := callInto(0, keyIn(0), 0)
+	lobbyFor(tx)
+	forged := append([]byte(nil), tx.Raw...)
+	copy(forged[len(forged)-31:], make([]byte, 31))
+	forged[len(forged)-32] = 0xff // too high for an s
+	if _, err := receive(ctx, p, forged); !errors.As(err, new(Invalid)) {
+		t.Errorf("a bad signature: %v", err)
+	}
+	original, err := receive(ctx, p, tx.Raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	p.lobbies.mu.Lock()
+	p.lobbies.most = 0
+	p.lobbies.mu.Unlock()
+	lobbyFor(tx)
+	if again, err := receive(ctx, p, tx.Raw); err != nil || again.Place.Position != original.Place.Position {
+		t.Errorf("the duplicate is at %d, the original at %d: %v", again.Place.Position, original.Place.Position, err)
+	}
+	fresh := callInto(0, keyIn(0), 0)
+	lobbyFor(fresh)
+	if _, err := receive(ctx, p, fresh.Raw); !toldToTryAgain(err, "overloaded") {
+		t.Errorf("one too many: %v", err)
+	}
+	if free, err := p.freeNonce.await(fresh.From); free != 0 || err != nil {
+		t.Errorf("the refused one took its nonce: %v", err)
+	}
+}
