@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/cores"
 	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
@@ -146,7 +147,7 @@ func (e *engine) execute(t *schedule.Task) {
 	var ready []*schedule.Task
 	var chores []chore
 	for library, links := e.library, 0; t != nil; {
-		outcome := x.Run(t, t.Data.(*evm.Message), library)
+		outcome := run(x, t, library)
 		if outcome == nil {
 			return // the engine has stopped
 		}
@@ -208,6 +209,14 @@ func (e *engine) do(chores []chore) {
 		}
 	}
 	e.unstored.raise()
+}
+
+func run(x *execute.Executor, t *schedule.Task, library execute.Library) *entry.Outcome {
+	if cores.Review(); heavy(t) {
+		cores.Spare()
+		defer cores.Done()
+	}
+	return x.Run(t, t.Data.(*evm.Message), library)
 }
 
 func heavy(t *schedule.Task) bool {

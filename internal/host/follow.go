@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"weft.dev/weft/internal/cores"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/network"
@@ -156,6 +157,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	if err != nil {
 		return 0, err
 	}
+	cores.Review()
 	e.follower.deaf.Store(false)
 	e.env.Network.LearnPlacements(reply.Placements)
 	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/cores"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/placement"
 	"weft.dev/weft/internal/protocol"
@@ -241,6 +242,8 @@ func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*prot
 	if err := e.stored(ctx, request.Last); err != nil {
 		return nil, err
 	}
+	cores.Spare()
+	defer cores.Done()
 	events, err := e.store.Logs(request)
 	return &protocol.LogsReply{Events: events}, err
 }
@@ -249,6 +252,8 @@ func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*prot
 	if err := e.stored(ctx, request.At); err != nil {
 		return nil, err
 	}
+	cores.Spare()
+	defer cores.Done()
 	return e.store.Scan(request)
 }
 

@@ -55,7 +55,7 @@ func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
 	default:
 		return fmt.Errorf("WEFT_PROGRAMS is %q, and must be on or off", text)
 	}
-	shareCores(self, file)
+	shareCores(ctx, self, file)
 	paceCollector(self.Role)
 	go shrinkWhenQuiet(ctx)
 	go evm.Record(ctx.Done())

@@ -7,10 +7,10 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
-	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/cores"
 )
 
 const (
@@ -85,35 +85,18 @@ func afterEachCollection(f func()) {
 	runtime.AddCleanup(new([64]byte), func(f func()) { f(); afterEachCollection(f) }, f)
 }
 
-// shareCores limits a host that shares its machine with others. Every core that
-// it may use costs memory and wakes to look for work, so only a busy host gets more
-// than a small share. Setting GOMAXPROCS turns this off.
-func shareCores(self cluster.Node, file *cluster.File) {
-	if self.Role != cluster.Host || os.Getenv("GOMAXPROCS") != "" {
+// shareCores limits a host, which may share its machine with many others. Every core that
+// it may use costs memory and wakes to look for work, so only a busy host gets more than a small share.
+func shareCores(ctx context.Context, self cluster.Node, file *cluster.File) {
+	if self.Role != cluster.Host {
 		return
 	}
-	cores, hosts := runtime.GOMAXPROCS(0), 0
+	hosts := 0
 	for _, n := range file.WithRole(cluster.Host) {
 		if n.Machine() == self.Machine() {
 			hosts++
 		}
 	}
-	share := min(cores, max(2, 4*cores/hosts))
-	runtime.GOMAXPROCS(share)
-	used, last := cpuTime(), time.Now()
-	afterEachCollection(func() {
-		if since := time.Since(last); since > collectEvery/4 {
-			wanted := min(cores, max(share, 1+int(4*(cpuTime()-used)/since)))
-			if now := runtime.GOMAXPROCS(0); wanted > now || wanted <= now/2 {
-				runtime.GOMAXPROCS(wanted)
-			}
-			used, last = cpuTime(), time.Now()
-		}
-	})
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	cores.Govern(ctx, max(2, 4*runtime.GOMAXPROCS(0)/hosts))
+	afterEachCollection(cores.Review)
 }

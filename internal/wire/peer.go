@@ -173,7 +173,7 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(raw, p.tls)
+	conn := tls.Client(plain(raw), p.tls)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err

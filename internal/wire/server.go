@@ -51,7 +51,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		go s.serve(ctx, tls.Server(conn, config))
+		go s.serve(ctx, tls.Server(plain(conn), config))
 	}
 }
 

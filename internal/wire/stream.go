@@ -85,11 +85,15 @@ func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
 func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
 	defer conn.Close()
 	var frames []byte
-	for {
+	for wrote := time.Duration(0); ; wrote = uptime() {
 		select {
 		case <-o.wake:
 		case <-stop:
 			return
+		}
+		// Not after the write: that would wake a quiet process once more, for nothing.
+		if !o.trunk.Load() {
+			time.Sleep(wrote + pace - uptime())
 		}
 		o.mu.Lock()
 		frames, o.frames = o.frames, frames[:0]
@@ -100,9 +104,6 @@ func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
 		Traffic.Sent.Add(uint64(len(frames)))
 		if cap(frames) > keepBufferBytes {
 			frames = nil
-		}
-		if !o.trunk.Load() {
-			time.Sleep(pace)
 		}
 	}
 }

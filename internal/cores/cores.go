@@ -1,0 +1,133 @@
+// Package cores fits the number of cores that a process uses to its load.
+//
+// With a core to spare, Go wakes a second thread whenever one goroutine hands work to
+// another, and that thread usually finds nothing to do. So a quiet process keeps to one
+// core, on which a message costs one wake-up. Work that would hold that core up calls Spare.
+//
+// Nothing here has any effect until the process calls Govern.
+package cores
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// A load is the cores in use, averaged over about this long.
+	memory = 250 * time.Millisecond
+	// One core is enough for up to quietLoad. Beyond it there are as many for each one in use.
+	quietLoad = 0.25
+	// Cores are given up only after a lull of this length.
+	lull = 2 * time.Second
+
+	soonestReview = 25 * time.Millisecond
+	latestReview  = time.Second
+)
+
+// A governor decides how many cores are wanted.
+type governor struct {
+	share, most int // unless it is quiet, the process gets at least its share
+	load        float64
+	needed      int
+	excessFor   time.Duration
+	spares      int
+}
+
+// observe takes the CPU time that was used in the next stretch of time.
+func (g *governor) observe(used, elapsed time.Duration) {
+	weight := 1 - math.Exp(-float64(elapsed)/float64(memory))
+	g.load += weight * (float64(used)/float64(elapsed) - g.load)
+	enough := 1
+	if g.load > quietLoad {
+		enough = min(g.most, max(g.share, 1+int(g.load/quietLoad)))
+	}
+	if g.excessFor += elapsed; enough > g.needed/2 {
+		g.needed, g.excessFor = max(g.needed, enough), 0
+	} else if g.excessFor >= lull {
+		g.needed, g.excessFor = enough, 0
+	}
+}
+
+func (g *governor) wanted() int {
+	if g.spares > 0 {
+		return max(g.needed, g.share)
+	}
+	return g.needed
+}
+
+var process struct {
+	sync.Mutex
+	governor
+	cores    int // 0 until Govern
+	reviewed time.Time
+	used     time.Duration
+}
+
+// Govern sets GOMAXPROCS until the context ends, never above what it was.
+func Govern(ctx context.Context, share int) {
+	p := &process
+	p.Lock()
+	p.most, p.reviewed, p.used = runtime.GOMAXPROCS(0), time.Now(), cpuTime()
+	p.share, p.needed = min(share, p.most), min(share, p.most)
+	use(p.wanted())
+	p.Unlock()
+	go func() {
+		for ticks := time.Tick(latestReview); ; Review() {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+// Review looks at the load, unless that was done a moment ago. Called whenever
+// work arrives, it meets a burst sooner than any timer that an idle process could afford.
+func Review() {
+	p := &process
+	if !p.TryLock() {
+		return
+	}
+	defer p.Unlock()
+	if elapsed := time.Since(p.reviewed); p.cores > 0 && elapsed >= soonestReview {
+		used := cpuTime()
+		p.observe(used-p.used, elapsed)
+		p.reviewed, p.used = p.reviewed.Add(elapsed), used
+		use(p.wanted())
+	}
+}
+
+// Spare keeps more than one core in use until Done, for work that takes milliseconds or waits for a disk.
+func Spare() {
+	p := &process
+	p.Lock()
+	defer p.Unlock()
+	if p.spares++; p.cores > 0 {
+		use(p.wanted())
+	}
+}
+
+// Done ends one Spare. The cores go at the next review.
+func Done() {
+	process.Lock()
+	defer process.Unlock()
+	process.spares--
+}
+
+func use(cores int) {
+	if cores != process.cores {
+		process.cores = cores
+		runtime.GOMAXPROCS(cores)
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
