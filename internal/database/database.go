@@ -40,7 +40,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 			FlushEnd:        func(pebble.FlushInfo) { cores.Done() },
 			CompactionBegin: func(pebble.CompactionInfo) { cores.Spare() },
 			CompactionEnd:   func(pebble.CompactionInfo) { cores.Done() },
-			DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) {
 					damaged(err)
