@@ -50,7 +50,7 @@ summary='
 	def counted($name): [.usage[].counters[$name] // 0] | add;
 	. as $run | .events[] | [
 		$row + (if ($run.events | length) > 1 then "/" + .name else "" end),
-		(.worstDuringMs | ms), (.worstAfterMs | ms), ($run.worstP99Ms | ms), .othersFailed, .touchingFailed, .named,
+		(.worstDuringMs | ms), (.worstAfterMs | ms), (.freeDuringMs | ms), (.freeAfterMs | ms), ($run.worstP99Ms | ms), .othersFailed, .touchingFailed, .named,
 		(.backlogMs | ms), (.longestGapMs | ms), ($run | counted("weft_host_recomputed_total")),
 		"\($verdict): \($run.checked.receipts) checked, \($run.mismatches.count) wrong"
 		+ (if $run.fellBehind then "; the generator was late" else "" end)
@@ -75,8 +75,8 @@ measure() (
 	[ $verdict = ok ]
 )
 
-echo "Times are in ms. A p99 is that of the worst second: of the others during and after the event, and of all. Reports: $out"
-printf 'row\tduring\tafter\tall\trefused:\t\t\tbacklog\tgap\trecomp.\tcheck\n\t\t\t\tothers\ttouching\tnamed\t\t\t\t\n' | columns
+echo "Times are in ms. A p99 is that of the worst second: of the others and the free ones among them, during and after the event, and of all. Reports: $out"
+printf 'row\tothers:\t\tfree:\t\tall\trefused:\t\t\tbacklog\tgap\trecomp.\tcheck\n\tduring\tafter\tduring\tafter\t\tothers\ttouching\tnamed\t\t\t\t\n' | columns
 status=0
 for name in "${names[@]}"; do
 	wanted=$([ $# = 0 ] && [ "$name" != long ] && echo yes || true)

@@ -184,7 +184,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	for _, e := range b.Events {
 		if e.Fault != nil {
-			tasks.Go(func() error { return b.stage(taskCtx, e, c.start, by) })
+			tasks.Go(func() error { return b.stage(taskCtx, e, c, by) })
 		}
 	}
 	tasks.Go(func() error { return b.showProgress(r) })

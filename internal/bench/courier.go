@@ -42,8 +42,10 @@ type record struct {
 	waitMicros uint32        // from then until it was confirmed
 	previous   int32
 	blamed     uint16 // one more than the group that a refusal named, if it said to try again
+	part       uint8
 
 	confirmed, hasReceipt, refused, attack, touching bool
+	tried, touchedAtFirst, touchedAtLast, behind     bool // see look
 }
 
 func (r *record) failed() bool { return !r.confirmed || r.refused }
@@ -73,6 +75,7 @@ type courier struct {
 	owed     []*flight               // seen in a block; their receipts are fetched after the load
 	attacks  int                     // among the flying
 	position uint64                  // the highest confirmed
+	looks    []look
 	resends  int
 	reasons  map[string]int // why it had to send again
 	recent   []uint32       // waits since progress was last shown

@@ -13,6 +13,9 @@ type Effect struct {
 	// The others' p99 in their worst second: while the event lasted, and afterwards.
 	WorstDuring Millis `json:"worstDuringMs"`
 	WorstAfter  Millis `json:"worstAfterMs"`
+	// The same of the free ones among them. They are zero without a split.
+	FreeDuring Millis `json:"freeDuringMs"`
+	FreeAfter  Millis `json:"freeAfterMs"`
 	// Of the transactions due then, those that were refused or never answered.
 	OthersFailed   int `json:"othersFailed"`
 	TouchingFailed int `json:"touchingFailed"`
@@ -26,8 +29,8 @@ type Effect struct {
 }
 
 func (e Effect) String() string {
-	return fmt.Sprintf("%s: others' worst p99 %v ms, %v afterwards; failed %d others, %d touching, %d told of the group; backlog gone in %v ms; longest gap %v ms; touching %.0f tx/s",
-		e.Name, e.WorstDuring, e.WorstAfter, e.OthersFailed, e.TouchingFailed, e.Named, e.Backlog, e.LongestGap, e.TouchingRate)
+	return fmt.Sprintf("%s: others' worst p99 %v ms, %v afterwards; of the free ones %v and %v; failed %d others, %d touching, %d told of the group; backlog gone in %v ms; longest gap %v ms; touching %.0f tx/s",
+		e.Name, e.WorstDuring, e.WorstAfter, e.FreeDuring, e.FreeAfter, e.OthersFailed, e.TouchingFailed, e.Named, e.Backlog, e.LongestGap, e.TouchingRate)
 }
 
 // measureEvents needs the timeline.
@@ -44,14 +47,14 @@ func (r *Report) measureEvents(records []record, events []Event) {
 func (r *Report) effectOf(event Event, until time.Duration, records []record) Effect {
 	e, end := Effect{Name: event.Name}, event.At+event.For
 	for n := event.At / time.Second; int(n) < len(r.Timeline) && n < until/time.Second; n++ {
-		waits, worst := r.Timeline[n].Waits, &e.WorstDuring
+		waits, worst, free := r.Timeline[n].Waits, &e.WorstDuring, &e.FreeDuring
 		if r.Split != nil {
 			waits = r.Timeline[n].Others
 		}
 		if n*time.Second >= end {
-			worst = &e.WorstAfter
+			worst, free = &e.WorstAfter, &e.FreeAfter
 		}
-		*worst = max(*worst, waits.P99)
+		*worst, *free = max(*worst, waits.P99), max(*free, r.Timeline[n].Free.P99)
 	}
 
 	arrivals := []time.Duration{event.At}

@@ -26,16 +26,20 @@ type Event struct {
 type Fault func(ctx context.Context, group int, over <-chan struct{}) error
 
 // stage runs the event's fault. An interrupted run ends it early, and still mends.
-func (b *bench) stage(ctx context.Context, e Event, start time.Time, by *split) error {
+func (b *bench) stage(ctx context.Context, e Event, c *courier, by *split) error {
 	group := -1
 	if by != nil {
 		group = by.group
 	}
-	if !pipe.Sleep(ctx, time.Until(start.Add(e.At))) {
+	if !pipe.Sleep(ctx, time.Until(c.start.Add(e.At))) {
 		return nil
 	}
-	lasting, cancel := context.WithDeadline(ctx, start.Add(e.At+e.For))
+	lasting, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		defer cancel() // only after the last look
+		c.lookDuring(lasting, e)
+	}()
 	b.sayf("%s begins", e.Name)
 	defer b.sayf("%s is over", e.Name)
 	return e.Fault(context.WithoutCancel(ctx), group, lasting.Done())

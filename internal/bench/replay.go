@@ -34,6 +34,8 @@ type replay struct {
 	queue    []queued
 	last     uint64 // the position replayed last
 	block    verify.Block
+	looks    []look
+	looked   int
 
 	pipeline *verify.Pipeline
 	inRound  int
@@ -87,6 +89,7 @@ func (r *replay) finish(ctx context.Context) error {
 		return err
 	}
 	r.addReadsBefore(math.MaxUint64)
+	r.addLooksBefore(math.MaxUint64, c.records)
 	if err := r.endRound(ctx); err != nil || r.split == nil {
 		return err
 	}
@@ -95,11 +98,11 @@ func (r *replay) finish(ctx context.Context) error {
 		r.drawn[d.Index] = d
 	}
 	for _, d := range r.drawn {
-		if d.Attack {
+		if c.records[d.Index].part = d.Part; d.Attack {
 			continue
 		}
 		r.pipeline.Add(verify.Step{Message: d.Message(), Block: r.block, Call: true, Done: func(result *verify.Result) {
-			r.split.classify(&c.records[d.Index], result.Touched) // a revert has a call tree too
+			r.split.classify(&c.records[d.Index].touching, result.Touched) // a revert has a call tree too
 		}})
 	}
 	return r.endRound(ctx)
@@ -107,6 +110,11 @@ func (r *replay) finish(ctx context.Context) error {
 
 // advance replays up to a position, or until stop is closed. The courier must be done with the records.
 func (r *replay) advance(ctx context.Context, records []record, through uint64, stop <-chan struct{}) error {
+	if r.split != nil {
+		r.courier.mu.Lock()
+		r.looks = r.courier.looks
+		r.courier.mu.Unlock()
+	}
 	for ; r.admitted < len(records); r.admitted++ {
 		if record := &records[r.admitted]; record.hasReceipt {
 			r.queue = append(r.queue, queued{record.Position, r.admitted})
@@ -114,6 +122,7 @@ func (r *replay) advance(ctx context.Context, records []record, through uint64, 
 	}
 	slices.SortFunc(r.queue, func(a, b queued) int { return cmp.Compare(a.position, b.position) })
 	for len(r.queue) > 0 && r.queue[0].position <= through {
+		r.addLooksBefore(r.queue[0].position, records)
 		index := r.queue[0].index
 		r.queue = r.queue[1:]
 		d := r.take(index)
@@ -136,6 +145,12 @@ func (r *replay) advance(ctx context.Context, records []record, through uint64, 
 }
 
 func (r *replay) take(index int) *workload.Drawn {
+	defer delete(r.drawn, index)
+	return r.peek(index)
+}
+
+// peek returns a transaction that has not been taken.
+func (r *replay) peek(index int) *workload.Drawn {
 	for r.drawn[index] == nil {
 		d := r.next()
 		if d == nil {
@@ -143,7 +158,6 @@ func (r *replay) take(index int) *workload.Drawn {
 		}
 		r.drawn[d.Index] = d
 	}
-	defer delete(r.drawn, index)
 	return r.drawn[index]
 }
 
@@ -163,7 +177,7 @@ func (r *replay) addTransaction(d *workload.Drawn, got *record) {
 	if got.Position <= r.last || block.Number < r.block.Number || block.Time < r.block.Time {
 		r.found.Addf("position %d in block %v does not come after position %d in block %v", got.Position, block, r.last, r.block)
 	}
-	r.last, r.block = got.Position, block
+	r.last, r.block, got.part = got.Position, block, d.Part
 	r.inRound++
 	r.pipeline.Add(verify.Step{
 		Message: d.Message(), Block: block, Guesses: r.guesser.Before(&d.Tx, got.OK, block.Time),
@@ -176,7 +190,7 @@ func (r *replay) compare(d *workload.Drawn, want *verify.Result, got *record) {
 	if want.RanTwice {
 		r.repeated++
 	}
-	r.split.classify(got, want.Touched)
+	r.split.classify(&got.touching, want.Touched)
 	switch {
 	case want.Err != nil:
 		r.found.Addf("position %d (%v, nonce %d) could not have run there: %v", got.Position, d.From.Address, d.Nonce, want.Err)

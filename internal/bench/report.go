@@ -55,6 +55,10 @@ type Split struct {
 	Others   Waits  `json:"others"`
 	// WorstOthersP99 is the others' p99 in their worst second.
 	WorstOthersP99 Millis `json:"worstOthersP99Ms"`
+
+	// These divide the others further, by what they would have touched during a fault.
+	Whole Part            `json:"whole"`
+	Parts map[string]Part `json:"parts,omitempty"`
 }
 
 // Second describes the transactions that were due in one second, and counts the receipts that came in it.
@@ -62,6 +66,7 @@ type Second struct {
 	Waits    Waits `json:"waits"`
 	Touching Waits `json:"touching,omitzero"`
 	Others   Waits `json:"others,omitzero"`
+	Free     Waits `json:"free,omitzero"` // the others, less those that were stuck or behind one that was
 
 	Receipts         int `json:"receipts"`
 	TouchingReceipts int `json:"touchingReceipts,omitempty"` // an attack's too: the rate that the pool kept
@@ -82,7 +87,8 @@ type Checked struct {
 // measure fills in everything that follows from the records.
 func (r *Report) measure(records []record, events []Event) {
 	spreadTouching(records)
-	type samples struct{ all, touching, others sample }
+	spreadStuck(records)
+	type samples struct{ all, touching, others, free sample }
 	var (
 		whole    samples
 		attack   sample
@@ -116,6 +122,9 @@ func (r *Report) measure(records []record, events []Event) {
 				s.others.add(tx.waitMicros, tx.failed())
 			}
 		}
+		if r.Split != nil && tx.free() {
+			seconds[n].free.add(tx.waitMicros, tx.failed())
+		}
 		if !tx.confirmed {
 			continue
 		}
@@ -139,6 +148,7 @@ func (r *Report) measure(records []record, events []Event) {
 	for n := range seconds {
 		s, t := &seconds[n], &r.Timeline[n]
 		t.Waits, t.Touching, t.Others = s.all.summary(), s.touching.summary(), s.others.summary()
+		t.Free = s.free.summary()
 		r.WorstP99 = max(r.WorstP99, t.Waits.P99)
 	}
 	r.measureEvents(records, events)
@@ -147,6 +157,7 @@ func (r *Report) measure(records []record, events []Event) {
 	}
 	if s := r.Split; s != nil {
 		s.Touching, s.Others = whole.touching.summary(), whole.others.summary()
+		s.measureParts(records, r.Load.Workload)
 		for _, t := range r.Timeline {
 			s.WorstOthersP99 = max(s.WorstOthersP99, t.Others.P99)
 		}
@@ -193,6 +204,10 @@ func (r *Report) PrintCheck(w io.Writer) {
 		line("split", "by %s, in group %d", s.By, s.Group)
 		line("touching", "%d: %v", s.Touching.Count, s.Touching)
 		line("others", "%d: %v; p99 in the worst second %v ms", s.Others.Count, s.Others, s.WorstOthersP99)
+		line("all", "%v", s.Whole)
+		for _, name := range slices.Sorted(maps.Keys(s.Parts)) {
+			line(name, "%v", s.Parts[name])
+		}
 	}
 	for _, e := range r.Events {
 		line("event", "%v", e)
@@ -212,12 +227,13 @@ func (r *Report) printTimeline(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "second\tdue\treceipts\tp50 ms\tp99 ms\tmax ms\tfailed\t")
 	if r.Split != nil {
-		fmt.Fprint(table, "touching\treceipts\tp99 ms\tothers\tp99 ms\tfailed\t")
+		fmt.Fprint(table, "touching\treceipts\tp99 ms\tothers\tp99 ms\tfailed\tfree\tp99 ms\t")
 	}
 	for n, t := range r.Timeline {
 		fmt.Fprintf(table, "\n%d\t%d\t%d\t%v\t%v\t%v\t%d\t", n, t.Waits.Count, t.Receipts, t.Waits.P50, t.Waits.P99, t.Waits.Max, t.Waits.Failed)
 		if r.Split != nil {
 			fmt.Fprintf(table, "%d\t%d\t%v\t%d\t%v\t%d\t", t.Touching.Count, t.TouchingReceipts, t.Touching.P99, t.Others.Count, t.Others.P99, t.Others.Failed)
+			fmt.Fprintf(table, "%d\t%v\t", t.Free.Count, t.Free.P99)
 		}
 	}
 	fmt.Fprint(table, "\n\n")

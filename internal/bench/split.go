@@ -30,8 +30,8 @@ type split struct {
 
 // doubt is an address that a transaction touched, and whose group has yet to be asked for.
 type doubt struct {
-	record  *record
-	address common.Address
+	touching *bool
+	address  common.Address
 }
 
 func (b *bench) chooseSplit(ctx context.Context, plan *workload.Plan) (s *split, err error) {
@@ -109,17 +109,17 @@ func (s *split) lookUp(ctx context.Context, addresses []common.Address) error {
 }
 
 // classify notes on which side of the split, if there is one, a transaction falls. That is final after resolve.
-func (s *split) classify(r *record, touched []common.Address) {
+func (s *split) classify(touching *bool, touched []common.Address) {
 	if s == nil {
 		return
 	}
 	for _, address := range touched {
 		if s.contract != nil {
-			r.touching = r.touching || address == *s.contract
+			*touching = *touching || address == *s.contract
 		} else if group, known := s.groups[address]; known {
-			r.touching = r.touching || group == s.group
+			*touching = *touching || group == s.group
 		} else {
-			s.doubts = append(s.doubts, doubt{r, address})
+			s.doubts = append(s.doubts, doubt{touching, address})
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (s *split) resolve(ctx context.Context) error {
 		return err
 	}
 	for _, d := range s.doubts {
-		d.record.touching = d.record.touching || s.groups[d.address] == s.group
+		*d.touching = *d.touching || s.groups[d.address] == s.group
 	}
 	s.doubts = s.doubts[:0]
 	return nil

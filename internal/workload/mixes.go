@@ -19,11 +19,22 @@ var workloads = map[string]func(*Stream) call{
 	"order-book": (*Stream).order,
 	"factory":    (*Stream).makeProduct,
 	"dispatcher": (*Stream).dispatch,
-	"one-sender": func(s *Stream) call { return s.transfer(0) },
+	"one-sender": (*Stream).oneSender,
 	"routes":     (*Stream).route,
 	"arbitrage":  (*Stream).arbitrage,
 	"wallets":    (*Stream).wallets,
 	"fill":       (*Stream).fill,
+}
+
+var dynamicParts = []struct {
+	name string
+	draw func(*Stream) call
+}{
+	{"mint", (*Stream).mint},
+	{"order-book", (*Stream).order},
+	{"factory", (*Stream).makeProduct},
+	{"dispatcher", (*Stream).dispatch},
+	{"one-sender", (*Stream).oneSender},
 }
 
 var attacks = map[string]func(*Stream) call{
@@ -34,6 +45,16 @@ var attacks = map[string]func(*Stream) call{
 
 // Names lists the workloads. docs/bench.md describes them.
 func Names() []string { return slices.Sorted(maps.Keys(workloads)) }
+
+// Parts lists the workloads that one is an even mix of, if any.
+func Parts(workload string) (names []string) {
+	if workload == "dynamic" {
+		for _, part := range dynamicParts {
+			names = append(names, part.name)
+		}
+	}
+	return names
+}
 
 // AttackKinds lists the attacks.
 func AttackKinds() []string { return slices.Sorted(maps.Keys(attacks)) }
@@ -188,19 +209,13 @@ func (s *Stream) credit(to common.Address) call {
 }
 
 func (s *Stream) dynamic() call {
-	switch s.rand.IntN(5) {
-	case 0:
-		return s.mint()
-	case 1:
-		return s.order()
-	case 2:
-		return s.makeProduct()
-	case 3:
-		return s.dispatch()
-	default:
-		return s.transfer(0)
-	}
+	part := s.rand.IntN(len(dynamicParts))
+	c := dynamicParts[part].draw(s)
+	c.part = uint8(part)
+	return c
 }
+
+func (s *Stream) oneSender() call { return s.transfer(0) }
 
 func (s *Stream) mint() call {
 	return call{from: s.user(), to: s.plan.mint, data: mint.Call("mint", s.unlessDoomed(s.upTo(2), zero))}

@@ -16,6 +16,7 @@ type Drawn struct {
 	Index    int           // its place in the stream
 	Previous int           // the Index of the sender's transaction before it, or -1
 	At       time.Duration // when to send it, from the start of the load
+	Part     uint8         // an index into the workload's Parts
 	Attack   bool
 	Only     bool // the sender has no other transaction
 }
@@ -40,6 +41,7 @@ type call struct {
 	gas   uint64 // zero for defaultGas
 	data  []byte
 	trade *trade
+	part  uint8
 }
 
 const defaultGas = 600_000
@@ -85,7 +87,7 @@ func (s *Stream) Next() *Drawn {
 		d.Previous = int(sender.lastIndex)
 	}
 	d.Nonce, d.To, d.Value, d.Gas, d.Data = uint64(sender.nonce), &c.to, c.value, cmp.Or(c.gas, defaultGas), c.data
-	d.trade = c.trade
+	d.trade, d.Part = c.trade, c.part
 	*sender = senderState{sender.nonce + 1, uint32(s.drawn)}
 	s.drawn++
 	return d
