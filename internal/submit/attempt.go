@@ -59,6 +59,9 @@ func (s *sender) attempt(run []*job) {
 	if cost > 2*runBudget {
 		s.rest(heavyRest * cost)
 	}
+	if s.late {
+		s.lane.revive(predictions[0].Claims)
+	}
 	// A transaction that is counted on in a lane and then does not run upsets all that
 	// follow it there. So a gap is probed directly, and earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
@@ -307,8 +310,15 @@ func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictio
 	for k, p := range s.unfinished() {
 		request.After = append(request.After, protocol.Want{Key: k, After: p})
 	}
-	s.turn.end() // a lane has a queue of its own
+	// A lane has a queue of its own. But the backlog keeps its turns there, or it would all stand before those on time.
+	if !s.late {
+		s.turn.end()
+	}
+	sent := time.Now()
 	reply, err := s.lane.place(holder, request)
+	if !s.late {
+		s.turns.noteOutcome(time.Since(sent))
+	}
 	if err != nil {
 		reply = &protocol.PlaceReply{Doubt: true}
 		for _, j := range run {

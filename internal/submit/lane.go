@@ -25,6 +25,7 @@ const (
 	leaseTrial     = 64
 	leaseLeastNeed = 4
 	leaseRest      = 150 * time.Millisecond
+	maxLapsed      = 1024
 
 	laneBudget     = 10 * time.Millisecond
 	leastLaneBatch = 16
@@ -41,8 +42,9 @@ type lane struct {
 	placed   lru.BasicLRU[common.Hash, entry.Place] // lately; only run uses it
 
 	mu     sync.RWMutex
-	leases map[entry.Key]*lease         // this gateway's, and others' that it has heard of
-	after  map[entry.Key]entry.Position // the writes that the next batch must see
+	leases map[entry.Key]*lease              // this gateway's, and others' that it has heard of
+	after  map[entry.Key]entry.Position      // the writes that the next batch must see
+	lapsed lru.BasicLRU[entry.Key, struct{}] // its own that ran out for want of users
 }
 
 type lease struct {
@@ -62,7 +64,7 @@ type laneRequest struct {
 func newLane(p *Pipeline) *lane {
 	return &lane{
 		Pipeline: p, requests: make(chan *laneRequest, maxLaneQueued), placed: lru.NewBasicLRU[common.Hash, entry.Place](maxLaneQueued),
-		leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{},
+		leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{}, lapsed: lru.NewBasicLRU[entry.Key, struct{}](maxLapsed),
 	}
 }
 
@@ -98,6 +100,22 @@ func (l *lane) acquire(keys []entry.Key, steal bool) {
 	}
 }
 
+// revive asks again for the lapsed leases on keys that the claims write. A lease runs out while
+// all its users wait for a group, and without it their backlog would begin with a storm of voids.
+func (l *lane) revive(claims entry.Claims) {
+	var keys []entry.Key
+	l.mu.RLock()
+	for i := range claims {
+		if c := &claims[i]; c.Write && l.lapsed.Contains(c.Key) {
+			keys = append(keys, c.Key)
+		}
+	}
+	l.mu.RUnlock()
+	if keys != nil {
+		l.acquire(keys, false)
+	}
+}
+
 func (l *lane) granted(keys []entry.Key, grant protocol.LeaseReply) {
 	l.mu.Lock()
 	for i, writer := range grant.Writers {
@@ -124,6 +142,7 @@ func (l *lane) note(holder string, keys []entry.Key) {
 		until = time.Now().Add(leaseRest) // hearsay must not outlive the lease by much
 	}
 	for _, k := range keys {
+		l.lapsed.Remove(k)
 		switch known := l.leases[k]; {
 		case holder == "":
 			delete(l.leases, k)
@@ -260,7 +279,13 @@ func (l *lane) answerRepeats(r *laneRequest) bool {
 func (l *lane) sweep() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.leases, func(_ entry.Key, known *lease) bool { return time.Now().After(known.until) })
+	maps.DeleteFunc(l.leases, func(k entry.Key, known *lease) bool {
+		over := time.Now().After(known.until)
+		if over && known.holder == l.env.Self.Name {
+			l.lapsed.Add(k, struct{}{})
+		}
+		return over
+	})
 }
 
 // serve predicts and submits a batch, and returns the requests for which there was no time.
