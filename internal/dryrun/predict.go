@@ -20,6 +20,7 @@ type Prediction struct {
 	// Envs are the blocks that it may land in, the likeliest first. It claims what any would need.
 	Envs []evm.Env
 	// Also are further claims to make, without witnesses.
+	// Only the likeliest block is worth waiting for a group: the others, and Also, are dropped if they need a silent one.
 	Also entry.Claims
 
 	// Claims is nil if the transaction has to wait: for the group in Blocked, for
@@ -28,9 +29,11 @@ type Prediction struct {
 	Result  *evm.Result
 	Cost    time.Duration // of one run
 	Blocked *Blocked
+	Lacks   common.Address // the first that it needs of that group
 
 	results []*evm.Result // one for each env
 	guesses int           // how many the round had made by the end of its runs
+	needs   int           // and by the end of its first run
 	skipped bool
 }
 
@@ -56,7 +59,7 @@ func (v *View) Predict(ctx context.Context, batch []*Prediction, budget time.Dur
 			right, err = v.confirm(ctx)
 		}
 		if blocked, ok := errors.AsType[Blocked](err); ok {
-			v.blame(batch, blocked)
+			v.blame(batch, blocked, slow != nil)
 		} else if err != nil {
 			return err
 		} else if right && whole {
@@ -123,16 +126,18 @@ func (v *View) run(p *Prediction, state *inOrder) {
 		p.results = make([]*evm.Result, len(p.Envs))
 	}
 	for i, env := range p.Envs {
-		if state.agrees(p.results[i]) {
-			continue
+		if !state.agrees(p.results[i]) {
+			v.withMachine(func(m *evm.Machine) {
+				start := v.runner.Clock()
+				p.results[i] = m.Run(env, p.Message, state)
+				if i == 0 {
+					p.Cost = cost(v.runner.Clock()-start, p.results[0].PeakGas)
+				}
+			})
 		}
-		v.withMachine(func(m *evm.Machine) {
-			start := v.runner.Clock()
-			p.results[i] = m.Run(env, p.Message, state)
-			if i == 0 {
-				p.Cost = cost(v.runner.Clock()-start, p.results[0].PeakGas)
-			}
-		})
+		if i == 0 {
+			p.needs = len(v.guesses)
+		}
 	}
 	for i := range p.Also {
 		if k := p.Also[i].Key; k.Kind != entry.Logs {
@@ -151,14 +156,23 @@ func cost(took time.Duration, gas uint64) time.Duration {
 }
 
 // blame sets aside the transaction that made the round's first guess: all before
-// that guess was confirmed, so it really does need the silent group.
-func (v *View) blame(batch []*Prediction, blocked Blocked) {
+// that guess was confirmed, so it really does need the silent group, unless only its precautions do.
+func (v *View) blame(batch []*Prediction, blocked Blocked, patient bool) {
 	for _, p := range batch {
 		ranOutOfCode := len(v.guesses) == 0 && !p.skipped && slices.ContainsFunc(p.results, func(r *evm.Result) bool { return r.Aborted })
-		if !p.skipped && (p.guesses > 0 || ranOutOfCode || len(batch) == 1) {
-			p.Blocked = &blocked
-			return
+		if p.skipped || p.guesses == 0 && !ranOutOfCode && len(batch) > 1 {
+			continue
 		}
+		needed := p.results[0].Aborted // for want of code, or of a key if it was patient
+		if !patient && len(v.guesses) > 0 {
+			needed = p.needs > 0
+		}
+		if !needed && (len(p.Envs) > 1 || len(p.Also) > 0) {
+			p.Envs, p.results, p.Also = p.Envs[:1], p.results[:1], nil
+		} else if p.Blocked = &blocked; len(v.guesses) > 0 {
+			p.Lacks = v.guesses[0].key.Address
+		}
+		return
 	}
 }
 

@@ -2,10 +2,13 @@ package submit
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/network"
 	"weft.dev/weft/internal/protocol"
 )
@@ -21,42 +24,44 @@ type absences struct {
 }
 
 type absence struct {
-	group   entry.Group
-	senders []*sender
+	group  entry.Group
+	crowds map[reason]*crowd
 }
 
-// add has the sender woken when back closes.
-func (a *absences) add(g entry.Group, back <-chan struct{}, s *sender) {
+// add has the sender woken when back closes, or when its transaction may have a way around the group.
+func (a *absences) add(g entry.Group, back <-chan struct{}, s *sender, tx *evm.Tx, why reason) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.waiting[back] == nil {
-		a.waiting[back] = &absence{group: g}
+		absent := &absence{group: g, crowds: map[reason]*crowd{}}
+		a.waiting[back] = absent
+		go s.scout(absent, back)
 		go func() {
 			select {
 			case <-back:
 			case <-s.ctx.Done():
 			}
 			s.stats.trouble()
-			for _, waiting := range a.take(back) {
-				waiting.wake()
+			for _, c := range a.take(back) {
+				a.letGo(c)
 			}
 		}()
 	}
-	a.waiting[back].senders = append(a.waiting[back].senders, s)
+	a.waiting[back].join(why, s, tx)
 }
 
-func (a *absences) take(back <-chan struct{}) []*sender {
+func (a *absences) take(back <-chan struct{}) []*crowd {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	defer delete(a.waiting, back)
-	return a.waiting[back].senders
+	return slices.Collect(maps.Values(a.waiting[back].crowds))
 }
 
 func (a *absences) counts() (counts []protocol.GroupCount) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, waiting := range a.waiting {
-		counts = append(counts, protocol.GroupCount{Group: waiting.group, Count: len(waiting.senders)})
+		counts = append(counts, protocol.GroupCount{Group: waiting.group, Count: waiting.size()})
 	}
 	return counts
 }
@@ -70,8 +75,8 @@ func tooManyWaitFor(g entry.Group) string {
 	return fmt.Sprintf("group %d is down and too many transactions wait for it", g)
 }
 
-// waitFor holds the sender's job back until a group has returned.
-func (s *sender) waitFor(j *job, g entry.Group) {
+// waitFor holds the sender's job back until a group has returned, or its crowd is let go.
+func (s *sender) waitFor(j *job, g entry.Group, why reason) {
 	back := s.hosts.Down(g)
 	switch {
 	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
@@ -79,13 +84,13 @@ func (s *sender) waitFor(j *job, g entry.Group) {
 		s.refuse(j, &Refusal{Message: tooManyWaitFor(g) + ": try again later", Retry: true})
 	default:
 		s.mu.Lock()
-		s.absent = &g
+		s.absent, s.letGo = &g, false
 		s.mu.Unlock()
 		s.late, s.runLength = true, 2
-		s.absences.add(g, back, s)
+		s.absences.add(g, back, s, j.tx, why)
 		watched := j.saved.Load() // its nonce is its own
 		s.hold = func(first *job) bool {
-			if over(back) || first != j || j.overtaken { // another is first if an earlier nonce has come, or needs a retry
+			if over(back) || s.letGo || first != j || j.overtaken { // another is first if an earlier nonce has come, or needs a retry
 				return false
 			}
 			if !watched && s.jobs[len(s.jobs)-1] != j {

@@ -97,7 +97,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 		case unfunded:
 			s.checkFunds(j)
 		case p.Blocked != nil:
-			s.waitFor(j, p.Blocked.Group)
+			s.waitFor(j, p.Blocked.Group, reasonFor(j.tx, p.Lacks))
 		}
 		return predictions[:i]
 	}
@@ -107,7 +107,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
 	predictions, home := make([]*dryrun.Prediction, len(run)), s.homeClaim()
 	for i, j := range run {
-		// What an earlier attempt needed of a group that is down now is no reason to wait.
+		// What an earlier attempt needed of a group that is down now must not cost it the rest of that.
 		j.also = slices.DeleteFunc(j.also, func(c entry.Claim) bool {
 			return s.hosts.Down(s.env.Network.Placement().GroupOf(c.Address)) != nil
 		})

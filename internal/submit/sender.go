@@ -38,6 +38,7 @@ type sender struct {
 	jobs   []*job      // by nonce
 	after  map[entry.Key]entry.Position
 	absent *entry.Group // the one that its jobs wait for, if any
+	letGo  bool         // they may no longer need it
 	active bool         // it has a turn, or has asked for one
 
 	// Only its turns use these, and whoever holds the lock while it is not active.
