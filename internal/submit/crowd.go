@@ -102,6 +102,17 @@ func (a *absences) letGo(c *crowd) {
 	}
 }
 
+// due places a late sender in the backlog. The lock is held.
+func (s *sender) due(first *job) time.Time {
+	letGo := s.letGo
+	// It takes a moment to notice a group's return. Who came meanwhile must not pay for the whole absence.
+	if s.letGo = false; letGo && time.Since(first.timeline.Arrived) < 2*lateAfter {
+		return time.Time{}
+	}
+	// A long queue is mostly taken one job after another, so it has to start early to end with the rest.
+	return first.timeline.Arrived.Add(-time.Duration(len(s.jobs)) * headStart)
+}
+
 // scout looks for ways around an absent group until that is back.
 func (p *Pipeline) scout(of *absence, back <-chan struct{}) {
 	for {

@@ -65,3 +65,11 @@ func TestThoseWhoWaitForAGroupGoOnOnceTheStateLeadsElsewhere(t *testing.T) {
 	}
 	awaitWaiting(1)
 }
+
+func TestWhoHardlyWaitedForAGroupGoesBeforeItsBacklogOnce(t *testing.T) {
+	old := (&sender{letGo: true}).due(&job{timeline: Timeline{Arrived: time.Now().Add(-time.Minute)}})
+	s, young := &sender{letGo: true}, &job{timeline: Timeline{Arrived: time.Now().Add(time.Minute)}}
+	if first, again := s.due(young), s.due(young); !first.Before(old) || !again.After(old) {
+		t.Errorf("due at %v and then %v, the backlog at %v", first, again, old)
+	}
+}

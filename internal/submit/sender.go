@@ -96,8 +96,7 @@ func (s *sender) wakeLocked() {
 			return
 		}
 		if s.late = s.late && time.Since(run[0].timeline.Arrived) > caughtUp; s.late {
-			// A long queue is mostly taken one job after another, so it has to start early to end with the rest.
-			s.turns.takeLate(run[0].timeline.Arrived.Add(-time.Duration(len(s.jobs))*headStart), s.takeTurn)
+			s.turns.takeLate(s.due(run[0]), s.takeTurn)
 		} else {
 			s.turns.take(s.takeTurn)
 		}
