@@ -14,11 +14,15 @@ import { ethers } from './scenarios/ethers.js'
 import { cast, script } from './scenarios/foundry.js'
 import { ignition } from './scenarios/ignition.js'
 import { viem } from './scenarios/viem.js'
+import { nodeStates, tap } from './tools/evidence.js'
 import { foundry, hardhat, root, rpc, run } from './tools/tools.js'
 
 const { WEFT: weft, WEFT_DIR: dir, WEFT_RPC: weftURL, WEFT_GROUPS: groups } = process.env
 const scenarios = [viem, ethers, cast, script, ignition]
 const timeout = 120_000
+// A scenario that has taken this long on one chain leaves evidence, before any time-out ends its client.
+const suspicious = 50_000
+const weftChain = { name: 'Weft', url: weftURL, state: () => nodeStates(dir) }
 
 // forge script simulates on a fork, and so reads these accounts too.
 const forgeReads = [
@@ -29,8 +33,8 @@ const forgeReads = [
 
 // anvil with a new funded account, and what the scenario notes there.
 async function expect(t, scenario) {
-  // Without timed blocks as well, anvil can leave forge script's transactions unmined for ever.
-  const anvil = spawn(foundry('anvil'), ['--port', '0', '--block-time', '0.1', '--mixed-mining'], { stdio: ['ignore', 'pipe', 'inherit'] })
+  const mining = scenario.atOnce ? ['--no-mining'] : ['--block-time', '0.1', '--mixed-mining']
+  const anvil = spawn(foundry('anvil'), ['--port', '0', ...mining], { stdio: ['ignore', 'pipe', 'inherit'] })
   t.after(() => anvil.kill())
   const url = await new Promise((resolve) =>
     createInterface(anvil.stdout).on('line', (line) => line.startsWith('Listening on') && resolve(`http://${line.split(' ').pop()}`)),
@@ -38,15 +42,33 @@ async function expect(t, scenario) {
   const key = generatePrivateKey()
   t.diagnostic(`key ${key}`)
   await rpc(url, 'anvil_setBalance', privateKeyToAddress(key), toHex(parseEther('10')))
-  return { url, key, notes: await play(scenario, url, key) }
+  const state = async () => JSON.stringify(await rpc(url, 'txpool_inspect'))
+  const [notes] = await Promise.all([play(t, scenario, { name: 'anvil', url, state }, key), scenario.atOnce && mineOnce(t, url, scenario.atOnce)])
+  return { url, key, notes }
 }
 
-async function play(scenario, url, key) {
+// anvil reads a sender's nonce, and then puts a transaction in its pool to wait for the one before. If
+// that is mined in between, it waits for ever. So of those sent at once, none is mined until all are there.
+async function mineOnce(t, url, transactions) {
+  while (Number((await rpc(url, 'txpool_status')).pending) < transactions) await sleep(50, null, { signal: t.signal })
+  await rpc(url, 'evm_mine')
+}
+
+async function play(t, scenario, { name, url, state }, key) {
   const notes = []
+  const tapped = await tap(url)
   const cleanups = []
+  const alarm = setTimeout(async () => {
+    console.log(`${t.fullName} is still running on ${name}.\n${tapped.report()}`)
+    console.log(`The state of ${name}:\n${await state().catch(String)}`)
+  }, suspicious)
+  t.after(tapped.close)
   try {
-    await scenario({ url, key, id: `run-${keccak256(toHex(url + key)).slice(2, 12)}`, note: (fact) => notes.push(fact), after: (f) => cleanups.push(f) })
+    await scenario({ url: tapped.url, key, id: `run-${keccak256(toHex(url + key)).slice(2, 12)}`, note: (fact) => notes.push(fact), after: (f) => cleanups.push(f) })
+  } catch (cause) {
+    throw new Error(`it failed on ${name}`, { cause })
   } finally {
+    clearTimeout(alarm)
     await Promise.all(cleanups.map((f) => f()))
   }
   return notes
@@ -78,7 +100,7 @@ function agree({ pause } = {}) {
         await run(weft, ['dev', 'pause', group, '--dir', dir])
         t.after(() => run(weft, ['dev', 'resume', group, '--dir', dir]))
       }
-      assert.deepEqual(await play(scenario, weftURL, key), notes)
+      assert.deepEqual(await play(t, scenario, weftChain, key), notes)
     })
   }
 }

@@ -34,6 +34,7 @@ calls, 200 tx/s had a p99 of 56 ms and no failure (one run, on the same busy mac
 - A nonce gap sent to another gateway than the sender's own came back as unknown, not refused: the hand-over timed out a second
   before the gap did.
 - `forge script` hung twice in our comparison, on anvil's side: with automine it left most of the 100 transactions unmined.
+  We added timed blocks and thought it cured. It was [not](a-hang-of-forge-script.md).
 
 **A cost that stays.** A client that fetches the latest block before each send waits for that block's end, so it makes about ten
 transactions a second. Serving the block before would be quicker, but tools pin their reads to it and would miss their own writes.

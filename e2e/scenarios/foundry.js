@@ -24,12 +24,13 @@ export async function cast({ url, key, note }) {
 }
 
 // forge script, which sends its 100 transactions at once.
+script.atOnce = 100
 export async function script({ url, key, note, id }) {
   const folder = `build/broadcast/${id}`
   const args = ['script', 'contracts/Airdrop.sol', '--rpc-url', url, '--private-key', key, '--broadcast']
   await run(foundry('forge'), args, { FOUNDRY_BROADCAST: folder })
   const { transactions } = readJSON(`${folder}/Airdrop.sol/31337/run-latest.json`)
-  assert.equal(transactions.length, 100)
+  assert.equal(transactions.length, script.atOnce)
   const receipts = await Promise.all(transactions.map(({ hash }) => rpc(url, 'eth_getTransactionReceipt', hash)))
   note(receipts.map((receipt) => JSON.stringify(essence(receipt))).sort().map((text) => JSON.parse(text)))
 }
