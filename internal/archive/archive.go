@@ -33,9 +33,6 @@ import (
 // number of places in which a hash or a sender has to be looked up.
 const erasPerRetention = 8
 
-// blocksPerSecond is the most that a log makes, but for one at each jump of a clock.
-const blocksPerSecond = 10
-
 // Options say where an archive lives and what it keeps.
 type Options struct {
 	FS        vfs.FS

@@ -11,13 +11,15 @@ import (
 
 // retention is in blocks. Ages go by those, and not by the log's time: a jump of the
 // leader's clock adds one block, but may add hours, after which that time stands still.
-func (a *Archive) retention() uint64 { return uint64(a.options.Retention.Seconds() * blocksPerSecond) }
+func (a *Archive) retention() uint64 {
+	return uint64(a.options.Retention.Seconds() * float64(entry.BlocksPerSecond))
+}
 
 // Due reports whether the oldest era is older than the retention.
 func (a *Archive) Due() bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block+a.retention()+blocksPerSecond/2 < a.head.Block
+	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block+a.retention()+entry.BlocksPerSecond/2 < a.head.Block
 }
 
 // Prune drops the oldest era, which must be Due, but spares what each group g

@@ -14,7 +14,7 @@ import (
 const (
 	// reachBlocks is how far back recomputing an entry's inputs can lead, with
 	// room to spare: the sequencer accepts no witness older than four seconds.
-	reachBlocks = 10 * blocksPerSecond
+	reachBlocks = 10 * entry.BlocksPerSecond
 	commitBytes = 4 << 20
 )
 

@@ -99,7 +99,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 }
 
 func (a *Archive) beginsEra(current era, head protocol.Head, next *entry.Batch) bool {
-	length := max(a.retention()/erasPerRetention, blocksPerSecond)
+	length := max(a.retention()/erasPerRetention, entry.BlocksPerSecond)
 	return a.options.Retention > 0 && next.Block > head.Block && next.Block >= current.Block+length
 }
 

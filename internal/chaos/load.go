@@ -19,6 +19,7 @@ import (
 
 	"weft.dev/weft/internal/bench/pipe"
 	"weft.dev/weft/internal/cluster"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/promise"
 	"weft.dev/weft/internal/record"
 	"weft.dev/weft/internal/verify"
@@ -27,10 +28,9 @@ import (
 
 const (
 	// patience is how long a healthy network may take over the setup, or over all that is left after the faults.
-	patience      = time.Minute
-	maxInFlight   = 50_000
-	blockInterval = 100 * time.Millisecond
-	valuesRead    = 300 // of the final state
+	patience    = time.Minute
+	maxInFlight = 50_000
+	valuesRead  = 300 // of the final state
 )
 
 // Workloads are those that seeds take in turn.
@@ -259,7 +259,7 @@ func (l *load) sweep(ctx context.Context) error {
 	if err := errors.Join(l.CallContext(ctx, &position, "weft_position"), l.fetchReceipts(ctx, l.hashes(unknown, saved)), l.CallContext(ctx, &block, "eth_blockNumber")); err != nil {
 		return err
 	}
-	if kept := hexutil.Uint64(l.record.Retention / (2 * blockInterval)); kept > 0 && block > kept {
+	if kept := hexutil.Uint64(l.record.Retention / (2 * entry.BlockInterval)); kept > 0 && block > kept {
 		l.firstBlock = max(l.firstBlock, block-kept)
 	}
 	if err := errors.Join(l.fetchBlocks(ctx, uint64(block)), l.fetchDigests(ctx, position)); err != nil {

@@ -8,6 +8,7 @@ package entry
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -217,6 +218,13 @@ func (o *Outcome) Keep(g Group) *Outcome {
 	}
 	return &kept
 }
+
+// BlockInterval is the stretch of the leader's clock that one block covers. It is among
+// the sequencer's rules: with another, the same records would give other blocks.
+const BlockInterval = 100 * time.Millisecond
+
+// BlocksPerSecond is the most that a log makes, but for one at each jump of a clock.
+const BlocksPerSecond = uint64(time.Second / BlockInterval)
 
 // BlockGasLimit is what GASLIMIT and block headers report. Nothing enforces it.
 const BlockGasLimit = 1 << 40

@@ -9,8 +9,6 @@ import (
 	"weft.dev/weft/internal/network"
 )
 
-const blockMs = 100
-
 // report judges a survey.
 func (s *survey) report() *Report {
 	r := &Report{Rate: max(0, s.activity.Rate-s.activity.VoidRate), VoidRate: s.activity.VoidRate}
@@ -72,7 +70,7 @@ func (s *survey) node(member *network.Member, block uint64) Node {
 	n.Why, n.Progress, n.Position = reply.NotReady, reply.Progress, reply.Position
 	n.MemoryMiB, n.UptimeS = reply.MemoryBytes>>20, reply.UptimeMs/1000
 	if next := s.next[member.Name]; next != 0 && next < block {
-		n.LagMs = int(block-next-1) * blockMs
+		n.LagMs = int(block-next-1) * int(entry.BlockInterval.Milliseconds())
 	}
 	switch {
 	case n.Progress > 0:

@@ -19,7 +19,6 @@ const (
 	prunesPerRetention = 8
 	holdAfterUse       = 5 * time.Second
 	longestHold        = time.Hour
-	blockInterval      = 100 * time.Millisecond
 
 	// A scrub reads a megabyte at each step, and then rests.
 	scrubStep = 250 * time.Millisecond
@@ -88,7 +87,7 @@ func (r *replica) oldMilestones() (milestones []milestone) {
 		}
 	}
 	for _, record := range records {
-		age := time.Duration(records[len(records)-1].Block-record.Block) * blockInterval
+		age := time.Duration(records[len(records)-1].Block-record.Block) * entry.BlockInterval
 		milestones = append(milestones, milestone{record.Position, time.Now().Add(time.Second - age)}) // with a second to spare
 	}
 	return milestones

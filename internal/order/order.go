@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	blockMs = 100
 	// maxStepMs bounds what one proposal adds to the machine's clock, so that a
 	// jump of the leader's clock does not expire everything at once.
 	maxStepMs = 200
@@ -86,7 +85,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 func (m *Machine) tick(wallMs int64) {
 	m.head.Seq++
 	m.clockMs += min(max(wallMs-m.wallMs, 0), maxStepMs)
-	if m.head.Block == 0 || wallMs/blockMs != m.wallMs/blockMs {
+	if blockMs := entry.BlockInterval.Milliseconds(); m.head.Block == 0 || wallMs/blockMs != m.wallMs/blockMs {
 		m.head.Block++
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
 		m.head.Sealed = m.head.Position

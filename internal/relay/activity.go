@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	blocksPerSecond = 10
 	// Claims are counted in a sample of the entries, so that looking costs the same at any load.
 	sampleEntries = 1000
 	sampleClaims  = 64
@@ -22,7 +21,7 @@ const (
 func (r *Relay) activity(_ context.Context, request *protocol.ActivityRequest) (*protocol.ActivityReply, error) {
 	reply := &protocol.ActivityReply{NextBlocks: r.recent.nextBlocks(request.Hosts)}
 	batches, blocks := r.recent.lastSecond()
-	each := blocksPerSecond / float64(max(blocks, 1))
+	each := float64(entry.BlocksPerSecond) / float64(max(blocks, 1))
 	var entries []*entry.Entry
 	for _, b := range batches {
 		entries = append(entries, b.Entries...)
@@ -86,7 +85,7 @@ func (m *recent) lastSecond() (batches []*entry.Batch, blocks uint64) {
 	if len(list) == 0 || list[0].Block == m.head.Block {
 		return nil, 0
 	}
-	blocks = min(blocksPerSecond, m.head.Block-list[0].Block-1)
+	blocks = min(entry.BlocksPerSecond, m.head.Block-list[0].Block-1)
 	start := func(block uint64) int {
 		return sort.Search(len(list), func(i int) bool { return list[i].Block >= block })
 	}

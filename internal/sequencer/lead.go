@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/order"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/wire"
 )
 
 const (
-	blockInterval = 100 * time.Millisecond
 	// While a proposal is uncommitted the next waits this long, and so grows.
 	// More and smaller ones would only queue for the same sync.
 	proposalGap = 500 * time.Microsecond
@@ -226,10 +226,10 @@ func (s *sequencer) stepDown() {
 // returns when it should be called again at the latest.
 func (s *sequencer) propose(now time.Time) time.Duration {
 	l := s.lead
-	block := now.Truncate(blockInterval)
-	untilBlock := block.Add(blockInterval).Sub(now)
+	block := now.Truncate(entry.BlockInterval)
+	untilBlock := block.Add(entry.BlockInterval).Sub(now)
 	if !s.inbox.waiting() {
-		if block.Equal(l.proposed.Truncate(blockInterval)) {
+		if block.Equal(l.proposed.Truncate(entry.BlockInterval)) {
 			return untilBlock
 		}
 	} else if wait := proposalGap - now.Sub(l.proposed); wait > 0 && len(l.rounds) > 0 {

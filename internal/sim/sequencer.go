@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"weft.dev/weft/internal/consensus"
+	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/order"
 	"weft.dev/weft/internal/protocol"
 	"weft.dev/weft/internal/raftlog"
@@ -16,7 +17,6 @@ import (
 
 const (
 	epoch          = 1_800_000_000 * time.Second
-	blockInterval  = 100 * ms
 	leaderPatience = 150 * ms
 )
 
@@ -61,7 +61,7 @@ func (s *sequencer) boot() {
 	s.raft, err = consensus.New(config, stored)
 	must(err)
 	s.every(consensus.TickInterval, func() { s.raft.Tick(); s.flush() })
-	s.every(blockInterval, s.propose)
+	s.every(entry.BlockInterval, s.propose)
 	s.flush()
 }
 

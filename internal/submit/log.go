@@ -209,7 +209,8 @@ func (c *logClient) second() uint64 {
 func (c *logClient) envs(wary bool) []evm.Env {
 	n := c.news.Load()
 	nowMs := n.wallMs + time.Since(n.at).Milliseconds()
-	now := evm.Env{Block: n.head.Block + uint64(nowMs/100-n.wallMs/100), Time: max(n.head.Time, uint64(nowMs/1000))}
+	blockMs := entry.BlockInterval.Milliseconds()
+	now := evm.Env{Block: n.head.Block + uint64(nowMs/blockMs-n.wallMs/blockMs), Time: max(n.head.Time, uint64(nowMs/1000))}
 	horizon := tickHorizon + 3*c.roundTrip()
 	if wary {
 		horizon = time.Second
