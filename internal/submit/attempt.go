@@ -54,6 +54,9 @@ func (s *sender) attempt(run []*job) {
 	if cost > 2*runBudget {
 		s.rest(heavyRest * cost)
 	}
+	if s.late {
+		s.lane.revive(predictions[0].Claims)
+	}
 	// A transaction that is counted on in a lane and then does not run upsets all that
 	// follow it there. So earlier attempts must end first.
 	switch holder, key := s.lane.holder(run, predictions); {
@@ -89,7 +92,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 		case unfunded:
 			s.checkFunds(j)
 		case p.Blocked != nil:
-			s.waitFor(j, p.Blocked.Group)
+			s.waitFor(j, p.Blocked.Group, reasonFor(j.tx, p.Lacks))
 		}
 		return predictions[:i]
 	}
@@ -99,7 +102,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 func (s *sender) dryRun(run []*job) ([]*dryrun.Prediction, error) {
 	predictions, home := make([]*dryrun.Prediction, len(run)), s.homeClaim()
 	for i, j := range run {
-		// What an earlier attempt needed of a group that is down now is no reason to wait.
+		// What an earlier attempt needed of a group that is down now must not cost it the rest of that.
 		j.also = slices.DeleteFunc(j.also, func(c entry.Claim) bool {
 			return s.hosts.Down(s.env.Network.Placement().GroupOf(c.Address)) != nil
 		})
@@ -305,8 +308,15 @@ func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictio
 	for k, p := range s.unfinished() {
 		request.After = append(request.After, protocol.Want{Key: k, After: p})
 	}
-	s.turn.end() // a lane has a queue of its own
+	// A lane has a queue of its own. But the backlog keeps its turns there, or it would all stand before those on time.
+	if !s.late {
+		s.turn.end()
+	}
+	sent := time.Now()
 	reply, err := s.lane.place(holder, request)
+	if !s.late {
+		s.turns.noteOutcome(time.Since(sent))
+	}
 	if err != nil {
 		reply = &protocol.PlaceReply{Doubt: true}
 		for _, j := range run {

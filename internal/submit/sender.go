@@ -40,6 +40,7 @@ type sender struct {
 	jobs   []*job      // by nonce
 	after  map[entry.Key]entry.Position
 	absent *entry.Group // the one that its jobs wait for, if any
+	letGo  bool         // they may no longer need it
 	active bool         // it has a turn, or has asked for one
 
 	// Only its turns use these, and whoever holds the lock while it is not active.
@@ -96,13 +97,11 @@ func (s *sender) wakeLocked() {
 		if s.active = run != nil; !s.active {
 			return
 		}
-		arrived := run[0].timeline.Arrived
-		switch s.late = run[0].backlog || s.late && time.Since(arrived) > caughtUp; {
+		switch s.late = run[0].backlog || s.late && time.Since(run[0].timeline.Arrived) > caughtUp; {
 		case s.skips(run[0]):
 			s.probe(run[0])
 		case s.late:
-			// A long queue is mostly taken one job after another, so it has to start early to end with the rest.
-			s.turns.takeLate(arrived.Add(-time.Duration(len(s.jobs))*headStart), s.takeTurn)
+			s.turns.takeLate(s.due(run[0]), s.takeTurn)
 		default:
 			s.turns.take(s.takeTurn)
 		}
