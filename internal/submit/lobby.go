@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/evm"
 )
 
@@ -30,6 +29,7 @@ const (
 // Without a prediction there are no claims, so the excess is known by its looks: by what
 // the calls that need its keys have had in common. A wrong guess costs time and nothing else.
 type lobbies struct {
+	start     func(func())         // the go statement
 	roundTrip func() time.Duration // to the sequencer
 	most      int                  // who may wait in all of them
 	any       atomic.Bool
@@ -94,7 +94,7 @@ func (ls *lobbies) letIn(l *lobby) {
 		next := l.waiting[0]
 		l.waiting[0], l.waiting = visitor{}, l.waiting[1:]
 		ls.waiting, ls.bytes = ls.waiting-1, ls.bytes-next.bytes
-		crew.Go(func() {
+		ls.start(func() {
 			leave := sync.OnceFunc(func() {
 				ls.mu.Lock()
 				defer ls.mu.Unlock()
@@ -160,7 +160,7 @@ func (ls *lobbies) openFor(keys []uint64) {
 		return
 	}
 	if len(ls.open) == 0 {
-		ls.window, ls.slowTurn = mostWindow/4, max(strainedTurn, 3*ls.roundTrip())
+		ls.window, ls.slowTurn, ls.pace = mostWindow/4, max(strainedTurn, 3*ls.roundTrip()), pace{resizedAt: time.Now()}
 	}
 	l := &lobby{keys: keys}
 	ls.open = append(ls.open, l)

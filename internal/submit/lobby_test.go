@@ -23,7 +23,7 @@ func swapOf(amount byte, letters string) *evm.Message {
 var poolKeys = []uint64{1, 2}
 
 func newLobbies(most int) *lobbies {
-	return &lobbies{most: most, roundTrip: func() time.Duration { return time.Millisecond }}
+	return &lobbies{most: most, start: func(f func()) { go f() }, roundTrip: func() time.Duration { return time.Millisecond }}
 }
 
 // overloadedPool has seen swaps both ways between A and B, for several recipients.

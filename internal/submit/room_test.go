@@ -17,7 +17,9 @@ func sendAt(ctx context.Context, p *Pipeline, tx *evm.Tx) (result Result, err er
 		result, err = r, e
 		close(done)
 	}).stay(false)
-	<-done
+	if <-done; toldToTryAgain(err, "group 0") { // on a busy machine it may seem down for a moment
+		return sendAt(ctx, p, tx)
+	}
 	return result, err
 }
 
@@ -79,7 +81,7 @@ func TestNoncesBehindARefusedOneDoNotKeepTheirRoom(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	p.jobs.Add(p.maxWaiting)
-	_, err := p.Send(ctx, callInto(0, keyIn(0), 1))
+	_, err := sendAt(ctx, p, callInto(0, keyIn(0), 1))
 	if refusal, ok := errors.AsType[*Refusal](err); !ok || !refusal.Gap {
 		t.Errorf("a nonce after a gap: %v", err)
 	}

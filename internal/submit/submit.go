@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/crew"
 	"weft.dev/weft/internal/dryrun"
 	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
@@ -52,7 +53,7 @@ type Pipeline struct {
 	lane     *lane
 	turns    *turns
 	absences absences
-	lobbies  lobbies
+	lobbies  *lobbies
 	refusals refusals
 
 	maxWaiting int64
@@ -84,7 +85,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	}
 	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	p.log = newLogClient(ctx, env)
-	p.lobbies.most, p.lobbies.roundTrip = int(p.maxWaiting), p.log.roundTrip
+	p.lobbies = &lobbies{start: crew.Go, roundTrip: p.log.roundTrip, most: int(p.maxWaiting)}
 	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), len(p.log.gateways())) }, p.halfFull)
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
