@@ -57,6 +57,7 @@ type PlaceRequest struct {
 	Key        entry.Key // the leased key that they come for
 	Candidates []Candidate
 	After      []Want // keys that the sender's earlier attempts write
+	Late       bool   // they are backlog, and give way to those on time
 }
 
 // A PlaceReply answers the first of the candidates, or none.

@@ -4830,8 +4830,8 @@ func (z *PlaceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -4857,6 +4857,7 @@ func (z *PlaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.After[za0002].After))
 		o = msgp.AppendUint64(o, uint64(z.After[za0002].Near))
 	}
+	o = msgp.AppendBool(o, z.Late)
 	return
 }
 
@@ -4868,8 +4869,8 @@ func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -4949,6 +4950,11 @@ func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.After[za0002].Near = entry.Position(zb0006)
 		}
 	}
+	z.Late, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Late")
+		return
+	}
 	o = bts
 	return
 }
@@ -4963,6 +4969,7 @@ func (z *PlaceRequest) Msgsize() (s int) {
 	for za0002 := range z.After {
 		s += 1 + z.After[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -299,7 +299,7 @@ func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 
 // throughLane has a lease holder make the attempts.
 func (s *sender) throughLane(holder string, key entry.Key, run []*job, predictions []*dryrun.Prediction) {
-	request := &protocol.PlaceRequest{Key: key}
+	request := &protocol.PlaceRequest{Key: key, Late: s.late && time.Since(run[0].timeline.Arrived) > 2*lateAfter}
 	for i, j := range run {
 		j.expected = expectation{second: s.log.second()}
 		j.timeline.Admitted, j.timeline.Leased = time.Since(j.timeline.Arrived), true

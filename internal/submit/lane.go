@@ -38,8 +38,8 @@ const (
 // the batch before left. Nobody else writes in between, so their claims are exact.
 type lane struct {
 	*Pipeline
-	requests chan *laneRequest
-	placed   lru.BasicLRU[common.Hash, entry.Place] // lately; only run uses it
+	queue  *laneQueue
+	placed lru.BasicLRU[common.Hash, entry.Place] // lately; only run uses it
 
 	mu     sync.RWMutex
 	leases map[entry.Key]*lease              // this gateway's, and others' that it has heard of
@@ -63,7 +63,7 @@ type laneRequest struct {
 
 func newLane(p *Pipeline) *lane {
 	return &lane{
-		Pipeline: p, requests: make(chan *laneRequest, maxLaneQueued), placed: lru.NewBasicLRU[common.Hash, entry.Place](maxLaneQueued),
+		Pipeline: p, queue: newLaneQueue(), placed: lru.NewBasicLRU[common.Hash, entry.Place](maxLaneQueued),
 		leases: map[entry.Key]*lease{}, after: map[entry.Key]entry.Position{}, lapsed: lru.NewBasicLRU[entry.Key, struct{}](maxLapsed),
 	}
 }
@@ -216,9 +216,7 @@ func (l *lane) enqueue(_ context.Context, request *protocol.PlaceRequest, reply 
 		}
 		r.txs = append(r.txs, tx)
 	}
-	select {
-	case l.requests <- r:
-	default:
+	if !l.queue.add(r) {
 		reply(&protocol.PlaceReply{}, nil)
 	}
 }
@@ -231,16 +229,16 @@ func (l *lane) run() {
 	for l.ctx.Err() == nil {
 		if len(batch) == 0 {
 			select {
-			case r := <-l.requests:
+			case r := <-l.queue.prompt:
+				batch = append(batch, r)
+			case r := <-l.queue.late:
 				batch = append(batch, r)
 			case <-l.ctx.Done():
 			case <-sweep.C:
 				l.sweep()
 			}
 		}
-		for len(batch) < limit && len(l.requests) > 0 {
-			batch = append(batch, <-l.requests)
-		}
+		batch = l.queue.fill(batch, limit)
 		batch = slices.DeleteFunc(batch, func(r *laneRequest) bool {
 			wanted := l.wanted(r)
 			if !wanted {
@@ -249,7 +247,9 @@ func (l *lane) run() {
 			return !wanted || l.answerRepeats(r)
 		})
 		if n := min(len(batch), limit); n > 0 {
+			began := time.Now()
 			rest := l.serve(batch[:n])
+			l.queue.served(time.Since(began))
 			// What is left over was predicted in vain. A backlog must not make that most of the work.
 			if done := n - len(rest); done < n || n == limit {
 				limit = min(max(2*done, leastLaneBatch), maxLaneBatch)
