@@ -34,14 +34,9 @@ on reads from different positions is now repeated at one exact position. Voids i
 The others' worst second was the first: 238 to 451 ms. The gateway found the lead silent, and then each host that it turned to found that out again; and a new
 connection counted as a sign of life for 85 ms. Now the gateway says whom it has given up on, and a handshake gets one short extension: 83 ms.
 
-## A long outage
+## A long outage, and overload
 
-Past the bound, a transaction that needs the absent group is refused. But each resend is then predicted again, and each later nonce of its sender waits for the gap,
-until the gateway is full and refuses healthy traffic too. `08cfbd8` remembered whom it had refused, and turned those away at once. With the fee contract's group down for 80 s at
-5,000 tx/s (one gateway, 16 cores, one run each), the others' refusals went from 14 to none, and their worst second during the outage from 49 s to 700 ms; afterwards it was still 37 s.
-
-**It was taken back.** The memory goes stale when a rival takes the refused nonce through another gateway, and then a duplicate of a transaction that has run is
-refused. A wrong answer is worse than a wait. The next try has to ask the log for the sender's nonce before it refuses, in batches.
+Saying no was dearer than it had to be: see [overload.md](overload.md).
 
 ## Left over
 
