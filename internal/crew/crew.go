@@ -31,8 +31,18 @@ func Go(f func()) {
 	hand <- f
 }
 
+// Dismiss ends the waiting goroutines, and so frees their stacks.
+func Dismiss() {
+	idle.Lock()
+	defer idle.Unlock()
+	for _, hand := range idle.hands {
+		close(hand)
+	}
+	idle.hands = nil
+}
+
 func work(f func()) {
-	for hand := make(chan func(), 1); ; f = <-hand {
+	for hand := make(chan func(), 1); f != nil; f = <-hand {
 		f()
 		f = nil // let go of what it holds
 		idle.Lock()

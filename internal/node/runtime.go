@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/cores"
+	"weft.dev/weft/internal/crew"
 )
 
 const (
@@ -22,8 +23,6 @@ const (
 	// A node is quiet if it allocates less than quietBytes in quietAfter.
 	quietAfter = 5 * time.Second
 	quietBytes = 1 << 20
-	// A smaller heap is not worth an extra collection.
-	smallHeapBytes = 12 << 20
 )
 
 // mostGarbageBytes bounds the memory that a role spends on collecting less often.
@@ -56,9 +55,9 @@ func paceCollector(role cluster.Role) {
 }
 
 // shrinkWhenQuiet returns a busy time's memory to the system. With nothing being allocated, the runtime
-// would collect only after minutes. It does so a few times, as the node's caches empty one after another.
+// would collect only after minutes. It does so a few times, as caches empty and unused connections close.
 func shrinkWhenQuiet(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var allocated uint64
 	for quietRounds, ticks := 0, time.Tick(quietAfter); ; {
 		select {
@@ -67,16 +66,15 @@ func shrinkWhenQuiet(ctx context.Context) {
 			return
 		}
 		metrics.Read(samples)
-		total, held := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		total := samples[0].Value.Uint64()
 		if quietRounds++; total-allocated > quietBytes {
 			quietRounds = 0
 		}
-		if allocated = total; !slices.Contains([]int{2, 4, 8}, quietRounds) {
+		if allocated = total; !slices.Contains([]int{2, 4, 8, 16}, quietRounds) {
 			continue
 		}
-		if held > smallHeapBytes {
-			debug.FreeOSMemory()
-		}
+		crew.Dismiss()
+		debug.FreeOSMemory()
 		trimCHeap()
 	}
 }

@@ -55,8 +55,6 @@ type link struct {
 
 // NewPeer returns the node at addr. Its certificate must be for the name.
 func NewPeer(name, addr string, config *tls.Config) *Peer {
-	config = config.Clone()
-	config.ServerName = name
 	return &Peer{Name: name, addr: addr, tls: config}
 }
 
@@ -173,7 +171,9 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(plain(raw), p.tls)
+	config := p.tls.Clone() // only now: a node knows a thousand peers, and calls few
+	config.ServerName = p.Name
+	conn := tls.Client(plain(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/big"
 	"slices"
+	"sync"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/ethereum/go-ethereum/common"
@@ -72,11 +73,13 @@ func (tx *Tx) appendRLP(b []byte, gasPrice *big.Int, v uint64, r, s []byte) []by
 	return w.AppendToBytes(b)
 }
 
-var generator = func() (g secp256k1.JacobianPoint) {
-	secp256k1.ScalarBaseMultNonConst(new(secp256k1.ModNScalar).SetInt(1), &g)
+// generator is not computed at the start, because that would leave a table of 640 KB in every node.
+var generator = sync.OnceValue(func() *secp256k1.JacobianPoint {
+	g := new(secp256k1.JacobianPoint)
+	secp256k1.ScalarBaseMultNonConst(new(secp256k1.ModNScalar).SetInt(1), g)
 	g.ToAffine()
 	return g
-}()
+})
 
 // series returns n consecutive scalars and their affine points, each for an addition and not a multiplication.
 func series(first secp256k1.ModNScalar, n int) ([]secp256k1.ModNScalar, []secp256k1.JacobianPoint) {
@@ -86,7 +89,7 @@ func series(first secp256k1.ModNScalar, n int) ([]secp256k1.ModNScalar, []secp25
 	for i := range n {
 		if zs[i] = points[i].Z; i+1 < n {
 			scalars[i+1].SetInt(1).Add(&scalars[i])
-			secp256k1.AddNonConst(&points[i], &generator, &points[i+1])
+			secp256k1.AddNonConst(&points[i], generator(), &points[i+1])
 		}
 	}
 	invertAll(zs, (*secp256k1.FieldVal).Inverse)
