@@ -49,7 +49,11 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	a.mu.RLock()
 	head, layout := a.head, a.layout
 	a.mu.RUnlock()
-	w := &writer{batch: a.db.NewBatch(), era: layout.Eras[len(layout.Eras)-1]}
+	size := 0 // a batch that grows by doubling leaves several times its size in garbage
+	for _, b := range log {
+		size += BatchSize(b) * 3 / 4
+	}
+	w := &writer{batch: a.db.NewBatchWithSize(size), era: layout.Eras[len(layout.Eras)-1]}
 	defer w.batch.Close()
 	begins := a.beginsEra(w.era, head, log[0])
 	if begins {

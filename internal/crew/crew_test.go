@@ -47,3 +47,13 @@ func TestGoSetsNoLimitAndKeepsSomeGoroutinesForLater(t *testing.T) {
 		t.Error("no idle goroutine was used")
 	}
 }
+
+func TestWorkGoesOnWhileHandsAreDismissed(t *testing.T) {
+	var all sync.WaitGroup
+	for range 10_000 {
+		all.Add(1)
+		Go(all.Done)
+		Dismiss()
+	}
+	all.Wait()
+}

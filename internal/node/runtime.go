@@ -50,7 +50,10 @@ func paceCollector(role cluster.Role) {
 		// Growing by steps keeps a burst, such as the node's start, from passing for a rate.
 		garbage = min(wanted, 4*garbage+leastHeapBytes/2, mostGarbageBytes[role])
 		allocated, last = total, time.Now()
-		debug.SetGCPercent(max(100, int(100*garbage/max(live, leastHeapBytes))))
+		// A heap that is large for a moment, as during a snapshot, must not be allowed to double.
+		live = max(live, leastHeapBytes)
+		least := max(live/2, min(live, mostGarbageBytes[role]))
+		debug.SetGCPercent(int(100 * max(garbage, least) / live))
 	})
 }
 
