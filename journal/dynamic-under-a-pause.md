@@ -47,6 +47,7 @@ After the return it was another matter: the free ones' p99 was 733 to 2,813 ms, 
 | within 20 ms, 5 rows | 144 to 232 | 1.9 to 4.5 |
 | the same again | 133 to 261 | 2.0 to 3.4 |
 | the same at 2,000 tx/s | 233 to 573 | 6.6 to 10.0 |
+| at 1,000 again, with lobbies merged (`5c46447`) | 154 to 187 | 2.0 to 3.3 |
 
 Turns alone were not enough. Our reading is that their number grows until the slow outcomes are reported, and by then hundreds are in the lane.
 
@@ -64,5 +65,5 @@ the 100 to 160 ms of a pause's first second. After that the candidate is set asi
 
 ## What is left
 
-The strict figure stays at 10 s, and no order of execution could lower it without the paused group. At 2,000 tx/s the drain
+The strict figure stays at 10 s: a stuck transaction cannot run without the paused group. At 2,000 tx/s the drain
 misses 250 ms on six cores. A few free orders still took 0.7 and 1.6 s; we did not find out why.
