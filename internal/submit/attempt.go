@@ -186,7 +186,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 		return
 	}
 	first.wake = s.wake
-	switch s.gate.enter(first, s.late) {
+	switch s.gate.enter(first, s.late && run[0].leaveLobby == nil) { // a lobby's window leaves room enough
 	case turnedAway:
 		s.finish(run[0], Result{}, errOverloaded)
 	case letIn:

@@ -3,6 +3,7 @@ package submit
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -11,8 +12,13 @@ import (
 	"weft.dev/weft/internal/evm"
 )
 
-// One transaction in so many passes the lobbies whatever it looks like, so that a likeness which misleads is found.
-const spotCheckEvery = 256
+const (
+	// One transaction in so many passes the lobbies whatever it looks like, so that a likeness which misleads is found.
+	spotCheckEvery = 256
+
+	resendPause = 8 * time.Second
+	maxHeldBack = 200_000 // the limit on sends in flight leaves room for these
+)
 
 // An Invalid is the error for bytes that can never execute.
 type Invalid struct{ error }
@@ -26,28 +32,50 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(*evm.Tx, R
 	if overloaded && !spotCheck && p.keepInLobby(ctx, raw, done) {
 		return
 	}
-	if tx, err := p.check(raw); err != nil {
+	tx, resent, err := p.check(raw)
+	if err != nil {
 		done(nil, Result{}, err)
-	} else {
-		s := p.newSend(ctx, tx, done)
-		s.passed = spotCheck
+		return
+	}
+	s := p.newSend(ctx, tx, done)
+	if s.passed = spotCheck; !resent || !p.holdBack(ctx, s.start) {
 		s.start()
 	}
 }
 
 // check is evm.Check, but quick for bytes that have passed it before and were turned away.
-func (p *Pipeline) check(raw []byte) (*evm.Tx, error) {
+func (p *Pipeline) check(raw []byte) (tx *evm.Tx, resent bool, err error) {
 	if p.refusals.any.Load() {
 		hash := crypto.Keccak256Hash(raw)
 		if before := p.refusals.of(hash); before != nil {
-			return decode(hash, before.sender, raw)
+			tx, err = decode(hash, before.sender, raw)
+			return tx, true, err
 		}
 	}
-	tx, err := evm.Check(raw, p.env.Cluster.ChainID)
-	if err != nil {
-		return nil, Invalid{err}
+	if tx, err = evm.Check(raw, p.env.Cluster.ChainID); err != nil {
+		return nil, false, Invalid{err}
 	}
-	return tx, nil
+	return tx, false, nil
+}
+
+// holdBack puts off a resend while there is still no room. The sooner that it was told so, the sooner it would be back.
+func (p *Pipeline) holdBack(ctx context.Context, start func()) bool {
+	wait := resendPause/2 + rand.N(resendPause/2)
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)*3/4)
+	}
+	if !p.nearlyHalfFull() {
+		return false
+	}
+	if p.heldBack.Add(1) > maxHeldBack {
+		p.heldBack.Add(-1)
+		return false
+	}
+	time.AfterFunc(wait, func() {
+		p.heldBack.Add(-1)
+		start()
+	})
+	return true
 }
 
 // keepInLobby deals with a transaction if it looks like the excess of an overloaded contract.
@@ -87,7 +115,7 @@ func (p *Pipeline) keepInLobby(ctx context.Context, raw []byte, done func(*evm.T
 
 // checked completes the send's transaction, or ends the send.
 func (s *send) checked() bool {
-	tx, err := s.check(s.tx.Raw)
+	tx, _, err := s.check(s.tx.Raw)
 	if err != nil {
 		s.end(Result{}, err)
 		return false

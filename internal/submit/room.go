@@ -51,6 +51,9 @@ func (p *Pipeline) halfFull() bool {
 	return p.jobs.Load() > p.maxWaiting || p.jobBytes.Load() > maxJobBytes/2
 }
 
+// nearlyHalfFull is likely to hold at every gateway while halfFull does at one, since senders' homes are spread evenly.
+func (p *Pipeline) nearlyHalfFull() bool { return p.jobs.Load() > p.maxWaiting*3/4 || p.halfFull() }
+
 func (p *Pipeline) full() bool {
 	return p.jobs.Load() >= p.maxWaiting+promptJobs || p.jobBytes.Load() >= maxJobBytes
 }

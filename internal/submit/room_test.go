@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"weft.dev/weft/internal/evm"
@@ -127,4 +128,24 @@ func TestTheExcessInALobbyGetsRightAnswers(t *testing.T) {
 	if free, err := p.freeNonce.await(fresh.From); free != 0 || err != nil {
 		t.Errorf("the refused one took its nonce: %v", err)
 	}
+}
+
+func TestAResendIsPutOffOnlyWhileRoomIsShortAndNeverPastItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, started := &Pipeline{maxWaiting: 100}, make(chan time.Time, 1)
+		start := func() { started <- time.Now() }
+		if p.holdBack(t.Context(), start) {
+			t.Fatal("it was put off with room to spare")
+		}
+		p.jobs.Store(101)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		sent := time.Now()
+		if !p.holdBack(ctx, start) {
+			t.Fatal("it was not put off")
+		}
+		if waited := (<-started).Sub(sent); waited == 0 || ctx.Err() != nil || p.heldBack.Load() != 0 {
+			t.Errorf("it waited for %v of its second, and %d are still counted", waited, p.heldBack.Load())
+		}
+	})
 }

@@ -61,7 +61,7 @@ type Pipeline struct {
 	noncesSeq  atomic.Uint64 // the batch after which freeNonce last read
 	logged     inquiry[common.Hash, bool]
 
-	inLog, jobs, jobBytes atomic.Int64
+	inLog, jobs, jobBytes, heldBack atomic.Int64
 	// lastRun bounds where each sender's last attempt ran, so that its next is not
 	// predicted on older state. Senders share cells, which does no harm.
 	lastRun [1 << 16]atomic.Uint64
