@@ -76,7 +76,7 @@ func (s *sender) waitFor(j *job, g entry.Group, why reason) {
 		s.mu.Lock()
 		s.absent, s.letGo = &g, false
 		s.mu.Unlock()
-		s.late, s.runLength = true, 2
+		s.late, s.outage, s.runLength = true, true, 2
 		s.absences.add(g, back, s, j.tx, why)
 		watched := j.saved.Load() // its nonce is its own
 		s.hold = func(first *job) bool {

@@ -110,7 +110,11 @@ func (s *sender) due(first *job) time.Time {
 		return time.Time{}
 	}
 	// A long queue is mostly taken one job after another, so it has to start early to end with the rest.
-	return first.timeline.Arrived.Add(-time.Duration(len(s.jobs)) * headStart)
+	due := first.timeline.Arrived.Add(-time.Duration(len(s.jobs)) * headStart)
+	if s.outage { // that may take minutes to work off, and whoever has only stumbled must not wait for it
+		due = due.Add(24 * time.Hour)
+	}
+	return due
 }
 
 // scout looks for ways around an absent group until that is back.

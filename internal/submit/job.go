@@ -22,7 +22,7 @@ type job struct {
 	adopted bool // it is an orphan
 	passed  bool // no lobby is to stop it
 	guest   bool // its sender's home is another gateway
-	backlog bool // it has waited in a lobby, or been turned away before
+	resent  bool // it has been turned away before
 	// overtaken means that the log got its nonce while it waited for a group.
 	overtaken bool
 

@@ -89,7 +89,7 @@ func (p *Pipeline) keepInLobby(ctx context.Context, raw []byte, done func(*evm.T
 		return false
 	}
 	unchecked.Hash = crypto.Keccak256Hash(raw)
-	if _, inProgress := p.byHash.Load(unchecked.Hash); inProgress {
+	if _, inProgress := p.byHash.Load(unchecked.Hash); inProgress || p.refusals.of(unchecked.Hash) != nil {
 		return false
 	}
 	s := p.newSend(ctx, unchecked, done)
@@ -143,7 +143,7 @@ func (s *send) fromLobby(leave func()) {
 			leave()
 			s.turnAway(errOverloaded)
 		default:
-			s.stayAs(&job{guest: s.homes.of(s.tx.From) != nil, backlog: true, leaveLobby: leave})
+			s.stayAs(&job{guest: s.homes.of(s.tx.From) != nil, leaveLobby: leave})
 		}
 	})
 }
@@ -151,12 +151,12 @@ func (s *send) fromLobby(leave func()) {
 // divert sends a job to a lobby that has opened since it came, or that only this gateway has.
 // It reports whether it did, and then the sender's turn ends with the wait there.
 func (s *sender) divert(j *job) bool {
-	if j.passed || j.saved.Load() {
+	if j.passed || s.outage || j.saved.Load() {
 		return false
 	}
 	l := s.lobbies.of(&j.tx.Message)
 	return l != nil && s.lobbies.admit(l, visitor{enter: func(leave func()) {
-		j.passed, j.backlog, j.leaveLobby = true, true, leave
+		j.passed, j.leaveLobby = true, leave
 		s.endTurn()
 	}})
 }

@@ -149,3 +149,13 @@ func TestAResendIsPutOffOnlyWhileRoomIsShortAndNeverPastItsDeadline(t *testing.T
 		}
 	})
 }
+
+func TestWhoHasOnlyStumbledGoesBeforeTheBacklogOfAnOutage(t *testing.T) {
+	due := func(outage bool, age time.Duration) time.Time {
+		j := &job{timeline: Timeline{Arrived: time.Now().Add(-age)}}
+		return (&sender{outage: outage, jobs: []*job{j}}).due(j)
+	}
+	if !due(false, time.Second).Before(due(true, 10*time.Minute)) || !due(true, time.Minute).Before(due(true, time.Second)) {
+		t.Error("the order is not: who stumbled, then the outage's oldest")
+	}
+}

@@ -49,6 +49,7 @@ type sender struct {
 	knowNext   bool
 	runLength  int     // shrinks while much of each run is predicted in vain
 	late       bool    // it has been held up, so its jobs are backlog, which gives way to those on time
+	outage     bool    // it is late because it waited for a group, or was turned away
 	busy       bool    // it has had many jobs at once
 	lastTicket *ticket // of its latest attempt
 	gapSince   time.Time
@@ -97,11 +98,14 @@ func (s *sender) wakeLocked() {
 		if s.active = run != nil; !s.active {
 			return
 		}
-		switch s.late = run[0].backlog || s.late && time.Since(run[0].timeline.Arrived) > caughtUp; {
-		case s.skips(run[0]):
-			s.probe(run[0])
+		first := run[0]
+		s.late = first.resent || first.leaveLobby != nil || s.late && time.Since(first.timeline.Arrived) > caughtUp
+		s.outage = first.resent || s.outage && s.late
+		switch {
+		case s.skips(first):
+			s.probe(first)
 		case s.late:
-			s.turns.takeLate(s.due(run[0]), s.takeTurn)
+			s.turns.takeLate(s.due(first), s.takeTurn)
 		default:
 			s.turns.take(s.takeTurn)
 		}

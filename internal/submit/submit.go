@@ -141,7 +141,7 @@ func (p *Pipeline) enqueue(j *job, follow func(*sender)) (*job, *noRoom) {
 	p.byHash.Store(j.tx.Hash, j)
 	p.jobs.Add(1)
 	p.jobBytes.Add(int64(len(j.tx.Raw)))
-	if j.backlog, j.placed = j.backlog || before != nil, follow != nil; j.placed {
+	if j.resent, j.placed = before != nil, follow != nil; j.placed {
 		go follow(s)
 	}
 	s.add(j)
