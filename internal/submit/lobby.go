@@ -18,7 +18,7 @@ const (
 	strainedTurn            = 20 * time.Millisecond
 	// A lobby closes when nobody has had to wait in it for this long.
 	lobbyLingers = 250 * time.Millisecond
-	censusSize   = 64
+	censusSize   = 128
 	maxLobbies   = 16
 	maxLikeness  = 16 // in one lobby
 )
@@ -33,6 +33,7 @@ type lobbies struct {
 	roundTrip func() time.Duration // to the sequencer
 	most      int                  // who may wait in all of them
 	any       atomic.Bool
+	opened    atomic.Int64
 
 	mu             sync.Mutex
 	open           []*lobby
@@ -119,7 +120,7 @@ func (ls *lobbies) observe(call *evm.Message, t *ticket, reverts, behind bool) {
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if behind {
+	if behind && !reverts {
 		ls.openFor(ls.census.count(t.writes))
 	}
 	var closest *lobby
@@ -164,6 +165,7 @@ func (ls *lobbies) openFor(keys []uint64) {
 	}
 	l := &lobby{keys: keys}
 	ls.open = append(ls.open, l)
+	ls.opened.Add(1)
 	ls.any.Store(true)
 	ls.closeOnceQuiet(l)
 }
@@ -206,7 +208,7 @@ func (c *census) count(writes []uint64) (keys []uint64) {
 		return nil
 	}
 	for k, n := range c.writers {
-		if n > censusSize*2/3 {
+		if n > censusSize*4/5 {
 			keys = append(keys, k)
 		}
 	}

@@ -63,7 +63,7 @@ func TestALikenessThatMisleadsIsGivenUp(t *testing.T) {
 
 func TestOnlyAKeyThatNearlyAllWriteGetsALobbyWhenTheGatewayIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for tenths, want := range map[int]bool{5: false, 9: true} {
+		for tenths, want := range map[int]bool{7: false, 9: true} {
 			ls := newLobbies(10)
 			for i := range 10 * censusSize {
 				if i%10 < tenths {

@@ -100,6 +100,8 @@ func newMetrics(f promauto.Factory, p *Pipeline) *metrics {
 	gauge("at_gate", "Senders that wait for a congested key.", func() float64 { return float64(p.gate.backlog()) })
 	gauge("awaiting_turn", "Senders that wait for the gateway itself.", func() float64 { return float64(p.turns.backlog()) })
 	gauge("in_lobby", "Transactions that wait, unchecked, for an overloaded contract.", func() float64 { return float64(p.lobbies.backlog()) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_lobbies_total", Help: "Times that a contract was found overloaded."},
+		func() float64 { return float64(p.lobbies.opened.Load()) })
 	ends := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_transactions_total", Help: "Transactions ended at this gateway."}, []string{"result"})
 	steps := f.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from arrival to outcome.",
