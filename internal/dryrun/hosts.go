@@ -29,12 +29,12 @@ type Hosts struct {
 
 	mu       sync.RWMutex
 	down     map[entry.Group]chan struct{} // closed on the group's return
-	checking map[entry.Group]bool
+	checking map[entry.Group]time.Time     // since when
 }
 
 // New returns a runner that reads from the network's hosts.
 func New(n *network.Network, chainID uint64) *Runner {
-	return On(&Hosts{network: n, down: map[entry.Group]chan struct{}{}, checking: map[entry.Group]bool{}}, chainID)
+	return On(&Hosts{network: n, down: map[entry.Group]chan struct{}{}, checking: map[entry.Group]time.Time{}}, chainID)
 }
 
 // Down returns nil if the group is thought to be up, or else a channel that closes when it is.
@@ -44,14 +44,24 @@ func (h *Hosts) Down(g entry.Group) <-chan struct{} {
 	return h.down[g]
 }
 
+// DownFor returns how long a group has been silent, or 0 if it is thought to be up.
+func (h *Hosts) DownFor(g entry.Group) time.Duration {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.down[g] == nil {
+		return 0
+	}
+	return time.Since(h.checking[g])
+}
+
 // check finds out whether a slow group is down, and if so watches for its return.
 func (h *Hosts) check(g entry.Group) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.checking[g] {
+	if _, already := h.checking[g]; already {
 		return
 	}
-	h.checking[g] = true
+	h.checking[g] = time.Now()
 	go func() {
 		back := make(chan struct{})
 		for down := h.network.GroupSilent(g); down; down = !h.answers(g) {

@@ -11,9 +11,8 @@ import (
 	"weft.dev/weft/internal/protocol"
 )
 
-// While later nonces wait behind a job that waits for a group, the log is asked
-// ever more rarely whether that job's nonce has been used through another gateway.
-const firstLook, rarestLook = 250 * time.Millisecond, 8 * time.Second
+// A group that has been silent for less than a hiccup may only be busy, and is no reason to turn anybody away.
+const hiccup = time.Second
 
 // absences lists the senders that wait for each group that is down.
 type absences struct {
@@ -48,6 +47,16 @@ func (a *absences) add(g entry.Group, back <-chan struct{}, s *sender, tx *evm.T
 	a.waiting[back].join(why, s, tx)
 }
 
+func (a *absences) remove(back <-chan struct{}, s *sender, why reason) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range []reason{why, {}} { // it may have been overflow
+		if absent := a.waiting[back]; absent != nil && absent.crowds[r] != nil {
+			delete(absent.crowds[r].members, s)
+		}
+	}
+}
+
 func (a *absences) take(back <-chan struct{}) []*crowd {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -68,9 +77,11 @@ func (a *absences) counts() (counts []protocol.GroupCount) {
 func (s *sender) waitFor(j *job, g entry.Group, why reason) {
 	j.stepAside()
 	back := s.hosts.Down(g)
-	switch {
+	switch noRoom := s.halfFull() && !j.saved.Load(); {
 	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
-	case s.halfFull() && !j.saved.Load():
+	case noRoom && s.hosts.DownFor(g) < s.hiccup:
+		s.rest(hiccup / 4)
+	case noRoom:
 		s.finish(j, Result{}, tooManyWaitFor(g))
 	default:
 		s.mu.Lock()
@@ -78,16 +89,12 @@ func (s *sender) waitFor(j *job, g entry.Group, why reason) {
 		s.mu.Unlock()
 		s.late, s.runLength = true, 2
 		s.absences.add(g, back, s, j.tx, why)
-		watched := j.saved.Load() // its nonce is its own
+		parked := s.park(j)
 		s.hold = func(first *job) bool {
-			if closed(back) || s.letGo || first != j || j.overtaken { // another is first if an earlier nonce has come, or needs a retry
-				return false
+			if !parked.lasts(first, closed(back) || s.letGo) {
+				s.absences.remove(back, s, why)
 			}
-			if !watched && s.jobs[len(s.jobs)-1] != j {
-				watched = true
-				s.watchNonce(j, back, firstLook)
-			}
-			return true
+			return !parked.ended
 		}
 	}
 }
@@ -99,25 +106,6 @@ func closed(c <-chan struct{}) bool {
 	default:
 		return false
 	}
-}
-
-// watchNonce ends a job's wait for a group if a rival or a copy takes its nonce meanwhile.
-func (s *sender) watchNonce(j *job, back <-chan struct{}, after time.Duration) {
-	time.AfterFunc(after, func() {
-		if _, known := s.byHash.Load(j.tx.Hash); !known || closed(back) || s.ctx.Err() != nil {
-			return
-		}
-		s.freeNonce.ask(s.address, func(free uint64, _ error) {
-			if free <= j.tx.Nonce {
-				s.watchNonce(j, back, min(2*after, rarestLook))
-				return
-			}
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			j.overtaken = true
-			s.wakeLocked()
-		})
-	})
 }
 
 // turnsOutUsed deals with a job whose nonce the log already has. Such a duplicate needs

@@ -191,7 +191,7 @@ func (s *sender) direct(run []*job, predictions []*dryrun.Prediction) {
 	case letIn:
 		s.throughGate(first, run, predictions)
 	case inLine:
-		s.inLine = &placeInLine{first, run, predictions, time.Now()}
+		s.inLine = &placeInLine{first, run, predictions, time.Now(), s.park(run[0])}
 		// The backlog waits in its turns, and not at the gate, where its predictions would go stale.
 		if s.late {
 			first.await(predictionLife)
@@ -207,10 +207,18 @@ type placeInLine struct {
 	run         []*job
 	predictions []*dryrun.Prediction
 	since       time.Time
+	parked      *parking
 }
 
-// resume goes on with an attempt that the gate has let in at last.
+// resume goes on with an attempt that the gate has let in at last, unless another job is to go first.
 func (s *sender) resume(p *placeInLine) {
+	s.mu.Lock()
+	displaced := p.parked.ended
+	p.parked.ended = true
+	if s.mu.Unlock(); displaced {
+		s.gate.withdraw(p.ticket)
+		return
+	}
 	waited, envs := time.Since(p.since), p.predictions[0].Envs
 	if s.late = s.late || waited > lateAfter; waited > predictionLife || s.log.second() > envs[len(envs)-1].Time {
 		var err error

@@ -254,6 +254,22 @@ func (g *gate) leave(t *ticket) {
 	}
 }
 
+// withdraw ends a ticket that has waited in line, and may or may not have been admitted.
+func (g *gate) withdraw(t *ticket) {
+	g.mu.Lock()
+	admitted := closed(t.admitted)
+	if !admitted {
+		g.waiting--
+		g.lines = slices.DeleteFunc(g.lines, func(l *line) bool {
+			l.tickets = slices.DeleteFunc(l.tickets, func(other *ticket) bool { return other == t })
+			return len(l.tickets) == 0
+		})
+	}
+	if g.mu.Unlock(); admitted {
+		g.leave(t)
+	}
+}
+
 func (g *gate) backlog() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()

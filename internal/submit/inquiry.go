@@ -13,6 +13,7 @@ import (
 const (
 	questionsAtOnce = 4096
 	maxQuestions    = 1 << 18
+	maxAskingBytes  = maxJobBytes / 4
 )
 
 var errLogSilent = errors.New("the gateway is full, and the log does not answer")
@@ -39,6 +40,23 @@ func (in *inquiry[Question, Answer]) ask(q Question, done func(Answer, error)) {
 	if in.questions, in.askers = append(in.questions, q), append(in.askers, done); !in.running {
 		in.running = true
 		go in.run()
+	}
+}
+
+// consult is ask for a send, which it ends if there is no answer. The send's bytes are kept meanwhile, even once its client has left.
+func consult[Question, Answer any](s *send, in *inquiry[Question, Answer], q Question, done func(Answer)) {
+	size := int64(len(s.tx.Raw))
+	answered := func(answer Answer, err error) {
+		if s.askingBytes.Add(-size); err != nil {
+			s.end(Result{}, err)
+		} else {
+			done(answer)
+		}
+	}
+	if s.askingBytes.Add(size) > maxAskingBytes {
+		answered(*new(Answer), errLogSilent)
+	} else {
+		in.ask(q, answered)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // A job is one transaction in its sender's queue.
 //
 // It belongs to its sender's turns, except while it is placed: then it belongs
-// to whoever waits for the outcome. The sender's lock guards placed and overtaken.
+// to whoever waits for the outcome. The sender's lock guards placed, inLobby, parked and overtaken.
 type job struct {
 	tx      *evm.Tx
 	placed  bool
@@ -23,7 +23,10 @@ type job struct {
 	passed  bool // no lobby is to stop it
 	guest   bool // its sender's home is another gateway
 	backlog bool // it has waited in a lobby, or been turned away before
-	// overtaken means that the log got its nonce while it waited for a group.
+	next    bool // the log has all the nonces before it
+	inLobby bool
+	parked  bool // it has been, so it does not go before a rival that is
+	// overtaken means that the log got its nonce while it was parked.
 	overtaken bool
 
 	doubt    bool           // a submission of it may be applied without our hearing
@@ -37,14 +40,14 @@ type job struct {
 	expected expectation    // of its last attempt
 	timeline Timeline
 
-	saved      atomic.Bool
-	leaveLobby func() // if it came through one: makes room for the next from there
+	saved atomic.Bool
 
-	mu     sync.Mutex
-	sends  []*send
-	over   bool
-	result Result
-	err    error
+	mu         sync.Mutex
+	leaveLobby func() // if it came through one: makes room for the next from there
+	sends      []*send
+	over       bool
+	result     Result
+	err        error
 }
 
 // An expectation is what a prediction rested on.
@@ -83,20 +86,32 @@ func (j *job) leave(s *send) {
 	j.sends = slices.DeleteFunc(j.sends, func(other *send) bool { return other == s })
 }
 
+// enter gives the job a place in a lobby's window. It may have ended while it waited for that.
+func (j *job) enter(leave func()) {
+	j.mu.Lock()
+	over := j.over
+	j.leaveLobby = leave
+	if j.mu.Unlock(); over {
+		leave()
+	}
+}
+
 // stepAside is called when the job has ended or must wait for long.
 func (j *job) stepAside() {
-	if j.leaveLobby != nil {
-		j.leaveLobby()
+	j.mu.Lock()
+	leave := j.leaveLobby
+	if j.mu.Unlock(); leave != nil {
+		leave()
 	}
 }
 
 // end tells the sends, once result and err are set.
 func (j *job) end() {
-	j.stepAside()
 	j.mu.Lock()
 	sends := j.sends
 	j.sends, j.over = nil, true
 	j.mu.Unlock()
+	j.stepAside()
 	for _, s := range sends {
 		s.hear(j)
 	}

@@ -53,7 +53,7 @@ func (p *Pipeline) check(raw []byte) (*evm.Tx, error) {
 // keepInLobby deals with a transaction if it looks like the excess of an overloaded contract.
 func (p *Pipeline) keepInLobby(ctx context.Context, raw []byte, done func(*evm.Tx, Result, error)) bool {
 	unchecked, err := evm.Decode(raw, common.Address{})
-	if err != nil {
+	if err != nil || len(raw) > evm.MaxTxBytes {
 		return false
 	}
 	l := p.lobbies.of(&unchecked.Message)
@@ -68,19 +68,16 @@ func (p *Pipeline) keepInLobby(ctx context.Context, raw []byte, done func(*evm.T
 	if p.lobbies.admit(l, visitor{len(raw), s.fromLobby}) {
 		return true
 	}
-	p.logged.ask(unchecked.Hash, func(logged bool, err error) {
-		switch {
-		case err != nil:
-			s.end(Result{}, err)
-		case logged: // a duplicate gets the original's answer
-			crew.Go(func() {
-				if s.checked() {
-					s.turnAway(errOverloaded)
-				}
-			})
-		default:
+	consult(s, &p.logged, unchecked.Hash, func(logged bool) {
+		if !logged {
 			s.end(Result{}, errOverloaded.refusal())
+			return
 		}
+		crew.Go(func() { // a duplicate gets the original's answer
+			if s.checked() {
+				s.turnAway(errOverloaded)
+			}
+		})
 	})
 	return true
 }
@@ -106,7 +103,7 @@ func (s *send) fromLobby(leave func()) {
 		return
 	}
 	s.passed = true
-	s.freeNonce.ask(s.tx.From, func(free uint64, _ error) {
+	consult(s, &s.freeNonce, s.tx.From, func(free uint64) {
 		switch {
 		case free < s.tx.Nonce: // it will wait for another, and must not keep out those who can go
 			leave()
@@ -120,15 +117,37 @@ func (s *send) fromLobby(leave func()) {
 	})
 }
 
-// divert sends a job to a lobby that has opened since it came, or that only this gateway has.
-// It reports whether it did, and then the sender's turn ends with the wait there.
+// divert parks a job in a lobby that has opened since it came, or that only this gateway has. It reports whether it dealt with the job.
 func (s *sender) divert(j *job) bool {
-	if j.passed || j.saved.Load() {
-		return false
+	if !j.passed && !j.saved.Load() {
+		if l := s.lobbies.of(&j.tx.Message); l != nil && !s.queueIn(l, j) {
+			s.finish(j, Result{}, errOverloaded)
+			return true
+		}
 	}
-	l := s.lobbies.of(&j.tx.Message)
-	return l != nil && s.lobbies.admit(l, visitor{enter: func(leave func()) {
-		j.passed, j.backlog, j.leaveLobby = true, true, leave
-		s.endTurn()
-	}})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j.inLobby {
+		parked := s.park(j)
+		s.hold = func(first *job) bool { return parked.lasts(first, !j.inLobby) }
+	}
+	return j.inLobby
+}
+
+// queueIn reports whether the lobby had room for the job.
+func (s *sender) queueIn(l *lobby, j *job) bool {
+	v := visitor{enter: func(leave func()) {
+		j.enter(leave)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		j.inLobby = false
+		s.wakeLocked()
+	}}
+	if s.halfFull() { // the rest of the gateway's room is not for those who wait
+		v.bytes = len(j.tx.Raw)
+	}
+	s.mu.Lock()
+	j.passed, j.backlog, j.inLobby = true, true, true
+	s.mu.Unlock()
+	return s.lobbies.admit(l, v)
 }

@@ -33,6 +33,7 @@ const (
 type noRoom struct {
 	why    string
 	absent *entry.Group // the one that it would have waited for
+	behind bool         // it would have waited only for its sender's earlier nonces
 	again  bool         // the last verdict was taken over without a new look
 }
 
@@ -57,17 +58,17 @@ func (p *Pipeline) full() bool {
 
 // roomFor says why a job may not join its sender's queue, which is nil if there is none. The shard's lock is held.
 func (p *Pipeline) roomFor(j *job, s *sender, before *refusal) *noRoom {
-	follows := s != nil && len(s.jobs) > 0 && j.tx.Nonce > s.jobs[0].tx.Nonce
+	follows := !j.next && s != nil && len(s.jobs) > 0 && j.tx.Nonce > s.jobs[0].tx.Nonce
 	switch {
 	case p.full():
 		return &noRoom{why: "the gateway is full"}
-	case follows && len(s.jobs) >= maxSenderJobs:
+	case s != nil && len(s.jobs) >= maxSenderJobs && j.tx.Nonce >= s.jobs[0].tx.Nonce:
 		return &noRoom{why: fmt.Sprintf("too many transactions of %s are waiting", s.address)}
 	case !p.halfFull():
 	case follows && s.absent != nil:
-		return tooManyWaitFor(*s.absent)
+		return &noRoom{why: tooManyWaitFor(*s.absent).why, behind: true}
 	case follows && time.Since(s.jobs[0].timeline.Arrived) > time.Second:
-		return &noRoom{why: fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", s.address)}
+		return &noRoom{why: fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", s.address), behind: true}
 	case before == nil:
 	case before.absent && p.hosts.Down(before.group) != nil:
 		if time.Since(time.Unix(0, before.lookedAt)) < refusalStands || p.turns.backlog() > longBacklog {

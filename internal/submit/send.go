@@ -114,22 +114,31 @@ func (s *send) join(j *job) {
 	}
 }
 
-// turnAway refuses the transaction for now, unless the log has its nonce: a duplicate gets the original's answer.
+// turnAway refuses the transaction for now.
 func (s *send) turnAway(why *noRoom) {
-	s.freeNonce.ask(s.tx.From, func(free uint64, err error) {
-		switch {
-		case err != nil:
-			s.end(Result{}, err)
-		case free <= s.tx.Nonce:
-			s.refusals.note(s.tx, why)
-			s.end(Result{}, verdictOn(why.refusal(), s.doubt))
-		default:
-			j := &job{tx: s.tx, doubt: s.doubt}
-			if queued, why := s.enqueue(j, func(from *sender) { from.findOriginal(j, free) }); why != nil {
-				s.end(Result{}, why) // which is no refusal
-			} else {
-				s.join(queued)
-			}
+	s.unlessLogged(func(free uint64) {
+		if why.behind && free == s.tx.Nonce { // what is before it here has lost its nonce, or has its position
+			s.stayAs(&job{next: true})
+			return
+		}
+		s.refusals.note(s.tx, why)
+		s.end(Result{}, verdictOn(why.refusal(), s.doubt))
+	})
+}
+
+// unlessLogged calls refuse with the sender's first free nonce, unless the log has the transaction's: a duplicate
+// gets the original's answer. It asks anew, because the reason for a refusal may be older than this send.
+func (s *send) unlessLogged(refuse func(free uint64)) {
+	consult(s, &s.freeNonce, s.tx.From, func(free uint64) {
+		if free <= s.tx.Nonce {
+			refuse(free)
+			return
+		}
+		j := &job{tx: s.tx, doubt: s.doubt}
+		if queued, why := s.enqueue(j, func(from *sender) { from.findOriginal(j, free) }); why != nil {
+			s.end(Result{}, why) // which is no refusal
+		} else {
+			s.join(queued)
 		}
 	})
 }
@@ -143,8 +152,8 @@ func (s *send) hear(j *job) {
 	case turnedAway:
 		s.doubt = s.doubt || j.doubt || j.saved.Load()
 		s.turnAway(why)
-	case refused: // the job may be an earlier submission's, which had no doubt
-		s.end(j.result, verdictOn(refusal, s.doubt))
+	case refused && !refusal.Used: // the job may be an earlier submission's, which had no doubt
+		s.unlessLogged(func(uint64) { s.end(j.result, verdictOn(refusal, s.doubt)) })
 	default:
 		s.end(j.result, j.err)
 	}

@@ -85,7 +85,7 @@ func (s *sender) wakeLocked() {
 	switch senders := s.shards[s.address[0]].senders; {
 	case s.active:
 	case s.inLine != nil:
-		if s.active = closed(s.inLine.admitted); s.active {
+		if s.active = closed(s.inLine.admitted) || !s.inLine.parked.lasts(s.jobs[s.firstUnplaced()], false); s.active {
 			s.turns.take(s.takeTurn) // its ticket is keeping others out
 		}
 	case len(s.jobs) == 0:
@@ -124,18 +124,19 @@ func (s *sender) takeTurn(t *turn) {
 	} else if s.inLine == nil {
 		s.mu.Lock()
 		run := s.nextRun()
+		overtaken := run != nil && run[0].overtaken
 		s.mu.Unlock()
 		switch {
 		case run == nil || s.skips(run[0]):
+		case overtaken && s.turnsOutUsed(run[0]):
 		case s.divert(run[0]):
-			return
 		default:
 			if s.attempt(run); !s.late {
 				s.lobbies.noteTurn(time.Since(t.due))
 			}
 		}
 	}
-	if p := s.inLine; p != nil && closed(p.admitted) {
+	if p := s.inLine; p != nil && (p.parked.ended || closed(p.admitted)) {
 		s.inLine = nil
 		s.resume(p)
 	}
@@ -152,7 +153,7 @@ func (s *sender) endTurn() {
 // nextRun returns the first jobs that need an attempt and have consecutive nonces,
 // unless they are to wait. Whatever they wait for wakes the sender. The lock is held.
 func (s *sender) nextRun() []*job {
-	first := slices.IndexFunc(s.jobs, func(j *job) bool { return !j.placed })
+	first := s.firstUnplaced()
 	if first < 0 || s.hold != nil && s.hold(s.jobs[first]) {
 		return nil
 	}
@@ -170,12 +171,16 @@ func (s *sender) nextRun() []*job {
 	}
 	n := 1
 	for _, j := range s.jobs[first+1:] {
-		if j.placed || n == s.runLength || j.tx.Nonce != s.jobs[first].tx.Nonce+uint64(n) {
+		if j.placed || j.inLobby || n == s.runLength || j.tx.Nonce != s.jobs[first].tx.Nonce+uint64(n) {
 			break
 		}
 		n++
 	}
 	return slices.Clone(s.jobs[first : first+n])
+}
+
+func (s *sender) firstUnplaced() int {
+	return slices.IndexFunc(s.jobs, func(j *job) bool { return !j.placed })
 }
 
 // rest puts the next attempt off.
@@ -196,7 +201,7 @@ func (s *sender) first() *job {
 func (s *sender) count() (placed, all int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return max(slices.IndexFunc(s.jobs, func(j *job) bool { return !j.placed }), 0), len(s.jobs)
+	return max(s.firstUnplaced(), 0), len(s.jobs)
 }
 
 // awaitEarlier puts the next attempt off until no job before it is in the log.

@@ -57,11 +57,12 @@ type Pipeline struct {
 	refusals refusals
 
 	maxWaiting int64
+	hiccup     time.Duration
 	freeNonce  inquiry[common.Address, uint64]
 	noncesSeq  atomic.Uint64 // the batch after which freeNonce last read
 	logged     inquiry[common.Hash, bool]
 
-	inLog, jobs, jobBytes atomic.Int64
+	inLog, jobs, jobBytes, askingBytes atomic.Int64
 	// lastRun bounds where each sender's last attempt ran, so that its next is not
 	// predicted on older state. Senders share cells, which does no harm.
 	lastRun [1 << 16]atomic.Uint64
@@ -77,7 +78,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
 		turns: newTurns(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
-		maxWaiting: int64(env.Cluster.Limits.WithDefaults().Waiting),
+		maxWaiting: int64(env.Cluster.Limits.WithDefaults().Waiting), hiccup: hiccup,
 	}
 	p.freeNonce.put, p.logged.put = p.askFreeNonces, p.askLogged
 	for i := range p.shards {
