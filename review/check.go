@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,10 +13,21 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
-// An outage is a time in which one group was down and nothing else was wrong.
+// An outage is a time in which one group was down and nothing else was wrong, but perhaps the flood.
 type outage struct {
 	group    int
 	from, to instant
+	full     bool // it must have filled a gateway
+}
+
+// noGroup stands for the group in a time when only the flood was wrong.
+const noGroup = -1
+
+func (o outage) String() string {
+	if o.group == noGroup {
+		return "flooded"
+	}
+	return fmt.Sprintf("group %d down", o.group)
 }
 
 // outageSlack is how long before an outage's end something must be sent, to be owed its answer within the outage.
@@ -37,7 +49,9 @@ func check(calls []*call, outages []outage) *verdicts {
 	h.checkPositions(v)
 	h.checkSubscriptions(v)
 	h.checkHosts(v)
+	h.checkBlame(v)
 	for _, o := range outages {
+		h.checkRefusals(v, o)
 		h.checkOutage(v, o)
 		h.checkReadsInOutage(v, o)
 	}
@@ -69,8 +83,8 @@ func (h *history) checkStory(v *verdicts, s *story) {
 		}
 	}
 	for _, c := range s.submissions {
-		if c.Began > s.heard && (c.found() || c.Code != 0) {
-			v.expect(4, "duplicates not refused", !c.refused(), "%s had run, and at %d got %q", hash, c.Ended, c.Error)
+		if (c.Began > s.saved || s.position() <= h.floor(c.Began)) && (c.found() || c.Code != 0) {
+			v.expect(4, "duplicates not refused", !c.refused(), "%s had a position, and at %d got %q", hash, c.Ended, c.Error)
 		}
 	}
 }
@@ -131,7 +145,8 @@ func (h *history) checkPositions(v *verdicts) {
 	}
 }
 
-// checkSubscriptions demands a stretch of the contract's logs with no gap, which misses nothing sent after it was granted.
+// checkSubscriptions demands a stretch of the contract's logs with no gap, which misses nothing sent after it was granted,
+// and goes on for as long as its socket lasts.
 func (h *history) checkSubscriptions(v *verdicts) {
 	logs := map[common.Address][]event{}
 	for _, s := range h.ran {
@@ -144,6 +159,10 @@ func (h *history) checkSubscriptions(v *verdicts) {
 			continue
 		}
 		got, all := decode[[]event](c.Result), logs[decode[struct{ Address common.Address }](c.Params[1]).Address]
+		if c.Owed != 0 {
+			v.expect(3, "subscriptions that did not fall silent", len(got) > 0 && uint64(got[len(got)-1].Position) >= c.Owed,
+				"granted at %d by gateway %d, it told %d logs, and never the one at %d", c.Began, c.Gateway, len(got), c.Owed)
+		}
 		if len(got) == 0 {
 			continue
 		}
@@ -196,17 +215,17 @@ func (h *history) checkOutage(v *verdicts, o outage) {
 		})
 		switch {
 		case sent < o.from || sent > o.to-outageSlack:
-		case s.To() != nil && h.groups[*s.To()] == o.group && len(s.Data()) > 0:
+		case s.To() != nil && h.groups[*s.To()] == o.group && len(s.Data()) > 0, o.group == noGroup && s.burns():
 			if touching++; s.heard < o.to {
 				early++
 			}
-		case patient && free < sent && h.avoids(s, o.group):
+		case patient && free < sent && !s.burns() && h.avoids(s, o.group):
 			waits = append(waits, time.Duration(s.heard-sent))
 			v.expect(5, "finished while another group was down", s.heard < o.to, "%s to %s (%.4x), sent at %d, waited %v", s.Hash(), s.To(), s.Data(), sent, waits[len(waits)-1])
 		}
 	}
 	v.expect(5, "outages with traffic around them", len(waits) > 0, "nothing avoided group %d", o.group)
-	v.remark("group %d down: %d of %d calls to it finished meanwhile; the others waited %s", o.group, early, touching, spread(waits))
+	v.remark("%v: %d of %d calls to it finished meanwhile; the others waited %s", o, early, touching, spread(waits))
 }
 
 func (h *history) checkReadsInOutage(v *verdicts, o outage) {
@@ -221,7 +240,7 @@ func (h *history) checkReadsInOutage(v *verdicts, o outage) {
 				"%s %s, asked at %d, took %v: %s", c.Method, c.Params, c.Began, waits[len(waits)-1], c.Error)
 		}
 	}
-	v.remark("group %d down: reads of other groups waited %s", o.group, spread(waits))
+	v.remark("%v: reads of other groups waited %s", o, spread(waits))
 }
 
 // subject returns the only account that a read needs, or else zero.

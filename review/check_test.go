@@ -69,6 +69,14 @@ func spoilGas(text json.RawMessage) json.RawMessage { return spoil(text, "gasUse
 
 func refuse(c *call) { c.Result, c.Code, c.Error = nil, 5, "no" }
 
+// turnAway has the first submission of a new account's transfer that ran told to try again.
+func turnAway(h *history, why string) {
+	s := last(h.ran, isTransfer)
+	c := new(*s.submissions[0])
+	c.Result, c.Code, c.Error = nil, 5, why+": try again later"
+	h.calls = append(h.calls, c)
+}
+
 // again repeats a call after the record's end.
 func again(h *history, c *call) *call {
 	later := *c
@@ -143,6 +151,37 @@ var mutations = []struct {
 		}
 	}},
 	{"duplicates not refused", func(h *history) { refuse(again(h, lastRan(h).submissions[0])) }},
+	{"duplicates not refused", func(h *history) { // it was called saved, and no receipt had come
+		first := lastRan(h).submissions[0]
+		saved, refused := again(h, first), again(h, first)
+		saved.Ended, saved.Result, saved.Code, saved.Error = first.Began+1, nil, 4, "is saved but has no receipt yet"
+		saved.Began, refused.Began = first.Began, first.Began+2
+		refuse(refused)
+	}},
+	{"duplicates not refused", func(h *history) { // only later positions had been heard of
+		s := last(h.ran[:len(h.ran)/2], func(s *story) bool { return len(s.submissions) == 1 && s.submissions[0].found() })
+		refuse(again(h, s.submissions[0]))
+		for _, c := range s.receipts() {
+			c.Ended += instant(time.Hour)
+		}
+	}},
+	{"subscriptions that did not fall silent", func(h *history) {
+		last(h.calls, func(c *call) bool { return c.Owed != 0 }).Result = []byte("[]")
+	}},
+	{"subscriptions that did not fall silent", func(h *history) { // after its first log
+		c := last(h.calls, func(c *call) bool {
+			return c.Owed != 0 && uint64(decode[[]event](c.Result)[0].Position) < c.Owed
+		})
+		c.Result = must(json.Marshal(decode[[]json.RawMessage](c.Result)[:1]))
+	}},
+	{"others not refused", func(h *history) { turnAway(h, "a contract that this transaction uses is overloaded") }},
+	{"others not refused", func(h *history) { // and it never ran
+		s := last(h.ran, isTransfer)
+		h.calls = slices.DeleteFunc(h.calls, func(c *call) bool { return slices.Contains(s.receipts(), c) })
+		turnAway(h, "group 99 is down")
+	}},
+	{"refusals that name the group that is down", func(h *history) { turnAway(h, "the gateway is full") }},
+	{"refusals that blame a group which is needed", func(h *history) { turnAway(h, "group 98 is down") }},
 	{"nonces used once and in order", func(h *history) { moveTo(h.ran[5], 1<<40) }},
 	{"runs in which everything finished", func(h *history) { again(h, h.calls[0]).Method = gaveUp }},
 	{"finished while another group was down", func(h *history) {
@@ -174,7 +213,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(dir, "record.gz")
-	err = load(path, network.URLs(), 200, 3*time.Second)
+	err = load(path, network.URLs(), 200, 40, 3*time.Second)
 	if network.Stop(); err != nil {
 		t.Fatal(err)
 	}
@@ -185,6 +224,12 @@ func TestEveryCheckCanFail(t *testing.T) {
 		var report strings.Builder
 		v.print(&report)
 		t.Fatal(&report)
+	}
+	for _, group := range []int{99, noGroup} {
+		mild := []outage{{group: group, from: outages[0].from, to: outages[0].to, full: true}}
+		if broken := check(good, mild).broken(); !slices.Equal(broken, []string{"outages that filled a gateway"}) {
+			t.Errorf("%v and nothing turned away broke %q", mild[0], broken)
+		}
 	}
 	for _, m := range mutations {
 		t.Run(m.check, func(t *testing.T) {

@@ -29,6 +29,9 @@ func stamp() []byte {
 
 // drawDeed favours the first knot, the hot contract.
 func (c *client) drawDeed(s *sender) deed {
+	if s.hot && rand.N(16) > 0 {
+		return deed{&c.furnace, 0, append([]byte(burn), common.BigToHash(number(1e9)).Bytes()...)}
+	}
 	a, b, value := pick(c.knots), pick(c.knots), int64(0)
 	if rand.N(3) == 0 {
 		a = c.knots[0]
@@ -83,6 +86,8 @@ func (c *client) drawErrand() (errand func(*sender) bool, size int) {
 		return c.spare(c.gap), 1
 	case n < 51:
 		return c.overdraw, 1
+	case n < 61:
+		return c.repeat, 1
 	}
 	return func(s *sender) bool { return c.settle(c.sign(s, c.drawDeed(s))) }, 1
 }
@@ -124,11 +129,21 @@ func (c *client) duplicate(s *sender) bool {
 	return c.settle(t)
 }
 
+// repeat sends to every gateway again, as soon as one has said that the transaction is saved.
+func (c *client) repeat(s *sender) bool {
+	t := c.sign(s, c.drawDeed(s))
+	if !c.send(rand.N(len(c.urls)), t, time.Duration(1+rand.N(200))*time.Millisecond).saved() && !c.settle(t) {
+		return false
+	}
+	each(len(c.urls), len(c.urls), func(gateway int) { c.send(gateway, t, sendWait) })
+	return t.done.Load() || c.settle(t)
+}
+
 // rivals sends two transactions with one nonce, and the next nonce as soon as either has run.
 func (c *client) rivals(s *sender) bool {
 	first := c.sign(s, c.drawDeed(s))
 	s.nonce--
-	both := []*sending{first, c.sign(s, c.drawDeed(s))}
+	both := []*sending{first, c.sign(s, c.drawDeed(pick([]*sender{s, {}})))} // also a way out of the flood
 	var next sync.Once
 	certain := false
 	each(len(both), len(both), func(i int) {

@@ -41,18 +41,25 @@ type story struct {
 	receipt *receipt
 	text    json.RawMessage // of the first receipt
 	heard   instant         // when that came
+	saved   instant         // when the client first heard that it has a position
 	offered instant         // when the first submission began that was not refused
 	calls   []common.Address
 }
 
 // A history is the record, sorted by what it is about.
 type history struct {
-	calls   []*call // by when they ended
-	stories []*story
-	ran     []*story // by position
-	groups  map[common.Address]int
+	calls    []*call // by when they ended
+	stories  []*story
+	ran      []*story // by position
+	groups   map[common.Address]int
+	finished map[turn]instant
 
 	floors, ceilings []mark
+}
+
+type turn struct {
+	from  common.Address
+	nonce uint64
 }
 
 type mark struct {
@@ -61,12 +68,12 @@ type mark struct {
 }
 
 func newHistory(calls []*call) *history {
-	h := &history{calls: slices.Clone(calls), groups: map[common.Address]int{}}
+	h := &history{calls: slices.Clone(calls), groups: map[common.Address]int{}, finished: map[turn]instant{}}
 	slices.SortFunc(h.calls, func(a, b *call) int { return cmp.Compare(a.Ended, b.Ended) })
 	byHash := map[common.Hash]*story{}
 	of := func(hash common.Hash) *story {
 		if byHash[hash] == nil {
-			byHash[hash] = &story{heard: never, offered: never}
+			byHash[hash] = &story{heard: never, saved: never, offered: never}
 		}
 		return byHash[hash]
 	}
@@ -88,7 +95,7 @@ func newHistory(calls []*call) *history {
 	each(len(h.stories), cores, func(i int) { h.stories[i].complete() })
 	for _, s := range h.stories {
 		if s.receipt != nil {
-			h.ran = append(h.ran, s)
+			h.ran, h.finished[turn{s.from, s.Nonce()}] = append(h.ran, s), s.heard
 			h.floors = append(h.floors, mark{s.heard, s.position()})
 			h.ceilings = append(h.ceilings, mark{s.sent(), s.position() - 1})
 		}
@@ -116,6 +123,9 @@ func (s *story) complete() {
 		if !c.refused() {
 			s.offered = min(s.offered, c.Began)
 		}
+		if c.saved() {
+			s.saved = min(s.saved, c.Ended)
+		}
 	}
 	for _, c := range s.receipts() {
 		if c.Ended < s.heard {
@@ -123,7 +133,7 @@ func (s *story) complete() {
 		}
 	}
 	if s.text != nil {
-		s.receipt = new(decode[receipt](s.text))
+		s.receipt, s.saved = new(decode[receipt](s.text)), min(s.saved, s.heard)
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	devKey      = "ac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80"
 	sendWait    = 8 * time.Second
 	readWait    = 3 * time.Second
+	resendAfter = 250 * time.Millisecond
 	patience    = 45 * time.Second // after the load, for everything to finish
 	maxErrand   = 12_000           // errands under way; further ones are skipped
 	richCount   = 400
@@ -38,6 +39,7 @@ type sender struct {
 	address common.Address
 	nonce   uint64
 	rich    bool
+	hot     bool // it is part of the flood
 }
 
 func newSender(key *ecdsa.PrivateKey) *sender {
@@ -56,6 +58,7 @@ type sending struct {
 	raw         hexutil.Bytes
 	hash        common.Hash
 	from        common.Address
+	signed      instant
 	saved, done atomic.Bool
 }
 
@@ -64,24 +67,26 @@ type client struct {
 	signer   types.Signer
 	deadline time.Time
 
-	knots, tokens, stamps []common.Address
-	mint, factory         common.Address
-	wealthy               []common.Address
-	rich, poor            chan *sender // the idle ones
+	knots, tokens, stamps  []common.Address
+	mint, factory, furnace common.Address
+	wealthy                []common.Address
+	rich, poor             chan *sender // the idle ones
 
 	echoes          sync.WaitGroup
+	skipped         atomic.Int64
 	position, block atomic.Uint64 // of a recent receipt
 	mu              sync.Mutex
 	sendings        []*sending
+	lastLogs        map[common.Address]mark // when its transaction was signed, and its position
 }
 
 // load records a run, whatever the network does once it is set up.
-func load(path string, urls []string, rate float64, duration time.Duration) error {
+func load(path string, urls []string, rate, flood float64, duration time.Duration) error {
 	r, err := newRecorder(path, urls)
 	if err != nil {
 		return err
 	}
-	c := &client{recorder: r, deadline: time.Now().Add(duration + patience)}
+	c := &client{recorder: r, lastLogs: map[common.Address]mark{}, deadline: time.Now().Add(duration + patience)}
 	c.rich, c.poor = make(chan *sender, richCount), make(chan *sender, maxErrand)
 	if err := c.setUp(); err != nil {
 		return errors.Join(err, r.close())
@@ -96,28 +101,39 @@ func load(path string, urls []string, rate float64, duration time.Duration) erro
 	all.Go(func() { c.follow(firstBlock, end) })
 	for i := range subscribers {
 		all.Go(func() {
-			for time.Now().Before(end) {
-				c.watch(pick(c.knots[:1+5*i])) // one always has the hot contract
+			for ; time.Now().Before(end); time.Sleep(listenFor) {
+				all.Go(func() { c.watch(pick(c.knots[:1+5*i])) }) // one always has the hot contract
 			}
 		})
 	}
-	room, skipped := make(chan struct{}, maxErrand), 0
-	for due := began; due.Before(end); {
+	if flood > 0 {
+		from, to := began.Add(duration/4), end.Add(-duration/4)
+		fmt.Printf("flood from %d to %d\n", from.Unix(), to.Unix())
+		all.Go(func() { c.offer(flood, from, to, c.floodLender()) })
+	}
+	c.offer(rate, began, end, c.lend)
+	all.Wait()
+	c.echoes.Wait()
+	fmt.Printf("%d transactions signed, %d errands skipped, drained in %.1f s\n", len(c.sendings), c.skipped.Load(), time.Since(end).Seconds())
+	c.demand(firstBlock)
+	return r.close()
+}
+
+// offer starts errands at a rate, however the network answers, and waits for them.
+func (c *client) offer(rate float64, due, end time.Time, lend func(errand func(*sender) bool)) {
+	var all sync.WaitGroup
+	for room := make(chan struct{}, maxErrand); due.Before(end); {
 		time.Sleep(time.Until(due))
 		errand, size := c.drawErrand()
 		due = due.Add(time.Duration(float64(size) / rate * float64(time.Second)))
 		select {
 		case room <- struct{}{}:
-			all.Go(func() { c.lend(errand); <-room })
+			all.Go(func() { lend(errand); <-room })
 		default:
-			skipped++
+			c.skipped.Add(1)
 		}
 	}
 	all.Wait()
-	c.echoes.Wait()
-	fmt.Printf("%d transactions signed, %d errands skipped, drained in %.1f s\n", len(c.sendings), skipped, time.Since(end).Seconds())
-	c.demand(firstBlock)
-	return r.close()
 }
 
 func (c *client) setUp() error {
@@ -142,7 +158,7 @@ func (c *client) setUp() error {
 		c.tokens = append(c.tokens, deploy(token.Deploy(common.Address{}, [3]common.Address{})))
 		c.stamps = append(c.stamps, deploy(stamp()))
 	}
-	c.mint, c.factory = deploy(mint.Deploy()), deploy(factory.Deploy())
+	c.mint, c.factory, c.furnace = deploy(mint.Deploy()), deploy(factory.Deploy()), deploy(furnace())
 	for range richCount {
 		s := newSender(must(crypto.GenerateKey()))
 		s.rich = true
@@ -201,7 +217,7 @@ func (c *client) sign(s *sender, d deed) *sending {
 func (c *client) signAs(signer types.Signer, s *sender, fields *types.DynamicFeeTx) *sending {
 	fields.ChainID = signer.ChainID()
 	tx := types.MustSignNewTx(s.key, signer, fields)
-	t := &sending{raw: must(tx.MarshalBinary()), hash: tx.Hash(), from: s.address}
+	t := &sending{raw: must(tx.MarshalBinary()), hash: tx.Hash(), from: s.address, signed: c.now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sendings = append(c.sendings, t)
@@ -224,17 +240,27 @@ func (c *client) send(gateway int, t *sending, hold time.Duration) *call {
 func (c *client) note(t *sending, answer *call) {
 	if answer.found() {
 		t.done.Store(true)
-		place := decode[struct{ Position, BlockNumber hexutil.Uint64 }](answer.Result)
-		c.position.Store(uint64(place.Position))
-		c.block.Store(uint64(place.BlockNumber))
+		r := decode[receipt](answer.Result)
+		c.position.Store(uint64(r.Position))
+		c.block.Store(uint64(r.BlockNumber))
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, e := range r.Logs {
+			if t.signed > c.lastLogs[e.Address].at {
+				c.lastLogs[e.Address] = mark{t.signed, uint64(r.Position)}
+			}
+		}
 	}
 }
 
 // settle sends until there is a receipt, or a refusal of what is not known to be saved.
+// Told to try again, it usually does. The rest stay refused, and must never run.
 func (c *client) settle(t *sending) bool {
 	for pause := 20 * time.Millisecond; time.Now().Before(c.deadline); pause = min(2*pause, time.Second) {
 		answer := c.send(rand.N(len(c.urls)), t, sendWait)
-		if answer.found() || answer.refused() && !t.saved.Load() {
+		if answer.retryable() && rand.N(4) > 0 {
+			pause = max(pause, resendAfter)
+		} else if answer.found() || answer.refused() && !t.saved.Load() {
 			return answer.found()
 		}
 		time.Sleep(pause)

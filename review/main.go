@@ -32,17 +32,23 @@ func run(args []string) error {
 		urls := flags.String("rpc", "http://127.0.0.1:8545", "the gateways, separated by commas")
 		rate := flags.Float64("rate", 200, "transactions a second")
 		duration := flags.Duration("duration", 30*time.Second, "how long to send")
+		flood := flags.Float64("flood", 0, "further transactions a second, nearly all to one slow contract, in the middle half of the run")
 		flags.Parse(args[2:])
-		return load(args[1], strings.Split(*urls, ","), *rate, *duration)
+		return load(args[1], strings.Split(*urls, ","), *rate, *flood, *duration)
 	}
 	var outages []outage
-	flags.Func("down", "GROUP:FROM:TO in Unix seconds, when that group was down and nothing else was wrong; may be repeated", func(s string) error {
-		var group int
-		var from, to float64
-		_, err := fmt.Sscanf(s, "%d:%f:%f", &group, &from, &to)
-		outages = append(outages, outage{group, instant(from * 1e9), instant(to * 1e9)})
-		return err
-	})
+	window := func(prefix string, full bool) func(string) error {
+		return func(s string) error {
+			var group int
+			var from, to float64
+			_, err := fmt.Sscanf(prefix+s, "%d:%f:%f", &group, &from, &to)
+			outages = append(outages, outage{group, instant(from * 1e9), instant(to * 1e9), full})
+			return err
+		}
+	}
+	flags.Func("down", "GROUP:FROM:TO in Unix seconds, when that group was down and nothing else was wrong but a flood; may be repeated", window("", false))
+	flags.Func("full", "like --down, and so many must have waited for the group that some were told to try again", window("", true))
+	flags.Func("flooded", "FROM:TO, when the flood was all that was wrong, and some of it must have been told to try again", window(fmt.Sprint(noGroup, ":"), true))
 	flags.Parse(args[2:])
 	calls, err := readRecord(args[1])
 	if err != nil {

@@ -36,6 +36,7 @@ type call struct {
 	Result       json.RawMessage `json:",omitempty"`
 	Code         int             `json:",omitempty"` // 0 with an Error: no answer came
 	Error        string          `json:",omitempty"`
+	Owed         uint64          `json:",omitempty"` // the position of a log that a subscription was kept open for
 	Final        bool            `json:",omitempty"` // asked of the mended network, after the load
 }
 
@@ -57,6 +58,9 @@ func (c *call) found() bool { return c.Error == "" && string(c.Result) != "null"
 func (c *call) refused() bool {
 	return c.Code == 5 || c.Code == 6 || c.Code == -32005 || c.Code == -32000 && c.Method == sendPlain
 }
+
+// retryable says whether a refusal was for want of room.
+func (c *call) retryable() bool { return c.refused() && strings.Contains(c.Error, "try again") }
 
 func (c *call) saved() bool {
 	return c.found() || c.Code == 4 && strings.Contains(c.Error, "is saved")

@@ -158,6 +158,14 @@ func (h *history) replay(v *verdicts) {
 		}
 	}
 	judgeReads(math.MaxUint64)
+	for _, s := range h.stories { // what never ran is tried at the end, to see what it would call
+		if s.receipt == nil && !s.burns() {
+			before := m.db.Snapshot()
+			m.apply(s.from, s.To(), s.Value(), s.Gas(), s.Data())
+			s.calls = m.calls
+			m.db.RevertToSnapshot(before)
+		}
+	}
 }
 
 func (h *history) isCycle(calls []common.Address) bool {

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,34 +98,55 @@ func (s *socket) isBroken() bool {
 }
 
 // watch records a short subscription to a contract's logs as one call, which begins when it was granted.
-func (r *recorder) watch(address common.Address) {
-	c := &call{Gateway: rand.N(len(r.urls)), Socket: true, Method: subscribe}
-	c.Params = []json.RawMessage{[]byte(`"logs"`), must(json.Marshal(struct {
+// Unless its socket breaks, it stays open until it has told of a log that a receipt has shown meanwhile.
+func (c *client) watch(address common.Address) {
+	sub := &call{Gateway: rand.N(len(c.urls)), Socket: true, Method: subscribe}
+	sub.Params = []json.RawMessage{[]byte(`"logs"`), must(json.Marshal(struct {
 		Address common.Address `json:"address"`
 	}{address}))}
 	ctx, cancel := context.WithTimeout(context.Background(), listenFor)
 	defer cancel()
-	defer func() { <-ctx.Done() }()
-	conn, err := r.dial(ctx, c.Gateway)
+	conn, err := c.dial(ctx, sub.Gateway)
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
+	defer conn.Close()
 	var granted reply
-	if conn.WriteMessage(websocket.TextMessage, c.request(1)) != nil || conn.ReadJSON(&granted) != nil || granted.Result == nil {
+	conn.SetReadDeadline(c.deadline)
+	if conn.WriteMessage(websocket.TextMessage, sub.request(1)) != nil || conn.ReadJSON(&granted) != nil || granted.Result == nil {
 		return
 	}
-	c.Began = r.now()
-	events := []json.RawMessage{}
-	for {
-		var news struct {
-			Params struct{ Result json.RawMessage }
+	sub.Began = c.now()
+	var told atomic.Uint64
+	events, ended := []json.RawMessage{}, make(chan error, 1)
+	go func() {
+		for {
+			var news struct {
+				Params struct{ Result json.RawMessage }
+			}
+			if err := conn.ReadJSON(&news); err != nil {
+				ended <- err
+				return
+			}
+			if news.Params.Result != nil {
+				events = append(events, news.Params.Result)
+				told.Store(uint64(decode[event](news.Params.Result).Position))
+			}
 		}
-		if conn.ReadJSON(&news) != nil {
-			break
-		}
-		events = append(events, news.Params.Result)
+	}()
+	time.Sleep(listenFor)
+	c.mu.Lock()
+	if last := c.lastLogs[address]; last.at > sub.Began {
+		sub.Owed = last.position
 	}
-	c.Ended, c.Result = r.now(), must(json.Marshal(events))
-	r.write(c)
+	c.mu.Unlock()
+	for ; told.Load() < sub.Owed && len(ended) == 0; time.Sleep(200 * time.Millisecond) {
+		conn.WriteMessage(websocket.TextMessage, (&call{Method: "eth_chainId"}).request(2)) // only writing shows that a machine lost power
+	}
+	conn.Close()
+	if timeout, ok := errors.AsType[net.Error](<-ended); told.Load() < sub.Owed && (!ok || !timeout.Timeout()) {
+		sub.Owed = 0
+	}
+	sub.Ended, sub.Result = c.now(), must(json.Marshal(events))
+	c.write(sub)
 }
