@@ -73,12 +73,13 @@ func shrinkWhenQuiet(ctx context.Context) {
 		if quietRounds++; total-allocated > quietBytes {
 			quietRounds = 0
 		}
-		if allocated = total; !slices.Contains([]int{2, 4, 8, 16}, quietRounds) {
-			continue
+		if allocated = total; slices.Contains([]int{2, 4, 8, 16}, quietRounds) {
+			crew.Dismiss()
+			debug.FreeOSMemory()
 		}
-		crew.Dismiss()
-		debug.FreeOSMemory()
-		trimCHeap()
+		if quietRounds >= 2 { // a scrub fills the store's cache, and hardly touches Go's heap
+			trimCHeap()
+		}
 	}
 }
 

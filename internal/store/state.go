@@ -165,6 +165,7 @@ func (s *Store) Scrub(place []byte) (next []byte, err error) {
 		return nil, err
 	}
 	defer s.leave()
+	s.watchForIdleness()
 	err = s.iterate(place, nil, func(it *pebble.Iterator) error {
 		for size, ok := 0, it.First(); ok && next == nil; ok = it.Next() {
 			if size += len(it.Key()) + len(it.Value()); size > 1<<20 {
