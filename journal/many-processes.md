@@ -20,6 +20,7 @@ shows fewer collections and nothing about latency.
 ## 400 groups
 `weft dev --groups 400 --relays 3` was ready in 7.8 s. An idle host took 0.28% of a core and 44 MB resident (45 at most), of which 9 MB is its own and the
 rest the shared binary. A host limits its `GOMAXPROCS` itself, from the cluster file, so that this also holds under systemd.
+[What a quiet host costs](quiet-hosts.md) came later.
 
 **It did not bear load.** At commit 6e1c48f, `hot-pool` at 1,000 tx/s from a cold start fell behind in the first second and never recovered. A smaller
 case did the same, 80 groups on 4 cores at 400 tx/s: after a few seconds the 240 hosts had 8,231 connections, had asked
