@@ -22,7 +22,7 @@ type job struct {
 	adopted bool // it is an orphan
 	passed  bool // no lobby is to stop it
 	guest   bool // its sender's home is another gateway
-	resent  bool // it has been turned away before
+	resent  bool // it, or a later nonce, has been turned away before
 	paced   bool // by a lobby's window
 	next    bool // the log has all the nonces before it
 	inLobby bool

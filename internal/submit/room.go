@@ -1,7 +1,9 @@
 package submit
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,7 @@ const (
 
 	refusalsKept    = 1 << 18 // in each of two generations
 	refusalsKeptFor = time.Minute
+	senderCells     = 1 << 21
 )
 
 // A noRoom turns a transaction away for now. It becomes a refusal
@@ -72,8 +75,8 @@ func (p *Pipeline) roomFor(j *job, s *sender, before *refusal) *noRoom {
 		return &noRoom{why: tooManyWaitFor(*s.absent).why, behind: true}
 	case follows && time.Since(s.jobs[0].timeline.Arrived) > time.Second:
 		return &noRoom{why: fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", s.address), behind: true}
-	case before == nil:
-	case before.absent && p.hosts.Down(before.group) != nil:
+	case !j.resent:
+	case before != nil && before.absent && p.hosts.Down(before.group) != nil:
 		if time.Since(time.Unix(0, before.lookedAt)) < refusalStands || p.turns.backlog() > longBacklog {
 			verdict := tooManyWaitFor(before.group)
 			verdict.again = true
@@ -93,6 +96,35 @@ type refusals struct {
 	mu         sync.Mutex
 	young, old map[common.Hash]refusal
 	turnedAt   time.Time
+
+	// highest has the highest nonce that each sender was refused, and a tag. Most clients hold those back until
+	// the first has run, long after their hashes are forgotten. A sender may lose its cell to another.
+	highest atomic.Pointer[[senderCells]atomic.Uint64]
+}
+
+func refusalCell(sender common.Address) (cell int, tag uint64) {
+	return int(binary.BigEndian.Uint32(sender[4:]) % senderCells), uint64(binary.BigEndian.Uint32(sender[8:])|1) << 32
+}
+
+// noteNonce has the transaction count as resent, and all of its sender's before it.
+func (r *refusals) noteNonce(tx *evm.Tx) {
+	if r.highest.Load() == nil {
+		r.highest.CompareAndSwap(nil, new([senderCells]atomic.Uint64))
+	}
+	if cell, tag := refusalCell(tx.From); !r.covers(tx) && tx.Nonce <= math.MaxUint32 {
+		r.highest.Load()[cell].Store(tag | tx.Nonce)
+	}
+}
+
+// covers reports whether the transaction's nonce, or a later one, has been turned away.
+func (r *refusals) covers(tx *evm.Tx) bool {
+	cells := r.highest.Load()
+	if cells == nil {
+		return false
+	}
+	cell, tag := refusalCell(tx.From)
+	nonce := cells[cell].Load() ^ tag
+	return nonce <= math.MaxUint32 && tx.Nonce <= nonce
 }
 
 // A refusal has no pointers, which spares the collector.
@@ -105,6 +137,7 @@ type refusal struct {
 
 // note remembers a transaction. The verdict is nil if another gateway gave it.
 func (r *refusals) note(tx *evm.Tx, verdict *noRoom) {
+	r.noteNonce(tx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.age(); r.young == nil {

@@ -159,3 +159,18 @@ func TestWhoHasOnlyStumbledGoesBeforeTheBacklogOfAnOutage(t *testing.T) {
 		t.Error("the order is not: who stumbled, then the outage's oldest")
 	}
 }
+
+func TestNoncesUpToTheHighestThatWasTurnedAwayCountAsResent(t *testing.T) {
+	var r refusals
+	key := keyIn(0)
+	r.noteNonce(callInto(0, key, 5))
+	r.noteNonce(callInto(0, key, 2))
+	for nonce, want := range map[uint64]bool{0: true, 5: true, 6: false} {
+		if got := r.covers(callInto(0, key, nonce)); got != want {
+			t.Errorf("nonce %d counts as resent: %v", nonce, got)
+		}
+	}
+	if r.covers(callInto(0, keyIn(0), 0)) {
+		t.Error("so does another sender's first")
+	}
+}

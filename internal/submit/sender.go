@@ -352,6 +352,9 @@ func (s *sender) gap(j *job, next uint64) {
 	}
 	s.mu.Unlock()
 	for _, k := range stranded {
+		if short {
+			s.refusals.noteNonce(k.tx)
+		}
 		message := fmt.Sprintf("nonce too high: address %s, tx: %d state: %d", s.address, k.tx.Nonce, next)
 		s.refuse(k, &Refusal{Message: message, Gap: true, Next: next})
 	}

@@ -126,6 +126,7 @@ func decode(hash common.Hash, sender common.Address, raw []byte) (*evm.Tx, error
 func (p *Pipeline) enqueue(j *job, follow func(*sender)) (*job, *noRoom) {
 	j.timeline.Arrived = time.Now()
 	before, shard := p.refusals.of(j.tx.Hash), &p.shards[j.tx.From[0]]
+	j.resent = before != nil || p.refusals.covers(j.tx)
 	shard.Lock()
 	defer shard.Unlock()
 	if known, ok := p.byHash.Load(j.tx.Hash); ok {
@@ -142,7 +143,7 @@ func (p *Pipeline) enqueue(j *job, follow func(*sender)) (*job, *noRoom) {
 	p.byHash.Store(j.tx.Hash, j)
 	p.jobs.Add(1)
 	p.jobBytes.Add(int64(len(j.tx.Raw)))
-	if j.resent, j.placed = before != nil, follow != nil; j.placed {
+	if j.placed = follow != nil; j.placed {
 		go follow(s)
 	}
 	s.add(j)
