@@ -82,7 +82,11 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	}
 	writers, shards := m.writers.old, m.senders.nonces.freeze()
 	return func() []byte {
-		im := *im
+		im, senders := *im, 0
+		for _, shard := range shards {
+			senders += len(shard)
+		}
+		im.Writers, im.Nonces = make([]writerImage, 0, len(writers)), make([]nonceImage, 0, senders)
 		for k, w := range writers {
 			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
 		}
