@@ -61,7 +61,13 @@ type load struct {
 const quietTickets = 8
 
 func (l load) exceeds(limit limits, now time.Time) bool {
-	return l.work >= limit.work || l.tickets > quietTickets && len(l.since) > 0 && now.Sub(l.since[0]) > limit.age
+	if l.tickets <= quietTickets || len(l.since) == 0 {
+		return l.work >= limit.work
+	}
+	// A light run takes a gateway about three times as long as it takes the host that runs
+	// nothing else. So a chain of many may have more, for as long as it is seen to keep up.
+	age := now.Sub(l.since[0])
+	return age > limit.age || l.work >= 3*limit.work || l.work >= limit.work && age > limit.age*2/3
 }
 
 type line struct {

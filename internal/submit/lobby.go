@@ -11,7 +11,7 @@ import (
 
 const (
 	// longLine is when a line at the gate gets a lobby: its predictions are going stale as they wait.
-	longLine = 512
+	longLine = 4096
 	// A window is how many transactions from one lobby may be in progress. It shrinks sooner than the backlog's
 	// turns do: a backlog ends, and is worth some delay to the others, but an overload need not.
 	leastWindow, mostWindow = 32, 512
@@ -161,7 +161,7 @@ func (ls *lobbies) openFor(keys []uint64) {
 		return
 	}
 	if len(ls.open) == 0 {
-		ls.window, ls.slowTurn, ls.pace = mostWindow/4, max(strainedTurn, 3*ls.roundTrip()), pace{resizedAt: time.Now()}
+		ls.window, ls.slowTurn, ls.pace = mostWindow/4, max(strainedTurn, 4*ls.roundTrip()), pace{resizedAt: time.Now()}
 	}
 	l := &lobby{keys: keys}
 	ls.open = append(ls.open, l)
