@@ -213,7 +213,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(dir, "record.gz")
-	err = load(path, network.URLs(), 200, 40, 3*time.Second)
+	err = load(path, network.URLs(), 200, flood{40, 6000}, 3*time.Second)
 	if network.Stop(); err != nil {
 		t.Fatal(err)
 	}

@@ -10,15 +10,18 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-const (
-	burn       = "burn" // how a call to the furnace begins
-	burnRounds = 6000
-)
+const burn = "burn" // how a call to the furnace begins
+
+// A flood is so many transactions a second, and so many hashes in each.
+type flood struct {
+	rate   float64
+	hashes int
+}
 
 // furnace is creation code. Its contract hashes its one slot and the argument for milliseconds,
 // and stores and logs the result. So few calls overload it, and each shows all that ran before.
-func furnace() []byte {
-	p := program.New().Op(vm.PUSH0, vm.SLOAD).Push(len(burn)).Op(vm.CALLDATALOAD, vm.ADD, vm.PUSH0, vm.MSTORE).Push(burnRounds)
+func furnace(hashes int) []byte {
+	p := program.New().Op(vm.PUSH0, vm.SLOAD).Push(len(burn)).Op(vm.CALLDATALOAD, vm.ADD, vm.PUSH0, vm.MSTORE).Push(hashes)
 	_, round := p.Jumpdest()
 	p.Push(32).Op(vm.PUSH0, vm.KECCAK256, vm.PUSH0, vm.MSTORE).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(round).Op(vm.JUMPI)
 	p.Op(vm.PUSH0, vm.MLOAD, vm.PUSH0, vm.SSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)

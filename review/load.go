@@ -81,14 +81,14 @@ type client struct {
 }
 
 // load records a run, whatever the network does once it is set up.
-func load(path string, urls []string, rate, flood float64, duration time.Duration) error {
+func load(path string, urls []string, rate float64, flood flood, duration time.Duration) error {
 	r, err := newRecorder(path, urls)
 	if err != nil {
 		return err
 	}
 	c := &client{recorder: r, lastLogs: map[common.Address]mark{}, deadline: time.Now().Add(duration + patience)}
 	c.rich, c.poor = make(chan *sender, richCount), make(chan *sender, maxErrand)
-	if err := c.setUp(); err != nil {
+	if err := c.setUp(flood); err != nil {
 		return errors.Join(err, r.close())
 	}
 	began, firstBlock := time.Now(), c.block.Load()
@@ -106,10 +106,10 @@ func load(path string, urls []string, rate, flood float64, duration time.Duratio
 			}
 		})
 	}
-	if flood > 0 {
+	if flood.rate > 0 {
 		from, to := began.Add(duration/4), end.Add(-duration/4)
 		fmt.Printf("flood from %d to %d\n", from.Unix(), to.Unix())
-		all.Go(func() { c.offer(flood, from, to, c.floodLender()) })
+		all.Go(func() { c.offer(flood.rate, from, to, c.floodLender()) })
 	}
 	c.offer(rate, began, end, c.lend)
 	all.Wait()
@@ -136,7 +136,7 @@ func (c *client) offer(rate float64, due, end time.Time, lend func(errand func(*
 	all.Wait()
 }
 
-func (c *client) setUp() error {
+func (c *client) setUp(flood flood) error {
 	id := c.insist("eth_chainId")
 	if !id.found() {
 		return fmt.Errorf("no gateway answers: %s", id.Error)
@@ -158,7 +158,7 @@ func (c *client) setUp() error {
 		c.tokens = append(c.tokens, deploy(token.Deploy(common.Address{}, [3]common.Address{})))
 		c.stamps = append(c.stamps, deploy(stamp()))
 	}
-	c.mint, c.factory, c.furnace = deploy(mint.Deploy()), deploy(factory.Deploy()), deploy(furnace())
+	c.mint, c.factory, c.furnace = deploy(mint.Deploy()), deploy(factory.Deploy()), deploy(furnace(flood.hashes))
 	for range richCount {
 		s := newSender(must(crypto.GenerateKey()))
 		s.rich = true

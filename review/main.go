@@ -32,9 +32,11 @@ func run(args []string) error {
 		urls := flags.String("rpc", "http://127.0.0.1:8545", "the gateways, separated by commas")
 		rate := flags.Float64("rate", 200, "transactions a second")
 		duration := flags.Duration("duration", 30*time.Second, "how long to send")
-		flood := flags.Float64("flood", 0, "further transactions a second, nearly all to one slow contract, in the middle half of the run")
+		var flood flood
+		flags.IntVar(&flood.hashes, "hashes", 6000, "the work of each call of the flood, from 1 to 40000")
+		flags.Float64Var(&flood.rate, "flood", 0, "further transactions a second, nearly all to one slow contract, in the middle half of the run")
 		flags.Parse(args[2:])
-		return load(args[1], strings.Split(*urls, ","), *rate, *flood, *duration)
+		return load(args[1], strings.Split(*urls, ","), *rate, flood, *duration)
 	}
 	var outages []outage
 	window := func(prefix string, full bool) func(string) error {

@@ -243,7 +243,8 @@ func (h *Hosts) Code(ctx context.Context, address common.Address, hash common.Ha
 	g := h.network.Placement().GroupOf(address)
 	for {
 		try, cancel := context.WithTimeout(ctx, 4*stragglers)
-		members := slices.Concat(h.network.Hosts(g), h.network.Relays()[:1])
+		relays := h.network.Relays() // none once the network is closed
+		members := slices.Concat(h.network.Hosts(g), relays[:min(len(relays), 1)])
 		reply, err := network.Ask(try, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, probeEvery/4)
 		cancel()
 		switch {

@@ -87,6 +87,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 		unfunded := p.Claims != nil && j.unfunded(p)
 		switch {
 		case p.Claims != nil && !unfunded:
+			s.heavy.note(&j.tx.Message, p.Cost)
 			j.cost, j.timeline.Predicted = p.Cost, time.Since(j.timeline.Arrived)
 			continue
 		case i > 0:

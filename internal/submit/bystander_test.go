@@ -180,7 +180,7 @@ func TestWhatWaitsForASilentLogIsBounded(t *testing.T) {
 	}
 }
 
-// Whether it waits in a lobby or at the gate, a transaction for an overloaded contract holds up only later nonces, and those only while it may run.
+// Whether it waits for a core, in a lobby or at the gate, a transaction for an overloaded contract holds up only later nonces, and those only while it may run.
 func TestTheExcessHoldsUpNeitherItsRivalNorWhatFollowsThat(t *testing.T) {
 	ctx, _, pipelines := withGroupDown(t, 2)
 	p, other, creation := pipelines[0], pipelines[1], firstCall(nil, knot.Deploy())
@@ -197,7 +197,14 @@ func TestTheExcessHoldsUpNeitherItsRivalNorWhatFollowsThat(t *testing.T) {
 		congest func()
 		backlog func() int
 	}{
+		{"for a core", func() {
+			p.heavy.note(&stir(keyIn(0)).Message, time.Second)
+			for range cap(p.heavy.cores) {
+				p.heavy.cores <- struct{}{}
+			}
+		}, func() int { return int(p.heavy.waiting.Load()) }},
 		{"at the gate", func() {
+			p.heavy.note(&stir(keyIn(0)).Message, 0)
 			p.gate.enter(p.gate.ticket(entry.Claims{{Key: entry.Key{Address: hot, Slot: common.Hash{31: 1}}, Write: true}}, time.Hour), false)
 		}, p.gate.backlog},
 		{"in a lobby", func() { shutLobby(p, 10, stir(keyIn(0))) }, p.lobbies.backlog},

@@ -18,9 +18,12 @@ const (
 	strainedTurn            = 20 * time.Millisecond
 	// A lobby closes when nobody has had to wait in it for this long.
 	lobbyLingers = 250 * time.Millisecond
-	censusSize   = 128
-	maxLobbies   = 16
-	maxLikeness  = 16 // in one lobby
+	// Whoever has been inside for this long may be stuck, and gives up its place. Any sooner, and
+	// a slow contract's window would let in more than it can run.
+	longestStay = 5 * time.Second
+	censusSize  = 128
+	maxLobbies  = 16
+	maxLikeness = 16 // in one lobby
 )
 
 // lobbies keeps the excess of an overloaded contract outside the pipeline, where it costs neither a
@@ -54,7 +57,7 @@ type lobby struct {
 	crowded bool // someone has had to wait lately
 }
 
-// A visitor's enter is called when there is room, and calls leave when that is free again, or is taken to have after longestTurn.
+// A visitor's enter is called when there is room, and calls leave when that is free again, or is taken to have after longestStay.
 type visitor struct {
 	bytes int // 0 if it has its room already
 	enter func(leave func())
@@ -104,7 +107,7 @@ func (ls *lobbies) letIn(l *lobby) {
 				}
 				ls.letIn(l)
 			})
-			overdue := time.AfterFunc(longestTurn, leave)
+			overdue := time.AfterFunc(longestStay, leave)
 			next.enter(func() {
 				overdue.Stop()
 				leave()

@@ -9,7 +9,7 @@ import (
 // rarely whether that job's nonce has been used through another gateway.
 const firstLook, rarestLook = 250 * time.Millisecond, 8 * time.Second
 
-// A parking is a job's wait outside the log: for a group, in a lobby or at the gate. That may be long, so the
+// A parking is a job's wait outside the log: for a group or a core, in a lobby or at the gate. That may be long, so the
 // job must hold up none of its sender's that could go: an earlier nonce, a rival, or those after a nonce that it has lost.
 //
 // The sender's lock guards it.

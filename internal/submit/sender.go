@@ -36,12 +36,13 @@ type sender struct {
 	*Pipeline
 	address common.Address
 
-	mu     *sync.Mutex // its shard's
-	jobs   []*job      // by nonce
-	after  map[entry.Key]entry.Position
-	absent *entry.Group // the one that its jobs wait for, if any
-	letGo  bool         // they may no longer need it
-	active bool         // it has a turn, or has asked for one
+	mu        *sync.Mutex // its shard's
+	jobs      []*job      // by nonce
+	after     map[entry.Key]entry.Position
+	absent    *entry.Group // the one that its jobs wait for, if any
+	letGo     bool         // they may no longer need it
+	active    bool         // it has a turn, or has asked for one
+	interrupt func()       // wakes it while it waits for a core
 
 	// Only its turns use these, and whoever holds the lock while it is not active.
 	turn       *turn
@@ -84,6 +85,8 @@ func (s *sender) wake() {
 
 func (s *sender) wakeLocked() {
 	switch senders := s.shards[s.address[0]].senders; {
+	case s.interrupt != nil:
+		s.interrupt()
 	case s.active:
 	case s.inLine != nil:
 		if s.active = closed(s.inLine.admitted) || !s.inLine.parked.lasts(s.jobs[s.firstUnplaced()], false); s.active {
@@ -134,6 +137,8 @@ func (s *sender) takeTurn(t *turn) {
 		case run == nil || s.skips(run[0]):
 		case overtaken && s.turnsOutUsed(run[0]):
 		case s.divert(run[0]):
+		case s.heavy.include(&run[0].tx.Message):
+			s.attemptHeavy(run)
 		default:
 			if s.attempt(run); !s.late {
 				s.lobbies.noteTurn(time.Since(t.due))

@@ -52,6 +52,7 @@ type Pipeline struct {
 	gate     *gate
 	lane     *lane
 	turns    *turns
+	heavy    *heavyCalls
 	absences absences
 	lobbies  *lobbies
 	refusals refusals
@@ -77,7 +78,7 @@ type Pipeline struct {
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
-		turns: newTurns(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
+		turns: newTurns(), heavy: newHeavyCalls(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
 		maxWaiting: int64(env.Cluster.Limits.WithDefaults().Waiting), hiccup: hiccup,
 	}
 	p.freeNonce.put, p.logged.put = p.askFreeNonces, p.askLogged
