@@ -137,3 +137,13 @@ func TestAFullGateRefusesOnlyTheLongLine(t *testing.T) {
 	}
 	r.arrive("Q")
 }
+
+func TestTheGateIsFullPastTheBoundOnThoseWhoWait(t *testing.T) {
+	_, _, pipelines := withGroupDown(t, 1)
+	p := pipelines[0]
+	for _, want := range []bool{false, true} {
+		if p.jobs.Add(p.maxWaiting*2/3 + 1); p.gate.full() != want {
+			t.Errorf("with %d jobs and a bound of %d, it is full: %v", p.jobs.Load(), p.maxWaiting, !want)
+		}
+	}
+}
