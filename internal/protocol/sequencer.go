@@ -14,8 +14,6 @@ var (
 	// Submit answers once the request is saved and applied. After any error but
 	// NotLeader it may yet be applied. Sending it again is always safe.
 	Submit = wire.Define[SubmitRequest, SubmitReply](1, "Submit", gateway).Trunk()
-	// Detour is Submit for a request that would take a busy key's chain to another group. It may wait for others of its kind.
-	Detour = wire.Define[SubmitRequest, SubmitReply](5, "Detour", gateway)
 	// Latest returns a head that a quorum confirmed after the call arrived.
 	Latest = wire.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.

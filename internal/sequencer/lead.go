@@ -77,18 +77,6 @@ func (in *inbox) add(put func()) error {
 	return nil
 }
 
-// addSubmits keeps the calls side by side, or fails them all.
-func (in *inbox) addSubmits(calls []submit) {
-	err := in.add(func() {
-		for _, call := range calls {
-			in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes
-		}
-	})
-	for i := 0; err != nil && i < len(calls); i++ {
-		calls[i].reply(nil, err)
-	}
-}
-
 func (in *inbox) addRead(r read) {
 	if err := in.add(func() { in.reads = append(in.reads, r) }); err != nil {
 		r(nil, err)
@@ -148,11 +136,6 @@ func (s *sequencer) serveClients() {
 	protocol.Submit.HandleInline(s.env.Server, func(_ context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
 		s.submit(request, reply)
 	})
-	detours := &convoy{depart: s.inbox.addSubmits}
-	protocol.Detour.HandleInline(s.env.Server, func(_ context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
-		s.metrics.detours.Inc()
-		propose(request, reply, detours.join)
-	})
 	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
 	serveRead(s, protocol.Nonces, (*order.Machine).Nonces)
@@ -160,14 +143,11 @@ func (s *sequencer) serveClients() {
 
 // submit calls reply once the request is saved and applied.
 func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
-	propose(request, reply, func(call submit) { s.inbox.addSubmits([]submit{call}) })
-}
-
-func propose(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error), by func(submit)) {
-	if call := (submit{request, request.Msgsize(), reply}); call.bytes > requestBytes {
+	call, in := submit{request, request.Msgsize(), reply}, &s.inbox
+	if call.bytes > requestBytes {
 		reply(nil, wire.Errorf(wire.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
-	} else {
-		by(call)
+	} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
+		reply(nil, err)
 	}
 }
 

@@ -20,11 +20,11 @@ var statusNames = map[protocol.Status]string{
 
 // Every sequencer counts all the records that it applies, so take the largest, not the sum.
 type metrics struct {
-	leader, term, position, snapshotBytes                       prometheus.Gauge
-	leaderChanges, proposals, detours, leases, voids, snapshots prometheus.Counter
-	admissions                                                  map[protocol.Status]prometheus.Counter
-	sync, commit                                                prometheus.Histogram
-	ledTerm                                                     uint64 // the last in which a leader was seen
+	leader, term, position, snapshotBytes              prometheus.Gauge
+	leaderChanges, proposals, leases, voids, snapshots prometheus.Counter
+	admissions                                         map[protocol.Status]prometheus.Counter
+	sync, commit                                       prometheus.Histogram
+	ledTerm                                            uint64 // the last in which a leader was seen
 }
 
 func newMetrics(env *node.Env) *metrics {
@@ -45,7 +45,6 @@ func newMetrics(env *node.Env) *metrics {
 		snapshotBytes: gauge("snapshot_bytes", "The size of the latest snapshot."),
 		leaderChanges: counter("leader_changes_total", "Leaders seen after the first."),
 		proposals:     counter("proposals_total", "Records proposed as leader."),
-		detours:       counter("detours_total", "Requests that came to wait for a convoy."),
 		leases:        counter("leases_granted_total", "Leases granted or renewed."),
 		voids:         counter("voids_total", "Attempts settled as void."),
 		snapshots:     counter("snapshots_total", "Snapshots taken."),

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -252,7 +251,6 @@ func (s *sender) throughGate(first *ticket, run []*job, predictions []*dryrun.Pr
 		tickets = append(tickets, t)
 	}
 	request := &part{submissions: make([]protocol.Submission, len(tickets))}
-	request.detour = len(tickets) == 1 && s.isDetour(first, predictions[0].Claims)
 	for i, j := range run[:len(tickets)] {
 		p := predictions[i]
 		j.expected = expectation{p.Envs[len(p.Envs)-1].Time, p.Result.Err != nil, placed+i > 0}
@@ -264,20 +262,6 @@ func (s *sender) throughGate(first *ticket, run []*job, predictions []*dryrun.Pr
 		s.admitted(run, placings, tickets, request.doubt)
 	}
 }
-
-// isDetour reports whether an attempt writes a busy key, but nothing of the group that runs that key's chain.
-func (p *Pipeline) isDetour(t *ticket, claims entry.Claims) bool {
-	lead, busy := p.gate.chainLead(t)
-	if !busy || noConvoy {
-		return false
-	}
-	placement := p.env.Network.Placement()
-	return !slices.ContainsFunc(claims, func(c entry.Claim) bool {
-		return (c.Write || c.Kind == entry.Logs) && placement.GroupOf(c.Address) == lead
-	})
-}
-
-var noConvoy = os.Getenv("WEFT_CONVOY") == "off"
 
 // submit sends submissions, and again at once those that came too soon or whose
 // code the log lacked, with all that followed them.

@@ -54,8 +54,6 @@ type load struct {
 	work    time.Duration
 	tickets int
 	since   []time.Time // when the latest of them were admitted; a quiet key keeps none
-	lead    entry.Group // of the latest that was placed
-	led     bool
 }
 
 const quietTickets = 8
@@ -199,31 +197,6 @@ func (g *gate) stalls(t, previous *ticket, own int) bool {
 		}
 	}
 	return busiest != 0 && (previous == nil || !slices.Contains(previous.writes, busiest))
-}
-
-// notePlaced records which group leads a ticket's entry.
-func (g *gate) notePlaced(t *ticket, lead entry.Group) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, k := range t.writes {
-		if l := g.loads[k]; l.tickets > quietTickets {
-			l.lead, l.led = lead, true
-			g.loads[k] = l
-		}
-	}
-}
-
-// chainLead returns the group that runs the chain of the busiest key that a ticket writes, if one is busy.
-func (g *gate) chainLead(t *ticket) (lead entry.Group, busy bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	most := quietTickets
-	for _, k := range t.writes {
-		if l := g.loads[k]; l.led && l.tickets > most {
-			most, lead, busy = l.tickets, l.lead, true
-		}
-	}
-	return lead, busy
 }
 
 // follow admits the ticket if there is room now. A sender that has had its turn may bring a few more along.

@@ -30,7 +30,6 @@ type part struct {
 	code        [][]byte
 	leases      []protocol.LeaseRequest
 	submissions []protocol.Submission
-	detour      bool // see protocol.Detour; it has only submissions
 
 	done       chan struct{}
 	grants     []protocol.LeaseReply
@@ -89,10 +88,7 @@ func (c *logClient) nudge() {
 
 // send returns once the sequencer has answered the part, however long that takes.
 func (c *logClient) send(p *part) error {
-	if p.done = make(chan struct{}); p.detour {
-		c.deliver(protocol.Detour, &protocol.SubmitRequest{Gateway: c.env.Self.Name, Submissions: p.submissions}, []*part{p})
-		return c.ctx.Err()
-	}
+	p.done = make(chan struct{})
 	c.mu.Lock()
 	c.parts = append(c.parts, p)
 	c.mu.Unlock()
@@ -134,9 +130,7 @@ func (c *logClient) run() {
 		request, parts := c.take()
 		go func() {
 			defer func() { <-slots }()
-			sent := time.Now()
-			c.deliver(protocol.Submit, request, parts)
-			c.noteTrip(time.Since(sent))
+			c.deliver(request, parts)
 		}()
 	}
 }
@@ -164,15 +158,16 @@ func (c *logClient) take() (*protocol.SubmitRequest, []*part) {
 	return request, parts
 }
 
-func (c *logClient) deliver(by *wire.Method[protocol.SubmitRequest, protocol.SubmitReply], request *protocol.SubmitRequest, parts []*part) {
-	reply, doubt, err := network.AskLeader(c.ctx, c.env.Network, by, request)
+func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
+	sent := time.Now()
+	reply, doubt, err := network.AskLeader(c.ctx, c.env.Network, protocol.Submit, request)
 	for err != nil {
 		if c.ctx.Err() != nil {
 			return
 		}
 		c.env.Log.Warn("the sequencer rejects this gateway's requests", "code", wire.CodeOf(err), "err", err)
 		time.Sleep(time.Second)
-		reply, _, err = network.AskLeader(c.ctx, c.env.Network, by, request)
+		reply, _, err = network.AskLeader(c.ctx, c.env.Network, protocol.Submit, request)
 		doubt = true
 	}
 	c.mu.Lock() // news must never go back: a refusal may rest on it
@@ -181,6 +176,9 @@ func (c *logClient) deliver(by *wire.Method[protocol.SubmitRequest, protocol.Sub
 		c.env.Network.NoteHead(&reply.Head)
 	}
 	c.mu.Unlock()
+	// One stall must not pass for the usual.
+	usual := c.roundTrip()
+	c.usualTrip.Store(int64(usual + (min(time.Since(sent), 2*usual+time.Millisecond)-usual)/16))
 	c.firstTime.Do(func() { close(c.heard) })
 	for _, p := range parts {
 		p.grants, reply.Leases = reply.Leases[:len(p.leases)], reply.Leases[len(p.leases):]
@@ -188,12 +186,6 @@ func (c *logClient) deliver(by *wire.Method[protocol.SubmitRequest, protocol.Sub
 		p.doubt = doubt
 		close(p.done)
 	}
-}
-
-// noteTrip does not let one stall pass for the usual.
-func (c *logClient) noteTrip(took time.Duration) {
-	usual := c.roundTrip()
-	c.usualTrip.Store(int64(usual + (min(took, 2*usual+time.Millisecond)-usual)/16))
 }
 
 // roundTrip is how long the sequencer usually takes to answer.

@@ -283,9 +283,7 @@ func (s *sender) markPlaced(j *job) {
 func (s *sender) place(j *job, a protocol.Admission, claims entry.Claims, t *ticket) {
 	s.next, s.knowNext, s.gapSince = j.tx.Nonce+1, true, time.Time{}
 	s.probeAt = time.Now().Add(20 * time.Millisecond)
-	if s.lastTicket = t; t != nil && a.Status == protocol.Placed {
-		s.gate.notePlaced(t, a.Place.Groups[0])
-	}
+	s.lastTicket = t
 	j.saved.Store(true)
 	j.timeline.Placed = time.Since(j.timeline.Arrived)
 	j.timeline.Attempts++
