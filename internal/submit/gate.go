@@ -73,7 +73,10 @@ type line struct {
 	keys      []uint64
 	late      bool
 	tickets   []*ticket
+	work      time.Duration
 }
+
+func (l *line) long() bool { return len(l.tickets) >= longLine || l.work >= longLineWork }
 
 // A ticket is the right to put some work on some keys.
 type ticket struct {
@@ -165,11 +168,11 @@ func (g *gate) enter(t *ticket, late bool) entrance {
 		keys := slices.DeleteFunc(slices.Concat(t.writes, t.reads), func(k uint64) bool { return !g.loads[k].exceeds(busy, now) })
 		slices.Sort(keys)
 		i, g.lines = len(g.lines), append(g.lines, &line{congested: congested, keys: keys, late: late})
-	case len(g.lines[i].tickets) >= longLine && g.full():
+	case g.lines[i].long() && g.full():
 		return turnedAway
 	}
 	l := g.lines[i]
-	if t.admitted, l.tickets = make(chan struct{}), append(l.tickets, t); len(l.tickets) >= longLine {
+	if t.admitted, l.tickets, l.work = make(chan struct{}), append(l.tickets, t), l.work+t.cost; l.long() {
 		t.longLine = l.keys
 	}
 	g.waiting++
@@ -254,7 +257,7 @@ func (g *gate) leave(t *ticket) {
 		next.wake()
 		g.waiting--
 		g.lines = slices.Delete(g.lines, i, i+1)
-		if l.tickets = l.tickets[1:]; len(l.tickets) > 0 {
+		if l.tickets, l.work = l.tickets[1:], l.work-next.cost; len(l.tickets) > 0 {
 			g.lines = append(g.lines, l)
 		}
 	}
@@ -267,7 +270,9 @@ func (g *gate) withdraw(t *ticket) {
 	if !admitted {
 		g.waiting--
 		g.lines = slices.DeleteFunc(g.lines, func(l *line) bool {
-			l.tickets = slices.DeleteFunc(l.tickets, func(other *ticket) bool { return other == t })
+			if i := slices.Index(l.tickets, t); i >= 0 {
+				l.tickets, l.work = slices.Delete(l.tickets, i, i+1), l.work-t.cost
+			}
 			return len(l.tickets) == 0
 		})
 	}

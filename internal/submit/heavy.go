@@ -19,6 +19,7 @@ type heavyCalls struct {
 	known   [1 << 12]atomic.Uint64 // digests of functions; one may displace another
 	cores   chan struct{}
 	waiting atomic.Int64
+	cost    atomic.Int64 // of the latest
 }
 
 func newHeavyCalls() *heavyCalls {
@@ -38,6 +39,7 @@ func (h *heavyCalls) cell(call *evm.Message) (*atomic.Uint64, uint64) {
 func (h *heavyCalls) note(call *evm.Message, cost time.Duration) {
 	if cell, digest := h.cell(call); cost > heavyCall {
 		cell.Store(digest)
+		h.cost.Store(int64(cost))
 	} else if cell.Load() == digest {
 		cell.Store(0)
 	}
@@ -51,7 +53,7 @@ func (h *heavyCalls) include(call *evm.Message) bool {
 // attemptHeavy is attempt for a run that begins with a heavy call. It waits for a core, and without its turn.
 func (s *sender) attemptHeavy(run []*job) {
 	h := s.heavy
-	if h.waiting.Load() >= longLine && s.halfFull() && !run[0].saved.Load() {
+	if time.Duration(h.waiting.Load()*h.cost.Load()) >= longLineWork*time.Duration(cap(h.cores)) && s.halfFull() && !run[0].saved.Load() {
 		s.finish(run[0], Result{}, errOverloaded)
 		return
 	}

@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// longLine is when a line at the gate gets a lobby: its predictions are going stale as they wait.
-	longLine = 4096
+	// A line at the gate gets a lobby when it has this many, or this much work. A cold start makes shorter
+	// ones, which end sooner without: a lobby slows its contract for the others' sake.
+	longLine     = 4096
+	longLineWork = time.Second
+	// lobbyWork bounds the work that waits in one lobby, at all the gateways together.
+	lobbyWork = 20 * time.Second
 	// A window is how many transactions from one lobby may be in progress. It shrinks sooner than the backlog's
 	// turns do: a backlog ends, and is worth some delay to the others, but an overload need not.
 	leastWindow, mostWindow = 32, 512
@@ -34,7 +38,8 @@ const (
 type lobbies struct {
 	start     func(func())         // the go statement
 	roundTrip func() time.Duration // to the sequencer
-	most      int                  // who may wait in all of them
+	gateways  func() int
+	most      int // who may wait in all of them
 	any       atomic.Bool
 	opened    atomic.Int64
 
@@ -51,6 +56,7 @@ type lobbies struct {
 type lobby struct {
 	keys     []uint64 // the congested ones
 	likeness []*likeness
+	cost     time.Duration // of its usual call
 
 	waiting []visitor
 	inside  int
@@ -83,7 +89,8 @@ func (ls *lobbies) admit(l *lobby, v visitor) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	// One overload must not take the room that another's first few need.
-	if v.bytes > 0 && (ls.waiting >= ls.most || ls.bytes >= maxJobBytes/4) && len(l.waiting) >= min(ls.most, mostWindow) {
+	crammed := (ls.waiting >= ls.most || ls.bytes >= maxJobBytes/4) && len(l.waiting) >= min(ls.most, mostWindow)
+	if v.bytes > 0 && (crammed || time.Duration(len(l.waiting)*ls.gateways())*l.cost > lobbyWork) {
 		return false
 	}
 	ls.waiting, ls.bytes, l.waiting = ls.waiting+1, ls.bytes+v.bytes, append(l.waiting, v)
@@ -137,7 +144,17 @@ func (ls *lobbies) observe(call *evm.Message, t *ticket, reverts, behind bool) {
 			}
 		}
 	}
-	if l := closest; l != nil && call.To != nil && !slices.ContainsFunc(l.likeness, func(like *likeness) bool { return like.widen(call) }) && len(l.likeness) < maxLikeness {
+	if closest != nil && call.To != nil {
+		closest.learn(call, t.cost)
+	}
+}
+
+func (l *lobby) learn(call *evm.Message, cost time.Duration) {
+	if l.cost == 0 {
+		l.cost = cost
+	}
+	l.cost += (min(cost, 2*l.cost) - l.cost) / 16 // a run that lost its core says nothing
+	if !slices.ContainsFunc(l.likeness, func(like *likeness) bool { return like.widen(call) }) && len(l.likeness) < maxLikeness {
 		l.likeness = append(l.likeness, newLikeness(call))
 	}
 }

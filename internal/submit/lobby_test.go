@@ -23,7 +23,7 @@ func swapOf(amount byte, letters string) *evm.Message {
 var poolKeys = []uint64{1, 2}
 
 func newLobbies(most int) *lobbies {
-	return &lobbies{most: most, start: func(f func()) { go f() }, roundTrip: func() time.Duration { return time.Millisecond }}
+	return &lobbies{most: most, gateways: func() int { return 2 }, start: func(f func()) { go f() }, roundTrip: func() time.Duration { return time.Millisecond }}
 }
 
 // overloadedPool has seen swaps both ways between A and B, for several recipients.
@@ -98,6 +98,19 @@ func TestALobbyIsBoundedServesEveryoneAndCloses(t *testing.T) {
 		// The rest never leave.
 		if time.Sleep(time.Minute); len(entered) != admitted-1 || ls.any.Load() {
 			t.Errorf("%d of %d have entered; the lobby is open: %v", len(entered)+1, admitted, ls.any.Load())
+		}
+	})
+}
+
+func TestALobbyHoldsFewerCallsIfTheyAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ls := newLobbies(1 << 20)
+		ls.noteLongLine(poolKeys)
+		ls.observe(swapOf(1, "ABx"), &ticket{writes: poolKeys, cost: lobbyWork / 200}, false, false)
+		for l := ls.of(swapOf(1, "ABx")); ls.admit(l, visitor{1, func(func()) {}}); {
+		}
+		if n := ls.backlog(); n != 101 {
+			t.Errorf("%d wait at one gateway of two, want 101", n)
 		}
 	})
 }

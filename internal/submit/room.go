@@ -73,7 +73,7 @@ func (p *Pipeline) roomFor(j *job, s *sender, before *refusal) *noRoom {
 	case !p.halfFull():
 	case follows && s.absent != nil:
 		return &noRoom{why: tooManyWaitFor(*s.absent).why, behind: true}
-	case follows && time.Since(s.jobs[0].timeline.Arrived) > time.Second:
+	case follows && s.jobs[0].heldUp():
 		return &noRoom{why: fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", s.address), behind: true}
 	case !j.resent:
 	case before != nil && before.absent && p.hosts.Down(before.group) != nil:
@@ -86,6 +86,12 @@ func (p *Pipeline) roomFor(j *job, s *sender, before *refusal) *noRoom {
 		return &noRoom{why: "the gateway is working off a backlog", again: true}
 	}
 	return nil
+}
+
+// heldUp reports whether a job has waited for longer than one that merely stumbled would. Its sender's lock is held.
+func (j *job) heldUp() bool {
+	waited := time.Since(j.timeline.Arrived)
+	return waited > 10*time.Second || waited > time.Second && (j.resent || j.paced)
 }
 
 // refusals remembers what was turned away. Clients send it again and again, far more often than

@@ -87,8 +87,9 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
 	}
 	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	p.log = newLogClient(ctx, env)
-	p.lobbies = &lobbies{start: crew.Go, roundTrip: p.log.roundTrip, most: int(p.maxWaiting)}
-	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), len(p.log.gateways())) }, p.halfFull)
+	gateways := func() int { return max(len(p.log.gateways()), 1) }
+	p.lobbies = &lobbies{start: crew.Go, roundTrip: p.log.roundTrip, gateways: gateways, most: int(p.maxWaiting)}
+	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), gateways()) }, p.halfFull)
 	p.metrics = newMetrics(env.Metrics, p)
 	p.homes, p.lane = newHomes(p), newLane(p)
 	protocol.HandOver.HandleInline(env.Server, p.homes.takeOver)
