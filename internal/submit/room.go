@@ -117,20 +117,20 @@ func (r *refusals) noteNonce(tx *evm.Tx) {
 	if r.highest.Load() == nil {
 		r.highest.CompareAndSwap(nil, new([senderCells]atomic.Uint64))
 	}
-	if cell, tag := refusalCell(tx.From); !r.covers(tx) && tx.Nonce <= math.MaxUint32 {
+	if cell, tag := refusalCell(tx.From); !r.covers(tx.From, tx.Nonce) && tx.Nonce <= math.MaxUint32 {
 		r.highest.Load()[cell].Store(tag | tx.Nonce)
 	}
 }
 
-// covers reports whether the transaction's nonce, or a later one, has been turned away.
-func (r *refusals) covers(tx *evm.Tx) bool {
+// covers reports whether a sender's nonce, or a later one, has been turned away.
+func (r *refusals) covers(sender common.Address, nonce uint64) bool {
 	cells := r.highest.Load()
 	if cells == nil {
 		return false
 	}
-	cell, tag := refusalCell(tx.From)
-	nonce := cells[cell].Load() ^ tag
-	return nonce <= math.MaxUint32 && tx.Nonce <= nonce
+	cell, tag := refusalCell(sender)
+	highest := cells[cell].Load() ^ tag
+	return highest <= math.MaxUint32 && nonce <= highest
 }
 
 // A refusal has no pointers, which spares the collector.

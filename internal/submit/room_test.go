@@ -166,11 +166,24 @@ func TestNoncesUpToTheHighestThatWasTurnedAwayCountAsResent(t *testing.T) {
 	r.noteNonce(callInto(0, key, 5))
 	r.noteNonce(callInto(0, key, 2))
 	for nonce, want := range map[uint64]bool{0: true, 5: true, 6: false} {
-		if got := r.covers(callInto(0, key, nonce)); got != want {
+		if got := r.covers(callInto(0, key, 0).From, nonce); got != want {
 			t.Errorf("nonce %d counts as resent: %v", nonce, got)
 		}
 	}
-	if r.covers(callInto(0, keyIn(0), 0)) {
+	if r.covers(callInto(0, keyIn(0), 0).From, 0) {
 		t.Error("so does another sender's first")
+	}
+}
+
+// Resends of an outage's backlog pass the lobbies. Those of an overload must not, or each would be predicted.
+func TestWhatIsTurnedAwayForOverloadDoesNotCountAsAnOutagesBacklog(t *testing.T) {
+	ctx, _, pipelines := withGroupDown(t, 1)
+	p := pipelines[0]
+	for why, want := range map[*noRoom]bool{errOverloaded: false, tooManyWaitFor(1): true} {
+		tx, ended := callInto(0, keyIn(0), 0), make(chan error)
+		p.newSend(ctx, tx, func(_ *evm.Tx, _ Result, err error) { ended <- err }).turnAway(why)
+		if err := <-ended; !toldToTryAgain(err, why.why) || p.refusals.covers(tx.From, tx.Nonce) != want {
+			t.Errorf("%v: remembered is not %v", err, want)
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (s *send) route(homeward bool) {
 		case reply.Outcome != nil:
 			s.end(Result{reply.Place, reply.Outcome, true}, nil)
 		case reply.Refusal != nil:
-			if reply.Refusal.Retry {
+			if reply.Refusal.Retry && reply.Refusal.Message != errOverloaded.Error() {
 				s.refusals.note(s.tx, nil)
 			}
 			s.end(Result{}, verdictOn(reply.Refusal, s.doubt))
@@ -121,7 +121,9 @@ func (s *send) turnAway(why *noRoom) {
 			s.stayAs(&job{next: true})
 			return
 		}
-		s.refusals.note(s.tx, why)
+		if why != errOverloaded { // a lobby knows its own
+			s.refusals.note(s.tx, why)
+		}
 		s.end(Result{}, verdictOn(why.refusal(), s.doubt))
 	})
 }

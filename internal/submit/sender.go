@@ -355,7 +355,7 @@ func (s *sender) gap(j *job, next uint64) {
 	}
 	s.mu.Unlock()
 	for _, k := range stranded {
-		if short {
+		if short && s.refusals.covers(s.address, next) {
 			s.refusals.noteNonce(k.tx)
 		}
 		message := fmt.Sprintf("nonce too high: address %s, tx: %d state: %d", s.address, k.tx.Nonce, next)

@@ -128,7 +128,7 @@ func decode(hash common.Hash, sender common.Address, raw []byte) (*evm.Tx, error
 func (p *Pipeline) enqueue(j *job, follow func(*sender)) (*job, *noRoom) {
 	j.timeline.Arrived = time.Now()
 	before, shard := p.refusals.of(j.tx.Hash), &p.shards[j.tx.From[0]]
-	j.resent = before != nil || p.refusals.covers(j.tx)
+	j.resent = before != nil || p.refusals.covers(j.tx.From, j.tx.Nonce)
 	shard.Lock()
 	defer shard.Unlock()
 	if known, ok := p.byHash.Load(j.tx.Hash); ok {
