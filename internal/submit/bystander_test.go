@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -178,6 +179,23 @@ func TestWhatWaitsForASilentLogIsBounded(t *testing.T) {
 	if err := <-goAt(ctx, p, tx); !errors.Is(err, errLogSilent) {
 		t.Errorf("with as much waiting as the gateway holds in all: %v", err)
 	}
+}
+
+func TestResendsThatArePutOffAreBoundedInBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &Pipeline{}
+		p.jobs.Store(1)
+		left, leave := context.WithCancel(t.Context())
+		leave()
+		for held := 0; p.holdBack(left, evm.MaxTxBytes, func() {}); held += evm.MaxTxBytes {
+			if held > maxJobBytes {
+				t.Fatal("more is kept for clients that have left than the gateway holds in all")
+			}
+		}
+		if time.Sleep(resendPause); p.heldBack.Load() != 0 {
+			t.Errorf("%d are still counted", p.heldBack.Load())
+		}
+	})
 }
 
 // Whether it waits for a core, in a lobby or at the gate, a transaction for an overloaded contract holds up only later nonces, and those only while it may run.

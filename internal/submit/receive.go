@@ -17,7 +17,7 @@ const (
 	spotCheckEvery = 256
 
 	resendPause = 8 * time.Second
-	maxHeldBack = 200_000 // the limit on sends in flight leaves room for these
+	maxHeldBack = 200_000 // the limit on sends in flight leaves room for these; a large one counts once for each KiB
 )
 
 // An Invalid is the error for bytes that can never execute.
@@ -38,7 +38,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(*evm.Tx, R
 		return
 	}
 	s := p.newSend(ctx, tx, done)
-	if s.passed = spotCheck; !resent || !p.holdBack(ctx, s.start) {
+	if s.passed = spotCheck; !resent || !p.holdBack(ctx, len(raw), s.start) {
 		s.start()
 	}
 }
@@ -59,7 +59,7 @@ func (p *Pipeline) check(raw []byte) (tx *evm.Tx, resent bool, err error) {
 }
 
 // holdBack puts off a resend while there is still no room. The sooner that it was told so, the sooner it would be back.
-func (p *Pipeline) holdBack(ctx context.Context, start func()) bool {
+func (p *Pipeline) holdBack(ctx context.Context, size int, start func()) bool {
 	wait := resendPause/2 + rand.N(resendPause/2)
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, time.Until(deadline)*3/4)
@@ -67,12 +67,13 @@ func (p *Pipeline) holdBack(ctx context.Context, start func()) bool {
 	if !p.nearlyHalfFull() {
 		return false
 	}
-	if p.heldBack.Add(1) > maxHeldBack {
-		p.heldBack.Add(-1)
+	weight := int64(1 + size>>10) // its bytes are kept even once its client has left
+	if p.heldBack.Add(weight) > maxHeldBack {
+		p.heldBack.Add(-weight)
 		return false
 	}
 	time.AfterFunc(wait, func() {
-		p.heldBack.Add(-1)
+		p.heldBack.Add(-weight)
 		start()
 	})
 	return true

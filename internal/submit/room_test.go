@@ -134,14 +134,14 @@ func TestAResendIsPutOffOnlyWhileRoomIsShortAndNeverPastItsDeadline(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		p, started := &Pipeline{maxWaiting: 100}, make(chan time.Time, 1)
 		start := func() { started <- time.Now() }
-		if p.holdBack(t.Context(), start) {
+		if p.holdBack(t.Context(), 100, start) {
 			t.Fatal("it was put off with room to spare")
 		}
 		p.jobs.Store(101)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		sent := time.Now()
-		if !p.holdBack(ctx, start) {
+		if !p.holdBack(ctx, 100, start) {
 			t.Fatal("it was not put off")
 		}
 		if waited := (<-started).Sub(sent); waited == 0 || ctx.Err() != nil || p.heldBack.Load() != 0 {
