@@ -44,7 +44,7 @@ func (s *sender) attempt(run []*job) {
 		}
 	}
 	predictions := s.predict(run)
-	if len(predictions) == 0 {
+	if s.endTrial(); len(predictions) == 0 {
 		return
 	}
 	var cost time.Duration

@@ -20,6 +20,7 @@ type heavyCalls struct {
 	cores   chan struct{}
 	waiting atomic.Int64
 	cost    atomic.Int64 // of the latest
+	trials  trials
 }
 
 func newHeavyCalls() *heavyCalls {
@@ -37,11 +38,15 @@ func (h *heavyCalls) cell(call *evm.Message) (*atomic.Uint64, uint64) {
 }
 
 func (h *heavyCalls) note(call *evm.Message, cost time.Duration) {
-	if cell, digest := h.cell(call); cost > heavyCall {
+	cell, digest := h.cell(call)
+	if cost > heavyCall {
 		cell.Store(digest)
 		h.cost.Store(int64(cost))
 	} else if cell.Load() == digest {
 		cell.Store(0)
+	}
+	if call.Gas >= trialGas {
+		h.trials.note(digest)
 	}
 }
 

@@ -1,8 +1,15 @@
 package submit
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
 )
 
 func TestHeavyCallsWaitForACoreWithoutATurnAndWithinBounds(t *testing.T) {
@@ -32,5 +39,30 @@ func TestHeavyCallsWaitForACoreWithoutATurnAndWithinBounds(t *testing.T) {
 	}
 	if p.heavy.include(&firstCall(to, nil).Message) {
 		t.Error("the function turned out light, and is still taken for heavy")
+	}
+}
+
+// A gateway that has just started knows no function.
+func TestABurstOfUnknownCallsIsNotPredictedAllAtOnce(t *testing.T) {
+	ctx, _, pipelines := withGroupDown(t, 2)
+	p, other := pipelines[0], pipelines[1]
+	endless := program.New().Op(vm.JUMPDEST, vm.PUSH0, vm.JUMP).Bytes()
+	creation := firstCall(nil, program.New().ReturnViaCodeCopy(endless).Bytes())
+	runAt(ctx, t, other, creation)
+	to := crypto.CreateAddress(creation.From, 0)
+	for range cap(p.heavy.cores) {
+		p.heavy.cores <- struct{}{}
+	}
+	burst := make([]*evm.Tx, promptTurns/2)
+	for i := range burst {
+		burst[i] = firstCall(&to, nil)
+	}
+	var ran atomic.Int64
+	for _, tx := range burst {
+		p.newSend(ctx, tx, func(*evm.Tx, Result, error) { ran.Add(1) }).stay(false)
+	}
+	until(ctx, t, "each has run or waits for a core", func() bool { return ran.Load()+p.heavy.waiting.Load() == int64(len(burst)) })
+	if n := ran.Load(); n > mostTrials {
+		t.Errorf("%d of %d were predicted without a core", n, len(burst))
 	}
 }

@@ -34,6 +34,7 @@ type job struct {
 	funded   bool           // the sender was seen to have the value
 	replaces entry.Position // its last void attempt
 	voids    int            // mispredictions
+	trials   int            // that it has waited for
 	also     entry.Claims   // what earlier attempts needed
 	steering []entry.Key    // keys to lease before the next attempt
 	leased   []entry.Key    // keys that its attempts depend on, and that someone may have leased

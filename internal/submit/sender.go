@@ -53,6 +53,7 @@ type sender struct {
 	outage     bool    // it is late because it waited for a group, or was turned away
 	busy       bool    // it has had many jobs at once
 	lastTicket *ticket // of its latest attempt
+	trial      uint64  // the function whose first prediction it is making, or 0
 	gapSince   time.Time
 	probeAt    time.Time
 
@@ -137,6 +138,7 @@ func (s *sender) takeTurn(t *turn) {
 		case run == nil || s.skips(run[0]):
 		case overtaken && s.turnsOutUsed(run[0]):
 		case s.divert(run[0]):
+		case s.awaitsTrial(run[0]):
 		case s.heavy.include(&run[0].tx.Message):
 			s.attemptHeavy(run)
 		default:
@@ -144,6 +146,7 @@ func (s *sender) takeTurn(t *turn) {
 				s.lobbies.noteTurn(time.Since(t.due))
 			}
 		}
+		s.endTrial()
 	}
 	if p := s.inLine; p != nil && (p.parked.ended || closed(p.admitted)) {
 		s.inLine = nil
