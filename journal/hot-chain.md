@@ -46,4 +46,4 @@ These were not measured one by one, so we cannot say how much each gives.
 On those machines 25,000 tx/s fell behind in its first second. The offline replay blamed direct calls to the pool (`sync`), 1% of the traffic:
 each sends the chain from the fee contract's group to the pool's and back. We proposed to let the chain's lead run such entries, against the design's rule.
 
-Measured, they came second to senders' own chains, and 25,000 tx/s holds without bending the rule, though they now set the ceiling: see [call-results.md](call-results.md).
+Measured, they came second to senders' own chains, and 25,000 tx/s holds without bending the rule: see [call-results.md](call-results.md). Nor do they set the ceiling: see [ceiling.md](ceiling.md).

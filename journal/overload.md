@@ -36,8 +36,17 @@ is given up, which leaves the gate alone to cope. The worst that a wrong one doe
 ## When to open
 
 *Wrong guess: when a line at the gate is long.* In the first 400 ms no line formed, because prediction was the bottleneck. By then 7,000 transactions were
-late, the others among them, and the backlog's turns stayed at their floor for 12 s. Now a lobby also opens when turns are running out and two thirds of the last 64 predictions
-write the same keys. A pool with 40% of the traffic never has that. Whatever looks like excess and is already inside goes back to the lobby at its next turn.
+late, the others among them, and the backlog's turns stayed at their floor for 12 s. Now a lobby also opens when turns are running out and four fifths of the last 128 predictions
+write the same keys. Whatever looks like excess and is already inside goes back to the lobby at its next turn.
+
+**A lobby that opens without need does harm**, because it slows its contract for the others' sake, and with it every sender of that contract.
+
+- With two thirds of 64 predictions, a cold start at 18,000 tx/s had p99 380 to 1,700 ms, against mostly 180 to 480 without lobbies. We take it that a popular fee account passed that mark by chance. With the stricter
+  rule none opened in nine such runs, though on a quieter machine.
+- A line of 512 opened lobbies in every cold start at 400 groups, and 28,000 tx/s never caught up. With 4,096, or a second of work, it did in three seconds.
+
+**Bounds must count work.** An independent review flooded a contract whose call takes 25 ms. A few hundred of those are a minute's backlog, and their predictions alone took every core.
+Now a slow function's predictions get half the cores, and a lobby holds 20 s of work. *Wrong guess:* turning calls away at a slow line of the gate. By then they have been predicted.
 
 ## Saying no without being wrong
 
@@ -66,3 +75,17 @@ The fee contract's group down for 80 s at 5,000 tx/s, one gateway, a million sen
 | before (16 cores) | 49 s | 14 |
 | `08cfbd8` (16 cores) | 700 ms; 37 s | 0 |
 | now (20 cores), with 2.8 million resends | 25 ms; 122 ms | 0 |
+
+### Ten minutes
+
+A cold group, two gateways, one run each. The generator resends every refused transaction each second, and by the end 2 million are owed.
+
+| | Cores | The others' worst second while down; after | Others refused | Resends |
+|---|---|---|---|---|
+| as above | 12 | 6.6 s and more; 129 s | 625 | 29 million |
+| a resend is put off for up to 8 s while there is no room; who has only stumbled goes before the outage's backlog | 18 | 127 ms; 27 s | 34 | 8.7 million |
+| a refused sender's later nonces count as backlog too | 18 | 74 ms; 6.4 s | 27 | |
+| a sender that has stumbled is not turned away for 10 s (`7345462`) | 20 | 64 ms; 7.3 s, and 26 s in one second | 1 | 9.6 million |
+
+The drain still misses its target. The backlog is let in until a tenth of the prompt turns take 40 ms, which on a full machine leaves the others at 200 to 700 ms.
+That does not explain the 20 s that are ten times worse. They began about 20 s after the return in the last two runs, and we did not find their cause.

@@ -64,6 +64,6 @@ The swings come from bursts of garbage. A collection that falls within one takes
 |---|---|---|
 | as it was | 1,606 | 1,863 |
 | the archive's batches are sized ahead (they were 30% of all allocation); a large heap may grow by its role's bound or by half, not double | 1,540 | 1,578 |
-| and a snapshot's lists are sized ahead (a quarter of what remained): tried, not yet in | 1,473 | 1,414 |
+| and a snapshot's lists are sized ahead (a quarter of what remained) | 1,473 | 1,414 |
 
 It is still not flat. A snapshot that is written as it is encoded would be the next step.
