@@ -12,7 +12,7 @@ In another run only about 100 entries a second were marked, where we had expecte
 
 ## The gate
 
-At 28,000 tx/s the network carried 25,000, with every machine half idle. Asking each gateway where its time went showed four of eight holding swaps at the gate for 66 to 193 ms, while the hosts answered in 14.
+A cold start at 25,000 tx/s took 21 s to catch up (p99 4.5 s over 40 s). At 28,000 and 30,000 the network carried 25,000, with every machine half idle. Asking each gateway where its time went showed four of eight holding swaps at the gate for 66 to 193 ms, while the hosts answered in 14.
 
 The gate admits a key's work by the time that its dry runs took. From the gate's limit and the rate that it allowed, that was about 95 µs a swap. The host that runs nothing else needs 37. So the gate capped the pool at about 11,000 a second.
 Now a key may have three times the work, for as long as its oldest ticket is young. We should have looked at those counters before building anything.

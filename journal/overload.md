@@ -82,7 +82,7 @@ A cold group, two gateways, one run each. The generator resends every refused tr
 
 | | Cores | The others' worst second while down; after | Others refused | Resends |
 |---|---|---|---|---|
-| as above | 12 | 6.6 s and more; 129 s | 625 | 29 million |
+| as above | 12 | 120 s; about as long | 625 | 29 million |
 | a resend is put off for up to 8 s while there is no room; who has only stumbled goes before the outage's backlog | 18 | 127 ms; 27 s | 34 | 8.7 million |
 | a refused sender's later nonces count as backlog too | 18 | 74 ms; 6.4 s | 27 | |
 | a sender that has stumbled is not turned away for 10 s (`7345462`) | 20 | 64 ms; 7.3 s, and 26 s in one second | 1 | 9.6 million |
