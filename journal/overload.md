@@ -48,6 +48,15 @@ write the same keys. Whatever looks like excess and is already inside goes back 
 **Bounds must count work.** An independent review flooded a contract whose call takes 25 ms. A few hundred of those are a minute's backlog, and their predictions alone took every core.
 Now a slow function's predictions get half the cores, and a lobby holds 20 s of work. *Wrong guess:* turning calls away at a slow line of the gate. By then they have been predicted.
 
+A gateway that restarted in such a flood did not know yet which function was slow, and starved for 35 s. So one call of an unknown function is now predicted ahead of the rest (`cab7aac`). That costs a cold start a little.
+The p99 of three alternating runs, without it and with it, in ms:
+
+| | Without | With |
+|---|---|---|
+| `hot-pool`, 15,000 tx/s for 6 s | 101, 59, 66 | 72, 82, 49 |
+| `steady`, 10,000 contracts, 12,000 tx/s for 5 s | 37, 32, 28 | 39, 55, 33 |
+| `dynamic`, 4,000 tx/s for 4 s | 48, 57, 53 | 55, 54, 243 |
+
 ## Saying no without being wrong
 
 A duplicate must get the original's answer, so nothing is refused for want of room before the log has been asked. Questions go in batches.
