@@ -77,11 +77,11 @@ func (a *absences) counts() (counts []protocol.GroupCount) {
 func (s *sender) waitFor(j *job, g entry.Group, why reason) {
 	j.stepAside()
 	back := s.hosts.Down(g)
-	switch noRoom := s.halfFull() && !j.saved.Load(); {
+	switch crowded := s.halfFull() && !j.saved.Load(); {
 	case back == nil || s.goHome(j) || s.turnsOutUsed(j):
-	case noRoom && s.hosts.DownFor(g) < s.hiccup:
+	case crowded && s.hosts.DownFor(g) < s.hiccup:
 		s.rest(hiccup / 4)
-	case noRoom:
+	case crowded:
 		s.finish(j, Result{}, tooManyWaitFor(g))
 	default:
 		s.mu.Lock()

@@ -97,13 +97,11 @@ func (t *ticket) shares(keys []uint64) (n int) {
 	return n
 }
 
-// await reports whether a waiting ticket is admitted within some time.
-func (t *ticket) await(d time.Duration) bool {
+// await returns once a waiting ticket is admitted, or some time has passed.
+func (t *ticket) await(d time.Duration) {
 	select {
 	case <-t.admitted:
-		return true
 	case <-time.After(d):
-		return false
 	}
 }
 

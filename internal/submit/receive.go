@@ -25,7 +25,10 @@ type Invalid struct{ error }
 
 func (i Invalid) Unwrap() error { return i.error }
 
-// Receive is Go for bytes from a client. Unless the error is an Invalid, done is given at least the transaction's hash.
+// Receive takes a client's bytes to the transaction's final place and outcome; a duplicate gets the original's.
+// A *Refusal means that this submission never executes. After any other error but an Invalid, the transaction may yet run.
+//
+// done is called once, and must not block. Unless the error is an Invalid, it is given at least the transaction's hash.
 func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(*evm.Tx, Result, error)) {
 	overloaded := p.lobbies.any.Load()
 	spotCheck := overloaded && rand.N(spotCheckEvery) == 0
@@ -60,10 +63,6 @@ func (p *Pipeline) check(raw []byte) (tx *evm.Tx, resent bool, err error) {
 
 // holdBack puts off a resend while there is still no room. The sooner that it was told so, the sooner it would be back.
 func (p *Pipeline) holdBack(ctx context.Context, size int, start func()) bool {
-	wait := resendPause/2 + rand.N(resendPause/2)
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)*3/4)
-	}
 	if !p.nearlyHalfFull() {
 		return false
 	}
@@ -71,6 +70,10 @@ func (p *Pipeline) holdBack(ctx context.Context, size int, start func()) bool {
 	if p.heldBack.Add(weight) > maxHeldBack {
 		p.heldBack.Add(-weight)
 		return false
+	}
+	wait := resendPause/2 + rand.N(resendPause/2)
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)*3/4)
 	}
 	time.AfterFunc(wait, func() {
 		p.heldBack.Add(-weight)

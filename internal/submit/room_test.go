@@ -11,32 +11,6 @@ import (
 	"weft.dev/weft/internal/evm"
 )
 
-// sendAt has a gateway take a transaction as its sender's home would.
-func sendAt(ctx context.Context, p *Pipeline, tx *evm.Tx) (result Result, err error) {
-	done := make(chan struct{})
-	p.newSend(ctx, tx, func(_ *evm.Tx, r Result, e error) {
-		result, err = r, e
-		close(done)
-	}).stay(false)
-	if <-done; toldToTryAgain(err, "group 0") { // on a busy machine it may seem down for a moment
-		return sendAt(ctx, p, tx)
-	}
-	return result, err
-}
-
-func receive(ctx context.Context, p *Pipeline, raw []byte) (result Result, err error) {
-	done := make(chan struct{})
-	answer := func(_ *evm.Tx, r Result, e error) {
-		result, err = r, e
-		close(done)
-	}
-	if !p.keepInLobby(ctx, raw, answer) {
-		return Result{}, errors.New("it passed the lobbies")
-	}
-	<-done
-	return result, err
-}
-
 func toldToTryAgain(err error, why string) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.Retry && strings.Contains(refusal.Message, why)

@@ -9,22 +9,22 @@ import (
 	"weft.dev/weft/internal/protocol"
 )
 
-// Send returns a transaction's final place and outcome; a duplicate gets the
-// original's. A *Refusal means that this submission never executes. Any other
-// error means that the context ended first, and the transaction may yet run.
-func (p *Pipeline) Send(ctx context.Context, tx *evm.Tx) (result Result, err error) {
+// Send is Receive for a transaction that has been checked, and a caller that waits.
+func (p *Pipeline) Send(ctx context.Context, tx *evm.Tx) (Result, error) {
+	return answerTo(func(done answer) { p.newSend(ctx, tx, done).start() })
+}
+
+type answer = func(*evm.Tx, Result, error)
+
+// answerTo waits for the end of a send that begin starts.
+func answerTo(begin func(answer)) (result Result, err error) {
 	done := make(chan struct{})
-	p.Go(ctx, tx, func(r Result, e error) {
+	begin(func(_ *evm.Tx, r Result, e error) {
 		result, err = r, e
 		close(done)
 	})
 	<-done
 	return result, err
-}
-
-// Go is Send with a callback, which is called once and must not block.
-func (p *Pipeline) Go(ctx context.Context, tx *evm.Tx, done func(Result, error)) {
-	p.newSend(ctx, tx, func(_ *evm.Tx, result Result, err error) { done(result, err) }).start()
 }
 
 // A send is one caller's wait for a transaction. It takes no goroutine, since a pause leaves many waiting.
