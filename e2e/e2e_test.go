@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"testing"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/devnet"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
 )
 
 // groups is more than a scenario has accounts, so that one is always unrelated to it.

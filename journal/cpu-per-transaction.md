@@ -5,7 +5,7 @@
 The first two are in [straight-line programs](straight-line-programs.md#immutables) and [the store](store.md#a-buffer-before-pebble).
 This file has the rest. All numbers are from a shared machine that lost up to half its CPU to neighbours, so only pairs can be compared.
 
-**Around a run.** `go test ./internal/execute -bench HotPool` runs whole entries, with Uniswap. The variants ran side by side;
+**Around a run.** `go test ./internal/evm/execute -bench HotPool` runs whole entries, with Uniswap. The variants ran side by side;
 these are the ranges over three rounds of the best of four.
 
 | | µs | Bytes allocated | Allocations |

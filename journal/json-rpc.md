@@ -8,8 +8,8 @@ wait for itself, and it has no place to bound calls in flight.
 
 | | go-ethereum's | Ours | Command |
 |---|---|---|---|
-| A call on a WebSocket, 256 in flight, the client included (median of 3) | 47.6 µs, 61 allocations | 26.9 µs, 10 | `go test ./internal/jsonrpc -bench Send -cpu 1` |
-| A receipt with five logs, bloom included (one run; our caches warm) | 120 µs, 104 | 4.5 µs, 6 | `go test ./internal/ethapi -bench Receipt -cpu 1` |
+| A call on a WebSocket, 256 in flight, the client included (median of 3) | 47.6 µs, 61 allocations | 26.9 µs, 10 | `go test ./internal/gateway/jsonrpc -bench Send -cpu 1` |
+| A receipt with five logs, bloom included (one run; our caches warm) | 120 µs, 104 | 4.5 µs, 6 | `go test ./internal/gateway/ethapi -bench Receipt -cpu 1` |
 
 **Chosen.** A front that splits requests into calls and applies the limits. It runs the two sends itself and hands every other
 call to the `rpc` package, which parses arguments and words errors as clients expect. Receipts are written by hand, and a test

@@ -34,5 +34,5 @@ The last is mostly code, which goes 32 contracts to a page, a page at a time.
 **What failed.** The first move to a new group never began, because the group could not start: relays called the genesis
 pruned, though the group had no entry to miss. They now remember each group's last pruned entry.
 
-`go test ./internal/mover` kills the leader, the old group, the new group and everything, while copying and while dropping.
+`go test ./internal/sequencer/mover` kills the leader, the old group, the new group and everything, while copying and while dropping.
 `weft chaos --faults move` does the like at random.

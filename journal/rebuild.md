@@ -5,7 +5,7 @@ a wrong guess between log, results and snapshot costs only time.
 
 **Files, not keys.** A snapshot is a Pebble checkpoint, so the source reads no keys and the receiver compacts nothing. Over
 loopback it moves 375 MB/s for 5 s of CPU a gigabyte, both ends together; TLS and its writes are the largest part
-(`go test ./internal/snapshot -bench Fetch`). At most 2.3 MB are under way, on connections of their own.
+(`go test ./internal/platform/snapshot -bench Fetch`). At most 2.3 MB are under way, on connections of their own.
 
 **1 GB on loopback**, from the host's start until it is ready, with the commands of `docs/recovery.md`. The 32 cores were shared
 with other work, at a load average of 60 to 180, so these are rough.

@@ -3,11 +3,11 @@
 **Problem.** A hot group stores 15,000 results a second and serves tens of thousands of witnesses, while 1,200 idle hosts
 share one machine. Reads of the past must work for ten minutes, and then the disk must be freed.
 
-**Layout** (`internal/store/layout.go`). One record for each version would make every witness a seek, and pruning a scan. So
+**Layout** (`internal/host/store/layout.go`). One record for each version would make every witness a seek, and pruning a scan. So
 the newest value has a record of its own, with its writer's position, and history holds the values *before* each change, one
 record for a key in each 50 ms. Results are packed. History and packs leave by range deletion.
 
-**CPU.** `go test ./internal/store -bench Swaps -benchtime 2000x`: 1.5 million results of five changes and four events, over a
+**CPU.** `go test ./internal/host/store -bench Swaps -benchtime 2000x`: 1.5 million results of five changes and four events, over a
 million slots. One run each, on a shared machine.
 
 | | Apply, µs a result | with flushes and compactions | Get of a random key, µs |
@@ -29,7 +29,7 @@ had been busy kept 93 MB, and used 0.44% of a core, about half a minute later. T
 
 **What failed.**
 - The bit-flip test passed at first, and a later run hit a blob file's footer, on which Pebble 2.1.7 panics. Half of the flips now
-  aim at footers, and `internal/database` checks them first. Pebble's rewriting of blob files seems, from its source, to have the
+  aim at footers, and `internal/platform/database` checks them first. Pebble's rewriting of blob files seems, from its source, to have the
   same fault, so the store keeps code apart from what expires and never rewrites.
 - A result whose `Before` differed from the store first condemned the store. But one bad host's witness, once logged, would
   then make the two good replicas destroy their state, again at each replay. It is now an alarm, and votes decide.

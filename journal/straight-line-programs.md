@@ -18,7 +18,7 @@ Four decisions kept it small:
   recording can't touch a result.
 
 **Speed.** One core of a shared 32-core machine with a load average near 55, state in a Go map.
-`go test ./internal/workload -bench BareEVM -benchtime 200000x`, three runs: a Uniswap swap takes **14.9-15.4 µs**, and one on
+`go test ./lab/workload -bench BareEVM -benchtime 200000x`, three runs: a Uniswap swap takes **14.9-15.4 µs**, and one on
 the project's own pool 11.5-12.2. The aim was 15. That includes the checks (about 6%) and the map (about 9%).
 
 `go test ./internal/evm -run xxx -bench Programs -benchtime 100000x` starts with no programs, so recording is included. One run each, with

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/devnet/devtest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet/devtest"
 )
 
 func TestEveryMetricExists(t *testing.T) {

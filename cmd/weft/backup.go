@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/backup"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/node"
 )
 
 func openBackup(clusterFile, dir string) (*backup.Backup, error) {

@@ -13,13 +13,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/bench"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/placement"
-	"weft.dev/weft/internal/verify"
-	"weft.dev/weft/internal/workload"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/bench"
+	"weft.dev/weft/lab/workload"
 )
 
 // benchFlags is a bench.Config, and the flags that have to be turned into the rest of it.

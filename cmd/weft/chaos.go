@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/chaos"
-	"weft.dev/weft/internal/promise"
-	"weft.dev/weft/internal/record"
+	"weft.dev/weft/lab/chaos"
+	"weft.dev/weft/lab/checker"
+	"weft.dev/weft/lab/checker/record"
 )
 
 func loadFlags(cmd *cobra.Command, load *chaos.Load) {
@@ -64,7 +64,7 @@ type campaign struct {
 	alone, keep bool
 
 	mu     sync.Mutex
-	total  promise.Report
+	total  checker.Report
 	counts chaos.Counts
 	faults int
 	failed []uint64
@@ -134,8 +134,8 @@ func repeatCommand(c chaos.Config) string {
 	return command
 }
 
-func printReport(w io.Writer, r *promise.Report) {
-	for p := range promise.Count {
+func printReport(w io.Writer, r *checker.Report) {
+	for p := range checker.Count {
 		v, word := r.Verdicts[p], "kept"
 		if v.Broken.Count > 0 {
 			word = "BROKEN"
@@ -199,7 +199,7 @@ func checkCommand() *cobra.Command {
 				}
 				r.Faults = append(r.Faults, chaos.Outage(group, record.Time(from*1e6), record.Time(to*1e6)))
 			}
-			report, err := promise.Check(r)
+			report, err := checker.Check(r)
 			if err != nil {
 				return err
 			}

@@ -11,10 +11,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/demo"
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/placement"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/lab/demo"
 )
 
 const defaultDevDir = ".weft"

@@ -11,9 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/deploy"
-	"weft.dev/weft/internal/devnet"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/ops/devnet"
 )
 
 const initHelp = `Turn a list of machines into a cluster file, certificates and systemd units.

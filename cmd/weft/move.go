@@ -12,12 +12,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/mover"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/sequencer/mover"
 )
 
 const leaderTimeout = 30 * time.Second
@@ -76,7 +76,7 @@ func parseRange(text string) (entry.Range, error) {
 	return entry.Range{First: common.HexToAddress(first), Last: common.HexToAddress(last)}, nil
 }
 
-func listMoves(ctx context.Context, w io.Writer, n *network.Network) error {
+func listMoves(ctx context.Context, w io.Writer, n *peers.Network) error {
 	moves, err := n.Moves(ctx)
 	for _, p := range n.Placement().Placements() {
 		fmt.Fprintf(w, "%v went to group %d at position %d\n", p.Range, p.Group, p.Since)
@@ -88,7 +88,7 @@ func listMoves(ctx context.Context, w io.Writer, n *network.Network) error {
 }
 
 // watchMove prints the move's progress every second until it has ended.
-func watchMove(ctx context.Context, w io.Writer, n *network.Network, request *protocol.MoveRequest) error {
+func watchMove(ctx context.Context, w io.Writer, n *peers.Network, request *protocol.MoveRequest) error {
 	for printed, shown := (time.Time{}), ""; ; time.Sleep(50 * time.Millisecond) {
 		move, err := mover.Find(ctx, n, request.Range)
 		if err != nil {

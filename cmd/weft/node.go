@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/membership"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/membership"
 )
 
 func nodeCommand() *cobra.Command {

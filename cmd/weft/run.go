@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/deploy"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
-	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 )

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/sim"
+	"weft.dev/weft/lab/sim"
 )
 
 func simCommand() *cobra.Command {

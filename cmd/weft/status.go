@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/health"
-	"weft.dev/weft/internal/node"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/health"
+	"weft.dev/weft/internal/platform/node"
 )
 
 func statusCommand() *cobra.Command {

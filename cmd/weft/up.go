@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/launch"
+	"weft.dev/weft/internal/ops/launch"
 )
 
 func upCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/verify"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/node"
 )
 
 // checkedNetwork is the flags that name the network to load or check.

@@ -20,7 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
 
-	"weft.dev/weft/contracts"
+	"weft.dev/weft/lab/contracts"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
 )
 
 var contracts = []common.Address{{19: 0xa0}, {19: 0xa1}, {19: 0xa2}, {19: 0xa3}}
@@ -213,7 +213,7 @@ func (tw twins) shakeRandomContracts(seed uint64) {
 }
 
 func TestProgramsOnRandomContracts(t *testing.T) {
-	tw := newTwins(t, straight.NewCache(reckless))
+	tw := newTwins(t, compiled.NewCache(reckless))
 	for seed := range uint64(600) {
 		tw.shakeRandomContracts(seed)
 	}
@@ -222,5 +222,5 @@ func TestProgramsOnRandomContracts(t *testing.T) {
 
 func FuzzPrograms(f *testing.F) {
 	f.Add(uint64(0))
-	f.Fuzz(func(t *testing.T, seed uint64) { newTwins(t, straight.NewCache(reckless)).shakeRandomContracts(seed) })
+	f.Fuzz(func(t *testing.T, seed uint64) { newTwins(t, compiled.NewCache(reckless)).shakeRandomContracts(seed) })
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // Each case records a call to a, and then changes something that random contracts seldom depend on.
@@ -47,7 +47,7 @@ func TestProgramsNoticeRareChanges(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tw, state := newTwins(t, straight.NewCache(reckless)), newMemory(c.a, c.b)
+			tw, state := newTwins(t, compiled.NewCache(reckless)), newMemory(c.a, c.b)
 			if c.a.Size() == 0 {
 				state = newMemory()
 			}
@@ -64,7 +64,7 @@ func TestProgramsNoticeRareChanges(t *testing.T) {
 }
 
 func TestChainsShareNoProgram(t *testing.T) {
-	programs, state := straight.NewCache(reckless), newMemory(program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE))
+	programs, state := compiled.NewCache(reckless), newMemory(program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE))
 	for _, chainID := range []uint64{1, 2} {
 		tw := twins{t, NewMachine(chainID), NewMachine(chainID)}
 		tw.quick.use(programs)
@@ -76,7 +76,7 @@ func TestAStateWithTheWrongCodeSpoilsNoOtherRun(t *testing.T) {
 	right := program.New().Sstore(1, 7)
 	lying := newMemory(right)
 	lying.code[crypto.Keccak256Hash(right.Bytes())] = program.New().Sstore(1, 8).Bytes()
-	tw := newTwins(t, straight.NewCache(reckless))
+	tw := newTwins(t, compiled.NewCache(reckless))
 	for _, state := range []State{lying, newMemory(right)} {
 		tw.run(Env{}, &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}, state, 0)
 	}
@@ -92,10 +92,10 @@ func TestAWrongProgramIsCaught(t *testing.T) {
 		"question": program.New().Sstore(2, 7),
 	} {
 		t.Run(name, func(t *testing.T) {
-			programs := straight.NewCache(straight.Careful)
+			programs := compiled.NewCache(compiled.Careful)
 			tw, msg := newTwins(t, programs), &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}
-			key := straight.KeyOf(1, programs.Code(crypto.Keccak256Hash(right().Bytes()), right().Bytes()), nil)
-			programs.Record(key, &straight.Call{From: sender, To: a}, &tw.plain.world, func(hooks *tracing.Hooks) bool {
+			key := compiled.KeyOf(1, programs.Code(crypto.Keccak256Hash(right().Bytes()), right().Bytes()), nil)
+			programs.Record(key, &compiled.Call{From: sender, To: a}, &tw.plain.world, func(hooks *tracing.Hooks) bool {
 				return !tw.plain.Trace(Env{}, msg, newMemory(wrong), hooks).Aborted
 			})
 			got, want := tw.quick.Run(Env{}, msg, newMemory(right())), tw.plain.Trace(Env{}, msg, newMemory(right()), nil)
@@ -112,7 +112,7 @@ func TestASenderCannotMakeRecordingTheMainCost(t *testing.T) {
 	for range 5000 {
 		p.Op(vm.JUMPDEST)
 	}
-	programs := straight.NewCache(straight.Careful)
+	programs := compiled.NewCache(compiled.Careful)
 	tw, state := newTwins(t, programs), newMemory(p)
 	const calls = 10_000
 	for i := range uint64(calls) {
@@ -151,7 +151,7 @@ func TestContractsShareAProgramOnlyIfJustTheirImmutablesDiffer(t *testing.T) {
 	} {
 		for _, to := range []common.Address{a, b} { // through a caller, and directly
 			t.Run(name, func(t *testing.T) {
-				programs := straight.NewCache(reckless)
+				programs := compiled.NewCache(reckless)
 				tw := newTwins(t, programs)
 				for _, n := range []byte{1, 2} {
 					state := newMemory(program.New().Call(nil, b, 0, 0, 0, 0, 0), c.code(n))

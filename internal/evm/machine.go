@@ -28,8 +28,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // The values of Result.Err that callers tell apart, with errors.Is.
@@ -94,7 +94,7 @@ type Machine struct {
 	evm     *vm.EVM
 	world   world
 
-	programs *straight.Cache
+	programs *compiled.Cache
 	shortcut shortcut
 	answers  answers
 }
@@ -124,7 +124,7 @@ func NewMachine(chainID uint64) *Machine {
 // Recycle takes back a result's Accesses, its largest part, for a later run to use.
 func (m *Machine) Recycle(r *Result) { m.world.spare, r.Accesses = emptied(r.Accesses), nil }
 
-func (m *Machine) use(programs *straight.Cache) { m.programs, m.world.programs = programs, programs }
+func (m *Machine) use(programs *compiled.Cache) { m.programs, m.world.programs = programs, programs }
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)

@@ -16,7 +16,7 @@ import (
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/model/entry"
 )
 
 var sender, a, b, nobody = common.Address{'S'}, common.Address{'A'}, common.Address{'B'}, common.Address{'N'}

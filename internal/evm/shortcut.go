@@ -12,12 +12,12 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/params"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // Programs holds the straight-line programs of all the Machines in this process.
-var Programs = straight.NewCache(straight.Careful)
+var Programs = compiled.NewCache(compiled.Careful)
 
 // Run runs msg on state: by a straight-line program if there is one for the path that
 // it takes, and otherwise on the interpreter. Neither the Result nor the
@@ -120,9 +120,9 @@ func (r *Result) equal(other *Result) bool {
 
 // A shortcut is a Machine's means to run a message by a program.
 type shortcut struct {
-	runner   straight.Runner
-	call     straight.Call
-	key      straight.Key
+	runner   compiled.Runner
+	call     compiled.Call
+	key      compiled.Key
 	floorGas uint64
 }
 
@@ -135,7 +135,7 @@ func (s *shortcut) prepare(env Env, msg *Message) bool {
 	if err != nil {
 		return false
 	}
-	s.call = straight.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas - intrinsic, Block: env.Block, Time: env.Time}
+	s.call = compiled.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas - intrinsic, Block: env.Block, Time: env.Time}
 	s.floorGas, err = core.FloorDataGas(osaka, msg.From, msg.To, &msg.Value, msg.Data, msg.AccessList)
 	return err == nil && msg.Gas >= max(intrinsic, s.floorGas)
 }
@@ -152,7 +152,7 @@ func (m *Machine) runProgram(msg *Message) (result *Result, check bool) {
 			m.programs.Fault(s.key, fmt.Errorf("running a program: %v", r))
 		}
 	}()
-	s.key = straight.Key{}
+	s.key = compiled.Key{}
 	w.reset(msg, &m.answers, nil)
 	if !w.admit(msg) {
 		return nil, false
@@ -162,7 +162,7 @@ func (m *Machine) runProgram(msg *Message) (result *Result, check bool) {
 	if code == nil {
 		return nil, false
 	}
-	s.key = straight.KeyOf(m.chainID, code, msg.Data)
+	s.key = compiled.KeyOf(m.chainID, code, msg.Data)
 	program := m.programs.Find(s.key)
 	if program == nil || isPrecompile(*msg.To) {
 		return nil, false

@@ -21,13 +21,13 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
-	"weft.dev/weft/internal/workload"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/workload"
 )
 
 // reckless records at first sight and never checks, so that nothing hides a wrong program from the tests.
-var reckless = straight.Policy{RecordAfter: 1}
+var reckless = compiled.Policy{RecordAfter: 1}
 
 // twins run each message with programs and on the bare interpreter.
 type twins struct {
@@ -35,7 +35,7 @@ type twins struct {
 	quick, plain *Machine
 }
 
-func newTwins(t *testing.T, programs *straight.Cache) twins {
+func newTwins(t *testing.T, programs *compiled.Cache) twins {
 	tw := twins{t, NewMachine(1), NewMachine(1)}
 	tw.quick.use(programs)
 	return tw
@@ -228,7 +228,7 @@ func BenchmarkPrograms(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			config.Rate, config.Duration, config.Senders, config.Contracts = 10_000, time.Hour, 100_000, 1000
 			state, stream := setUp(b, config)
-			machine, programs := NewMachine(1), straight.NewCache(straight.Careful)
+			machine, programs := NewMachine(1), compiled.NewCache(compiled.Careful)
 			machine.use(programs)
 			var quick, plain time.Duration
 			for b.Loop() {
@@ -250,7 +250,7 @@ func BenchmarkPrograms(b *testing.B) {
 
 func TestProgramsOnWorkloads(t *testing.T) {
 	forEachWorkload(t, 150, func(t *testing.T, state *memory, stream *workload.Stream) {
-		tw, r := newTwins(t, straight.NewCache(reckless)), rand.New(rand.NewPCG(1, 1))
+		tw, r := newTwins(t, compiled.NewCache(reckless)), rand.New(rand.NewPCG(1, 1))
 		for d := stream.Next(); d != nil; d = stream.Next() {
 			env, msg := Env{1, uint64(d.Index / 4)}, messageOf(&d.Tx)
 			if d.Index%25 == 0 {
@@ -266,7 +266,7 @@ func TestProgramsOnWorkloads(t *testing.T) {
 
 func TestMachinesShareProgramsUnderANodesPolicy(t *testing.T) {
 	forEachWorkload(t, 2000, func(t *testing.T, state *memory, stream *workload.Stream) {
-		programs := straight.NewCache(straight.Careful)
+		programs := compiled.NewCache(compiled.Careful)
 		machines := []twins{newTwins(t, programs), newTwins(t, programs)}
 		for d := stream.Next(); d != nil; d = stream.Next() {
 			var results [2]*Result
@@ -300,7 +300,7 @@ func TestProgramsOnStateTests(t *testing.T) {
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)
 	must(err)
-	tw, r, cases := newTwins(t, straight.NewCache(reckless)), rand.New(rand.NewPCG(1, 1)), 0
+	tw, r, cases := newTwins(t, compiled.NewCache(reckless)), rand.New(rand.NewPCG(1, 1)), 0
 	for archive := tar.NewReader(unzipped); ; {
 		header, err := archive.Next()
 		if err == io.EOF {

@@ -14,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
 )
 
 var _ vm.StateDB = (*world)(nil)
@@ -192,7 +192,7 @@ func (w *world) Log(from common.Address, topics []common.Hash, data []byte) {
 }
 
 // CodeAt is never asked in a run that creates, so its answer can't go stale.
-func (w *world) CodeAt(a common.Address) *straight.Code {
+func (w *world) CodeAt(a common.Address) *compiled.Code {
 	row := w.accounts.row(a)
 	if row.parts == nil {
 		bytecode := w.GetCode(a)

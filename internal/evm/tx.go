@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // The limits of one transaction.

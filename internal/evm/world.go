@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/evm/straight"
+	"weft.dev/weft/internal/evm/compiled"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // A world is the state of one run, as the EVM sees it (statedb.go). Each key is
@@ -17,7 +17,7 @@ import (
 // journal undoes the changes of reverted frames; the accesses themselves stay.
 type world struct {
 	state    State
-	programs *straight.Cache // for CodeAt
+	programs *compiled.Cache // for CodeAt
 	hooks    *tracing.Hooks
 
 	sender      common.Address
@@ -44,7 +44,7 @@ type account struct {
 	balance, nonce, code ref
 	flags                flags
 	bytecode             []byte         // behind the Code key, if that is not zero and has been asked for
-	parts                *straight.Code // of the bytecode, once a program has asked
+	parts                *compiled.Code // of the bytecode, once a program has asked
 }
 
 type flags uint8

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/internal/jsonrpc"
+	"weft.dev/weft/internal/gateway/jsonrpc"
 )
 
 // A sample is a well-formed call, whose parameters the tests then spoil.

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"time"
 
-	"weft.dev/weft/internal/console"
-	"weft.dev/weft/internal/dryrun"
-	"weft.dev/weft/internal/ethapi"
-	"weft.dev/weft/internal/jsonrpc"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/submit"
+	"weft.dev/weft/internal/gateway/console"
+	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/ethapi"
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/platform/node"
 )
 
 // Run serves clients until the context ends.

@@ -16,8 +16,8 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/contracts"
-	"weft.dev/weft/internal/launch"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/contracts"
 )
 
 func TestBlocksReceiptsAndLogsAgree(t *testing.T) {

@@ -20,10 +20,10 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/contracts"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/devnet"
-	"weft.dev/weft/internal/launch"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/contracts"
 )
 
 // The tests share one network of real processes, and leave it healthy.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/schedule"
-	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 const (
@@ -112,9 +112,9 @@ func (e *engine) sample(tasks []*schedule.Task) {
 
 // compareOutcome asks one host of another participant and, if it differs, all participants.
 func (r *replica) compareOutcome(ctx context.Context, shared *sharedOutcome) {
-	poll := func(hosts ...*network.Member) (with, against int) {
+	poll := func(hosts ...*peers.Member) (with, against int) {
 		var votes []uint64
-		for _, outcome := range askAll(ctx, hosts, func(ctx context.Context, m *network.Member) (*entry.Outcome, error) {
+		for _, outcome := range askAll(ctx, hosts, func(ctx context.Context, m *peers.Member) (*entry.Outcome, error) {
 			return protocol.Await.Call(ctx, m.Peer, &protocol.AwaitRequest{Position: shared.position})
 		}) {
 			votes = append(votes, outcome.Digest)
@@ -123,7 +123,7 @@ func (r *replica) compareOutcome(ctx context.Context, shared *sharedOutcome) {
 		return countVotes(shared.digest, votes)
 	}
 	all := r.env.Network.Others(r.env.Network.Participants(shared.groups))
-	foreign := slices.DeleteFunc(slices.Clone(all), func(m *network.Member) bool { return m.Group == r.env.Self.Group })
+	foreign := slices.DeleteFunc(slices.Clone(all), func(m *peers.Member) bool { return m.Group == r.env.Self.Group })
 	if len(foreign) == 0 {
 		return
 	}

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/snapshot"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 const (
@@ -22,28 +22,28 @@ const (
 
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
 // If no peer is of use it does nothing, which leaves the log.
-func (r *replica) catchUp(ctx context.Context, peers []peer) error {
-	peers = slices.DeleteFunc(peers, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
+func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
+	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
 	if others := r.others(); !r.misled {
-		slices.SortFunc(peers, func(a, b peer) int { return slices.Index(others, a.Member) - slices.Index(others, b.Member) })
+		slices.SortFunc(replicas, func(a, b peer) int { return slices.Index(others, a.Member) - slices.Index(others, b.Member) })
 	}
 	// Peers that follow the log are equally good, and stay in that order.
-	slices.SortStableFunc(peers, func(a, b peer) int { return int(b.Results/fewResults) - int(a.Results/fewResults) })
-	if len(peers) == 0 {
+	slices.SortStableFunc(replicas, func(a, b peer) int { return int(b.Results/fewResults) - int(a.Results/fewResults) })
+	if len(replicas) == 0 {
 		return nil
 	}
 	// A quiet group's hosts may have pruned a stretch in which nothing happened.
-	if own, err := r.store.Tally(r.position()); err == nil && peers[0].At > r.position() && peers[0].Tally == own {
-		if err := r.store.Apply(nil, peers[0].At); err != nil {
+	if own, err := r.store.Tally(r.position()); err == nil && replicas[0].At > r.position() && replicas[0].Tally == own {
+		if err := r.store.Apply(nil, replicas[0].At); err != nil {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(peers, r.worthApplying) {
-		if err := r.copyFrom(ctx, peers); err != nil {
+	if !slices.ContainsFunc(replicas, r.worthApplying) {
+		if err := r.copyFrom(ctx, replicas); err != nil {
 			return err
 		}
 	}
-	for _, p := range peers {
+	for _, p := range replicas {
 		err := r.applyFrom(ctx, p)
 		if err == nil || r.store.Err() != nil || ctx.Err() != nil {
 			return err
@@ -64,9 +64,9 @@ func (r *replica) worthApplying(p peer) bool {
 
 // copyFrom returns errCopied, or nil if no peer gives a snapshot. The old store
 // stays until the new one is whole.
-func (r *replica) copyFrom(ctx context.Context, peers []peer) error {
-	var sources []*network.Member
-	for _, p := range peers {
+func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
+	var sources []*peers.Member
+	for _, p := range replicas {
 		sources = append(sources, p.Member)
 	}
 	r.env.SetNotReady("asking a replica for a snapshot")

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"io/fs"
 
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/snapshot"
-	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 // The folders in a host's own.

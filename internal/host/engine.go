@@ -13,16 +13,16 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/cores"
-	"weft.dev/weft/internal/crew"
-	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/execute"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/schedule"
-	"weft.dev/weft/internal/store"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/cores"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
@@ -126,7 +126,7 @@ func (e *engine) unlockAndStart() {
 		needs = needs[n:]
 	}
 	for _, t := range ready {
-		crew.Go(func() { e.execute(t) })
+		workers.Go(func() { e.execute(t) })
 	}
 }
 
@@ -203,7 +203,7 @@ type chore struct {
 func (e *engine) do(chores []chore) {
 	for _, c := range chores {
 		if c.task != nil {
-			crew.Go(func() { e.execute(c.task) })
+			workers.Go(func() { e.execute(c.task) })
 		} else {
 			c.tell(c.outcome)
 		}
@@ -246,7 +246,7 @@ func (e *engine) library(hash common.Hash) ([]byte, bool) {
 			return nil, false
 		}
 		var reply *protocol.CodeReply
-		if reply, err = network.Ask(e.ctx, e.env.Network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, network.Patience); err == nil {
+		if reply, err = peers.Ask(e.ctx, e.env.Network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, peers.Patience); err == nil {
 			code = reply.Code
 		}
 	}
@@ -394,5 +394,5 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 }
 
 func (e *engine) lacks(p entry.Position) error {
-	return wire.Errorf(wire.NotReady, "%s is not ready for position %d", e.env.Self.Name, p)
+	return rpc.Errorf(rpc.NotReady, "%s is not ready for position %d", e.env.Self.Name, p)
 }

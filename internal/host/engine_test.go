@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The engine neither follows a log nor ages what it holds, so only the wait itself can end the hold.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/schedule"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 const fetchAtOnce = 64
@@ -87,7 +87,7 @@ func (e *engine) fetchEntries() error {
 				if err := e.askRelays([]entry.Position{p}); err != nil && e.ctx.Err() == nil {
 					e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)
 					time.AfterFunc(maxWait, f.wake.raise)
-					pause(e.ctx, network.Patience)
+					pause(e.ctx, peers.Patience)
 				}
 			}
 		}
@@ -96,7 +96,7 @@ func (e *engine) fetchEntries() error {
 
 func (e *engine) askRelays(positions []entry.Position) error {
 	request := &protocol.EntriesRequest{Positions: positions, Sources: true}
-	reply, err := network.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, 4*network.Patience)
+	reply, err := peers.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, 4*peers.Patience)
 	if err != nil {
 		return err
 	}

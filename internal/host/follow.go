@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/cores"
-	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/cores"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -81,7 +81,7 @@ func (e *engine) followLog() error {
 		}
 		ctx, cancel := context.WithCancel(e.ctx)
 		sent, done := time.Now(), make(chan func() (int, error), 1)
-		network.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
+		peers.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
 			done <- func() (int, error) { return e.receive(sent, reply, err) }
 		})
 		var got int
@@ -233,7 +233,7 @@ func (e *engine) expect(p entry.Position) {
 		return
 	}
 	f.overdue = true
-	time.AfterFunc(network.Patience, func() {
+	time.AfterFunc(peers.Patience, func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.hurry(p)
@@ -261,14 +261,14 @@ func (e *engine) fetchMarks() error {
 		ctx, cancel := context.WithTimeout(e.ctx, maxWait)
 		sent := time.Now()
 		deafness := time.AfterFunc(deafAfter, func() { e.turnDeaf(request.Need) })
-		reply, err := network.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, network.Patience/2)
+		reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, peers.Patience/2)
 		deafness.Stop()
 		cancel()
 		got, err := e.receive(sent, reply, err)
-		if wire.CodeOf(err) == wire.Pruned {
+		if rpc.CodeOf(err) == rpc.Pruned {
 			return err
 		}
-		if got > 0 && time.Since(sent) > network.Patience/2 {
+		if got > 0 && time.Since(sent) > peers.Patience/2 {
 			e.follower.overtaken.raise()
 		}
 	}

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/snapshot"
-	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 // A host outlives its replicas, one for each store that it opens. A replica

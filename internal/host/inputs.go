@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/schedule"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // doubtAfter is how long an input may take before its group's health is checked.
@@ -82,7 +82,7 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 		}
 		end(nil)
 	})
-	network.Go(ctx, e.env.Network.Hosts(g), protocol.Await, request, network.Patience, func(outcome *entry.Outcome, _ error) {
+	peers.Go(ctx, e.env.Network.Hosts(g), protocol.Await, request, peers.Patience, func(outcome *entry.Outcome, _ error) {
 		doubt.Stop()
 		end(outcome)
 	})
@@ -104,7 +104,7 @@ func (e *engine) rescue(need schedule.Need, en *fetched) {
 		ctx, cancel := context.WithTimeout(e.ctx, 2*doubtAfter)
 		defer cancel()
 		request := &protocol.AwaitRequest{Position: need.Position, Part: protocol.StatePart}
-		if outcome, err := network.Ask(ctx, e.env.Network.Participants(others), protocol.Await, request, network.Patience); err == nil {
+		if outcome, err := peers.Ask(ctx, e.env.Network.Participants(others), protocol.Await, request, peers.Patience); err == nil {
 			e.change(func() { e.graph.Learn(outcome) })
 		}
 	}

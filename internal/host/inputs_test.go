@@ -3,8 +3,8 @@ package host_test
 import (
 	"testing"
 
-	"weft.dev/weft/internal/cluster"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
 )
 
 // expectMore waits until one of a host's counters has grown by n from now.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // lifeMetrics tell of a host's stores: how they are kept, checked and rebuilt.

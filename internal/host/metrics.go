@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/model/entry"
 )
 
 type metrics struct {

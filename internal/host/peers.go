@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 const (
@@ -67,36 +67,36 @@ func (h *host) checkpoint(dir string) error {
 
 // A peer is another replica of the group, as it has just described itself.
 type peer struct {
-	*network.Member
+	*peers.Member
 	*protocol.StockReply
 	differs bool // from this one, at At
 }
 
 func (p peer) usable() bool { return !p.Disputed && !p.differs }
 
-func (r *replica) others() []*network.Member {
+func (r *replica) others() []*peers.Member {
 	peers := r.env.Network.Others(r.env.Network.Hosts(r.env.Self.Group))
 	slices.Reverse(peers) // those that stand by have more to spare
 	return peers
 }
 
 // survey returns the peers that answer soon, in random order, so that a bad one is not tried first for ever.
-func (r *replica) survey(ctx context.Context, at entry.Position) (peers []peer) {
-	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *network.Member) (*protocol.StockReply, error) {
+func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []peer) {
+	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
 		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
 	}) {
 		own, err := r.store.Tally(stock.At)
-		peers = append(peers, peer{m, stock, err == nil && own != stock.Tally})
+		replicas = append(replicas, peer{m, stock, err == nil && own != stock.Tally})
 	}
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	return replicas
 }
 
 // askAll returns the answers of those members that give one soon.
-func askAll[Reply any](ctx context.Context, members []*network.Member, ask func(context.Context, *network.Member) (Reply, error)) map[*network.Member]Reply {
+func askAll[Reply any](ctx context.Context, members []*peers.Member, ask func(context.Context, *peers.Member) (Reply, error)) map[*peers.Member]Reply {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	replies := map[*network.Member]Reply{}
+	replies := map[*peers.Member]Reply{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, m := range members {

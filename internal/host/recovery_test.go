@@ -10,14 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/store"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -178,7 +178,7 @@ func TestAGroupWithNeitherDisksNorLogStaysDown(t *testing.T) {
 	for _, name := range replicas[:2] {
 		r.Until(name+" says that it is down", func() bool { return strings.HasPrefix(r.Env(name).NotReady(), "down") })
 		request := &protocol.WitnessRequest{Wants: []protocol.Want{{Key: r.Counters[0]}}}
-		if _, err := protocol.Witness.Call(t.Context(), r.Dial(certs.Operator).Member(name).Peer, request); wire.CodeOf(err) != wire.NotReady {
+		if _, err := protocol.Witness.Call(t.Context(), r.Dial(certs.Operator).Member(name).Peer, request); rpc.CodeOf(err) != rpc.NotReady {
 			t.Fatalf("%s, asked for a witness: %v", name, err)
 		}
 	}
@@ -272,7 +272,7 @@ func TestAHostOutvotedByOtherParticipantsRebuilds(t *testing.T) {
 			defer cancel()
 			outcome, err := protocol.Await.Call(ctx, honest, request)
 			if err != nil {
-				return nil, wire.Errorf(wire.NotReady, "%v", err)
+				return nil, rpc.Errorf(rpc.NotReady, "%v", err)
 			}
 			outcome.Digest++
 			return outcome, nil

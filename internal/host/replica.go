@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/snapshot"
-	"weft.dev/weft/internal/store"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
@@ -78,7 +78,7 @@ func (r *replica) advance(ctx context.Context) error {
 			continue
 		}
 		err := r.followUntilBehind(ctx)
-		stranded = wire.CodeOf(err) == wire.Pruned
+		stranded = rpc.CodeOf(err) == rpc.Pruned
 		if !stranded && !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
 			return err
 		}
@@ -94,8 +94,8 @@ func (r *replica) stranded(ctx context.Context) bool {
 	defer cancel()
 	p := r.position()
 	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
-	_, err := network.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
-	if wire.CodeOf(err) == wire.Pruned {
+	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
+	if rpc.CodeOf(err) == rpc.Pruned {
 		why := fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
 			"start one that has, or use weft restore", p)
 		if why != r.env.NotReady() {

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -79,7 +79,7 @@ func fetchResults(ctx context.Context, tasks *errgroup.Group, p peer, after entr
 	}
 }
 
-func fetchSpan(ctx context.Context, link *wire.Peer, request protocol.OutcomesRequest, pages chan<- *protocol.OutcomesReply) error {
+func fetchSpan(ctx context.Context, link *rpc.Peer, request protocol.OutcomesRequest, pages chan<- *protocol.OutcomesReply) error {
 	for {
 		call, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := protocol.Outcomes.Call(call, link, &request)
@@ -88,7 +88,7 @@ func fetchSpan(ctx context.Context, link *wire.Peer, request protocol.OutcomesRe
 			return err
 		}
 		if page.Stored < request.Limit {
-			return wire.Errorf(wire.NotReady, "%s has gone back to position %d", link.Name, page.Stored)
+			return rpc.Errorf(rpc.NotReady, "%s has gone back to position %d", link.Name, page.Stored)
 		}
 		if !send(ctx, pages, page) {
 			return ctx.Err()

@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
@@ -33,7 +33,7 @@ func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
 				}
 				for p := request.After + 1; p <= reply.Through; p++ {
 					if p == hole {
-						return nil, wire.Errorf(wire.Pruned, "gone")
+						return nil, rpc.Errorf(rpc.Pruned, "gone")
 					} else if p%every == 0 {
 						reply.Results = append(reply.Results, protocol.Result{Record: protocol.Record{Position: p}})
 					}

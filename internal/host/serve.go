@@ -5,12 +5,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/cores"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/placement"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/schedule"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/cores"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 func (h *host) serve() {
@@ -29,7 +29,7 @@ func (h *host) serve() {
 	})
 }
 
-func handle[Request, Reply any](h *host, method *wire.Method[Request, Reply], answer func(*engine, context.Context, *Request) (*Reply, error)) {
+func handle[Request, Reply any](h *host, method *rpc.Method[Request, Reply], answer func(*engine, context.Context, *Request) (*Reply, error)) {
 	method.Handle(h.env.Server, func(ctx context.Context, request *Request) (*Reply, error) {
 		e := h.engine.Load()
 		if e == nil {
@@ -40,7 +40,7 @@ func handle[Request, Reply any](h *host, method *wire.Method[Request, Reply], an
 }
 
 func (h *host) notReady() error {
-	return wire.Errorf(wire.NotReady, "%s is not ready: %s", h.env.Self.Name, h.env.NotReady())
+	return rpc.Errorf(rpc.NotReady, "%s is not ready: %s", h.env.Self.Name, h.env.NotReady())
 }
 
 func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessReply, error) {
@@ -160,7 +160,7 @@ func (e *engine) arriving(placed *placement.Map, address common.Address, p entry
 // valueOf answers only for a position at which the group hosted the key. So every witness is true, whoever was asked.
 func (e *engine) valueOf(placed *placement.Map, k entry.Key, v schedule.Version) (common.Hash, error) {
 	if g, _ := placed.At(k.Address, v.AsOf); g != e.env.Self.Group {
-		return common.Hash{}, wire.Errorf(wire.Moved, "group %d hosts %s at position %d, not group %d", g, k.Address, v.AsOf, e.env.Self.Group)
+		return common.Hash{}, rpc.Errorf(rpc.Moved, "group %d hosts %s at position %d, not group %d", g, k.Address, v.AsOf, e.env.Self.Group)
 	}
 	if v.Stored {
 		return e.store.Get(k, v.AsOf)
@@ -208,7 +208,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			case err != nil:
 				reply(nil, err)
 			case result == nil:
-				reply(nil, wire.Errorf(wire.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
+				reply(nil, rpc.Errorf(rpc.Invalid, "group %d has no entry at position %d", e.env.Self.Group, p))
 			default:
 				tell(result.Outcome)
 			}

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/snapshot"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/store"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestAJumpOfTheLogsTimeAgesNothingThatAHostStartsWith(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestActivityCoversTheLastTenSealedBlocks(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"weft.dev/weft/internal/archive"
-	"weft.dev/weft/internal/database"
-	"weft.dev/weft/internal/snapshot"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -48,9 +48,9 @@ func (r *Relay) open() (<-chan error, error) {
 	return damage, nil
 }
 
-func (r *Relay) openArchive() (*archive.Archive, <-chan error, error) {
+func (r *Relay) openArchive() (*logstore.Archive, <-chan error, error) {
 	damage := make(chan error, 1)
-	a, err := archive.Open(archive.Options{
+	a, err := logstore.Open(logstore.Options{
 		FS:        r.env.FS,
 		Dir:       r.path(""),
 		Retention: r.env.Cluster.Retention(),
@@ -145,23 +145,23 @@ func (r *Relay) prune(ctx context.Context) time.Duration {
 }
 
 // withArchive keeps the archive from being replaced while a caller from outside uses it.
-func (r *Relay) withArchive(use func(*archive.Archive) error) error {
+func (r *Relay) withArchive(use func(*logstore.Archive) error) error {
 	r.disk.RLock()
 	defer r.disk.RUnlock()
 	if r.archive == nil {
-		return wire.Errorf(wire.NotReady, "the relay has no archive now")
+		return rpc.Errorf(rpc.NotReady, "the relay has no archive now")
 	}
 	return use(r.archive)
 }
 
 func (r *Relay) checkpoint(dir string) error {
-	return r.withArchive(func(a *archive.Archive) error { return snapshot.Checkpoint(a.DB(), dir) })
+	return r.withArchive(func(a *logstore.Archive) error { return snapshot.Checkpoint(a.DB(), dir) })
 }
 
 // read answers from the archive as it is.
-func read[Reply any](r *Relay, answer func(*archive.View) (*Reply, error)) (reply *Reply, err error) {
-	err = r.withArchive(func(a *archive.Archive) error {
-		return a.Read(func(v *archive.View) (err error) {
+func read[Reply any](r *Relay, answer func(*logstore.View) (*Reply, error)) (reply *Reply, err error) {
+	err = r.withArchive(func(a *logstore.Archive) error {
+		return a.Read(func(v *logstore.View) (err error) {
 			reply, err = answer(v)
 			return err
 		})

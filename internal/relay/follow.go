@@ -6,10 +6,10 @@ import (
 	"sort"
 	"time"
 
-	"weft.dev/weft/internal/archive"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -74,10 +74,10 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].Position > p.After }):]
 	switch {
 	case m.closed:
-		p.failure = wire.Errorf(wire.NotReady, "the relay has stopped")
+		p.failure = rpc.Errorf(rpc.NotReady, "the relay has stopped")
 	case p.After < m.before:
 	case len(list) > 0:
-		p.answer = &protocol.FollowReply{Entries: firstPage(list, archive.EntrySize), Mark: last}
+		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Mark: last}
 		if n := len(p.answer.Entries); n < len(list) {
 			p.answer.Mark = list[n].Position - 1
 		}
@@ -86,7 +86,7 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
 	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
 		waited >= stallTime && p.After > last:
-		p.failure = wire.Errorf(wire.NotReady, "the relay is held up at position %d", last)
+		p.failure = rpc.Errorf(rpc.NotReady, "the relay is held up at position %d", last)
 	case waited >= longPoll || len(m.polls.idle[p.Group]) >= maxGroupPolls:
 		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
 	case p.Need != 0 || len(p.Unsettled) > 0:

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // BenchmarkDeliver times a batch of 25 entries, each for two of 25 busy groups, from Append

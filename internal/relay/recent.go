@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/archive"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -55,7 +55,7 @@ type queue struct {
 }
 
 func (q *queue) push(b *entry.Batch) int {
-	size := archive.BatchSize(b)
+	size := logstore.BatchSize(b)
 	q.list, q.bytes = append(q.list, b), q.bytes+size
 	return size
 }
@@ -63,7 +63,7 @@ func (q *queue) push(b *entry.Batch) int {
 func (q *queue) pop() *entry.Batch {
 	b := q.list[0]
 	q.list[0] = nil
-	q.list, q.bytes = q.list[1:], q.bytes-archive.BatchSize(b)
+	q.list, q.bytes = q.list[1:], q.bytes-logstore.BatchSize(b)
 	return b
 }
 
@@ -130,7 +130,7 @@ func (m *recent) add(b *entry.Batch) {
 }
 
 func (m *recent) grow(b *entry.Batch) {
-	m.head = archive.Advance(m.head, b)
+	m.head = logstore.Advance(m.head, b)
 	if m.backlog += m.batches.push(b); m.backlog > hurryBytes {
 		offer(m.hurry, struct{}{})
 	}
@@ -187,7 +187,7 @@ func (m *recent) unwritten() []*entry.Batch {
 func (m *recent) wrote(batches []*entry.Batch) {
 	size := 0
 	for _, b := range batches {
-		size += archive.BatchSize(b)
+		size += logstore.BatchSize(b)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -240,12 +240,12 @@ func (m *recent) reach(ctx context.Context, enough func(*protocol.Head) bool, on
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.await(ctx, func() bool { return enough(&m.head) }) {
-		return wire.Errorf(wire.NotReady, "the relay's log ends at batch %d, position %d, in block %d", m.head.Seq, m.head.Position, m.head.Block)
+		return rpc.Errorf(rpc.NotReady, "the relay's log ends at batch %d, position %d, in block %d", m.head.Seq, m.head.Position, m.head.Block)
 	}
 	if seq := m.head.Seq; onDisk && m.written < seq {
 		offer(m.hurry, struct{}{})
 		if !m.await(ctx, func() bool { return m.written >= seq }) {
-			return wire.Errorf(wire.NotReady, "the relay's disk is behind")
+			return rpc.Errorf(rpc.NotReady, "the relay's disk is behind")
 		}
 	}
 	return nil
@@ -261,7 +261,7 @@ func (m *recent) after(seq uint64) (page []*entry.Batch, ok bool) {
 	if m.head.Seq-seq > uint64(len(m.batches.list)) {
 		return nil, false
 	}
-	return firstPage(m.batches.list[len(m.batches.list)-int(m.head.Seq-seq):], archive.BatchSize), true
+	return firstPage(m.batches.list[len(m.batches.list)-int(m.head.Seq-seq):], logstore.BatchSize), true
 }
 
 // entry returns nil unless the position is in memory.
@@ -290,7 +290,7 @@ func (m *recent) settlement(p entry.Position) *entry.Settlement {
 // firstPage copies the start of a list.
 func firstPage[T any](list []T, sizeOf func(T) int) []T {
 	n := 0
-	for size := 0; n < len(list) && size < archive.PageBytes; n++ {
+	for size := 0; n < len(list) && size < logstore.PageBytes; n++ {
 		size += sizeOf(list[n])
 	}
 	return slices.Clone(list[:n])

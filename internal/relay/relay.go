@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"weft.dev/weft/internal/archive"
-	"weft.dev/weft/internal/database"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/snapshot"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 // A Relay is a running relay.
@@ -33,8 +33,8 @@ type Relay struct {
 	recent     *recent
 	durable    atomic.Uint64
 
-	disk    sync.RWMutex     // held for reading while the archive is in use
-	archive *archive.Archive // nil while it is being replaced
+	disk    sync.RWMutex      // held for reading while the archive is in use
+	archive *logstore.Archive // nil while it is being replaced
 
 	stopped chan struct{}
 	failure error
@@ -137,7 +137,7 @@ func (r *Relay) measure() {
 	gauge("seq", "The relay's newest batch.", func() uint64 { return r.recent.end().Seq })
 	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
 	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
-		_ = r.withArchive(func(a *archive.Archive) error { // none has no size
+		_ = r.withArchive(func(a *logstore.Archive) error { // none has no size
 			size = database.DiskBytes(a.DB())
 			return nil
 		})

@@ -11,16 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/order/logtest"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
 // A rig feeds a made-up log to the relays inside three sequencers. One more relay stands alone.
@@ -28,7 +28,7 @@ type rig struct {
 	*nodetest.Cluster
 	t          *testing.T
 	log        *logtest.Log
-	client     *network.Network
+	client     *peers.Network
 	sequencers []string
 	standalone string
 	fed        map[string]*relay.Relay
@@ -69,10 +69,10 @@ func (r *rig) grow(batches, entries int) {
 }
 
 // ask puts a question to one relay until it has an answer.
-func ask[Request, Reply any](r *rig, name string, method *wire.Method[Request, Reply], request *Request) (*Reply, error) {
+func ask[Request, Reply any](r *rig, name string, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 	defer cancel()
-	return network.Ask(ctx, []*network.Member{r.client.Member(name)}, method, request, time.Second)
+	return peers.Ask(ctx, []*peers.Member{r.client.Member(name)}, method, request, time.Second)
 }
 
 // follow returns the positions that a relay gives a group, up to last.
@@ -136,7 +136,7 @@ func TestFollowersGetEachEntryOnceWhileSourcesFail(t *testing.T) {
 	followers.Wait()
 
 	_, err := protocol.Follow.Call(t.Context(), r.client.Member(r.sequencers[2]).Peer, &protocol.FollowRequest{After: last})
-	if wire.CodeOf(err) != wire.NotReady {
+	if rpc.CodeOf(err) != rpc.NotReady {
 		t.Errorf("a relay that is cut off must send its hosts elsewhere, but said %v", err)
 	}
 }
@@ -161,10 +161,10 @@ func TestLookupsSeeTheNewestBatch(t *testing.T) {
 		}
 	}
 	head, peer := r.log.Head(), r.client.Member(name).Peer
-	if _, err := protocol.Block.Call(t.Context(), peer, &protocol.BlockRequest{Number: head.Block}); wire.CodeOf(err) != wire.NotReady {
+	if _, err := protocol.Block.Call(t.Context(), peer, &protocol.BlockRequest{Number: head.Block}); rpc.CodeOf(err) != rpc.NotReady {
 		t.Errorf("an open block was served as sealed: %v", err)
 	}
-	if _, err := protocol.Find.Call(t.Context(), peer, &protocol.FindRequest{Seq: head.Seq + 1}); wire.CodeOf(err) != wire.NotReady {
+	if _, err := protocol.Find.Call(t.Context(), peer, &protocol.FindRequest{Seq: head.Seq + 1}); rpc.CodeOf(err) != rpc.NotReady {
 		t.Errorf("Find was answered from too short a log: %v", err)
 	}
 }
@@ -283,7 +283,7 @@ func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
 	for _, name := range r.sequencers {
 		r.eventually("it has pruned", func() bool {
 			_, err := ask(r, name, protocol.Block, &protocol.BlockRequest{Number: 300})
-			return wire.CodeOf(err) == wire.Pruned
+			return rpc.CodeOf(err) == rpc.Pruned
 		})
 	}
 	for _, name := range r.sequencers { // or their memory would still have it all
@@ -295,7 +295,7 @@ func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
 	if got, want := r.follow(r.standalone, stopped, durable, last, last), positions(r.log.Of(stopped, durable)); !slices.Equal(got, want) {
 		t.Errorf("the stopped group got %d entries, want %d", len(got), len(want))
 	}
-	if _, err := ask(r, r.standalone, protocol.Follow, &protocol.FollowRequest{Group: 0, After: durable}); wire.CodeOf(err) != wire.Pruned {
+	if _, err := ask(r, r.standalone, protocol.Follow, &protocol.FollowRequest{Group: 0, After: durable}); rpc.CodeOf(err) != rpc.Pruned {
 		t.Errorf("a live group's old entries: %v", err)
 	}
 }

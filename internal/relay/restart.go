@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"weft.dev/weft/internal/entry"
+	"weft.dev/weft/internal/model/entry"
 )
 
 func TestAGroupRestartsWhereItsSlowestLiveHostWould(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"weft.dev/weft/internal/archive"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -45,7 +45,7 @@ func (r *Relay) serve() {
 }
 
 func (r *Relay) followOld(p *poll) {
-	p.reply(read(r, func(v *archive.View) (*protocol.FollowReply, error) {
+	p.reply(read(r, func(v *logstore.View) (*protocol.FollowReply, error) {
 		entries, mark, err := v.Follow(p.Group, p.After)
 		reply := &protocol.FollowReply{Entries: entries, Mark: mark}
 		for _, e := range entries {
@@ -67,7 +67,7 @@ func (r *Relay) batches(ctx context.Context, request *protocol.TailRequest) (*pr
 	if page, ok := r.recent.after(request.After); ok {
 		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, nil
 	}
-	return read(r, func(v *archive.View) (*protocol.TailReply, error) {
+	return read(r, func(v *logstore.View) (*protocol.TailReply, error) {
 		page, err := v.Batches(request.After)
 		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, err
 	})
@@ -85,28 +85,28 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 	}
 	// Many hosts may start to recompute at once. The log's followers come first.
 	if err := r.lookups.Acquire(ctx, 1); err != nil {
-		return nil, wire.Errorf(wire.NotReady, "the relay is busy")
+		return nil, rpc.Errorf(rpc.NotReady, "the relay is busy")
 	}
 	defer r.lookups.Release(1)
 	var spared entry.Position
-	_ = r.withArchive(func(a *archive.Archive) error { // memory serves without one
+	_ = r.withArchive(func(a *logstore.Archive) error { // memory serves without one
 		spared = a.Spared()
 		return nil
 	})
 	reply, size := &protocol.EntriesReply{}, 0
 	positions, listed := slices.Clone(request.Positions), map[entry.Position]bool{0: true}
 	list := func(p entry.Position) {
-		if !listed[p] && len(positions) < maxSources && size < archive.PageBytes && p > spared && r.recent.entry(p) != nil {
+		if !listed[p] && len(positions) < maxSources && size < logstore.PageBytes && p > spared && r.recent.entry(p) != nil {
 			positions, listed[p] = append(positions, p), true
 		}
 	}
-	for i := 0; i < len(positions) && (i < len(request.Positions) || size < archive.PageBytes); i++ {
+	for i := 0; i < len(positions) && (i < len(request.Positions) || size < logstore.PageBytes); i++ {
 		e, note, err := r.entry(positions[i], spared)
 		if err != nil {
 			return nil, err
 		}
-		if size += archive.EntrySize(e); size > maxEntriesBytes {
-			return nil, wire.Errorf(wire.Invalid, "%d entries are too many for one reply", len(request.Positions))
+		if size += logstore.EntrySize(e); size > maxEntriesBytes {
+			return nil, rpc.Errorf(rpc.Invalid, "%d entries are too many for one reply", len(request.Positions))
 		}
 		switch reply.Entries = append(reply.Entries, e); {
 		case !request.Sources:
@@ -127,7 +127,7 @@ func (r *Relay) entry(p, spared entry.Position) (e *entry.Entry, note *entry.Set
 	if e = r.recent.entry(p); e != nil && p > spared {
 		return e, r.recent.settlement(p), nil
 	}
-	e, err = read(r, func(v *archive.View) (*entry.Entry, error) {
+	e, err = read(r, func(v *logstore.View) (*entry.Entry, error) {
 		e, err := v.Entry(p)
 		if err == nil {
 			note = v.Settlement(e)
@@ -138,15 +138,15 @@ func (r *Relay) entry(p, spared entry.Position) (e *entry.Entry, note *entry.Set
 }
 
 // lookUp answers from an archive that is long enough, and has all that was in memory when the request came.
-func lookUp[Reply any](ctx context.Context, r *Relay, enough func(*protocol.Head) bool, answer func(*archive.View) (*Reply, error)) (*Reply, error) {
+func lookUp[Reply any](ctx context.Context, r *Relay, enough func(*protocol.Head) bool, answer func(*logstore.View) (*Reply, error)) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupWait)
 	defer cancel()
 	if err := r.recent.reach(ctx, enough, true); err != nil {
 		return nil, err
 	}
-	return read(r, func(v *archive.View) (*Reply, error) {
+	return read(r, func(v *logstore.View) (*Reply, error) {
 		if !enough(&v.Head) {
-			return nil, wire.Errorf(wire.NotReady, "the relay has just replaced its archive")
+			return nil, rpc.Errorf(rpc.NotReady, "the relay has just replaced its archive")
 		}
 		return answer(v)
 	})
@@ -154,14 +154,14 @@ func lookUp[Reply any](ctx context.Context, r *Relay, enough func(*protocol.Head
 
 func (r *Relay) find(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
 	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
-	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.EntriesReply, error) {
+	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.EntriesReply, error) {
 		return &protocol.EntriesReply{Entries: v.Find(request.Hash)}, nil
 	})
 }
 
 func (r *Relay) holds(ctx context.Context, request *protocol.HoldsRequest) (*protocol.HoldsReply, error) {
 	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
-	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.HoldsReply, error) {
+	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.HoldsReply, error) {
 		reply := &protocol.HoldsReply{Held: make([]bool, len(request.Hashes))}
 		for i, hash := range request.Hashes {
 			reply.Held[i] = len(v.Find(hash)) > 0
@@ -178,7 +178,7 @@ func (r *Relay) block(ctx context.Context, request *protocol.BlockRequest) (*pro
 		}
 		return h.Seq >= request.Seq && (sealed || begun && request.Open)
 	}
-	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.BlockReply, error) {
+	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.BlockReply, error) {
 		number := request.Number
 		if request.At != 0 {
 			e, err := v.Entry(request.At)
@@ -195,7 +195,7 @@ func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*p
 	enough := func(h *protocol.Head) bool {
 		return h.Seq >= request.Seq && (h.Position >= request.At || request.At == entry.Forever)
 	}
-	return lookUp(ctx, r, enough, func(v *archive.View) (*protocol.SenderReply, error) {
+	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.SenderReply, error) {
 		return v.Sender(request.Address, request.At)
 	})
 }
@@ -212,11 +212,11 @@ func (r *Relay) code() func(context.Context, *protocol.CodeRequest) (*protocol.C
 		if code, ok := genesis[request.Hash]; ok {
 			return &protocol.CodeReply{Code: code}, nil
 		}
-		return lookUp(ctx, r, func(*protocol.Head) bool { return true }, func(v *archive.View) (*protocol.CodeReply, error) {
+		return lookUp(ctx, r, func(*protocol.Head) bool { return true }, func(v *logstore.View) (*protocol.CodeReply, error) {
 			if code, ok := v.Code(request.Hash); ok {
 				return &protocol.CodeReply{Code: code}, nil
 			}
-			return nil, wire.Errorf(wire.NotReady, "the relay's log has no code with hash %s", request.Hash)
+			return nil, rpc.Errorf(rpc.NotReady, "the relay's log has no code with hash %s", request.Hash)
 		})
 	}
 }

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/snapshot"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 const (
@@ -30,15 +30,15 @@ var errCopied = errors.New("the others had pruned the batches that it lacked, so
 // A tailer fetches batches from whichever source has failed least lately.
 type tailer struct {
 	*Relay
-	failedAt map[*network.Member]time.Time
-	failures int               // in a row
-	ahead    []*network.Member // the sources that have said Pruned in that row
-	due      atomic.Uint64     // a Seq that was saved a while ago: any good source has it
+	failedAt map[*peers.Member]time.Time
+	failures int             // in a row
+	ahead    []*peers.Member // the sources that have said Pruned in that row
+	due      atomic.Uint64   // a Seq that was saved a while ago: any good source has it
 }
 
 // tail fetches batches: always if the relay stands alone, and otherwise to fill gaps.
 func (r *Relay) tail(ctx context.Context) error {
-	t := &tailer{Relay: r, failedAt: map[*network.Member]time.Time{}}
+	t := &tailer{Relay: r, failedAt: map[*peers.Member]time.Time{}}
 	if r.standalone {
 		ctx, cancel := context.WithCancel(ctx)
 		var watcher sync.WaitGroup
@@ -69,7 +69,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 		pause(ctx, shunTime)
 		return nil
 	}
-	source := slices.MinFunc(sources, func(a, b *network.Member) int { return t.shunned(a).Compare(t.shunned(b)) })
+	source := slices.MinFunc(sources, func(a, b *peers.Member) int { return t.shunned(a).Compare(t.shunned(b)) })
 	// If every source has failed, the fault may lie with a slow link.
 	rounds := min(t.failures/len(sources), 8)
 	call, cancel := context.WithTimeout(ctx, sourcePatience*time.Duration(1+rounds))
@@ -84,7 +84,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 		}
 		return nil
 	}
-	if t.failedAt[source] = time.Now(); wire.CodeOf(err) == wire.Pruned {
+	if t.failedAt[source] = time.Now(); rpc.CodeOf(err) == rpc.Pruned {
 		t.ahead = append(t.ahead, source)
 	}
 	if t.failures++; t.failures < len(sources) {
@@ -112,7 +112,7 @@ func (t *tailer) copyArchive(ctx context.Context) bool {
 }
 
 // shunned returns when the source failed, or zero if that was not lately.
-func (t *tailer) shunned(source *network.Member) time.Time {
+func (t *tailer) shunned(source *peers.Member) time.Time {
 	if at := t.failedAt[source]; time.Since(at) < shunTime {
 		return at
 	}
@@ -121,9 +121,9 @@ func (t *tailer) shunned(source *network.Member) time.Time {
 
 // sources returns the other relays, best first: following sequencers, so that
 // the leader's work does not grow with the network, then the leader, then the rest.
-func (t *tailer) sources() []*network.Member {
+func (t *tailer) sources() []*peers.Member {
 	leader := t.env.Network.Leader()
-	rank := func(m *network.Member) int {
+	rank := func(m *peers.Member) int {
 		switch {
 		case m.Role != cluster.Sequencer:
 			return 2
@@ -133,7 +133,7 @@ func (t *tailer) sources() []*network.Member {
 		return 0
 	}
 	sources := t.env.Network.Others(t.env.Network.Relays())
-	slices.SortStableFunc(sources, func(a, b *network.Member) int { return rank(a) - rank(b) })
+	slices.SortStableFunc(sources, func(a, b *peers.Member) int { return rank(a) - rank(b) })
 	return sources
 }
 

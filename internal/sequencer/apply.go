@@ -9,10 +9,10 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"weft.dev/weft/internal/consensus"
-	"weft.dev/weft/internal/order"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/relay"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/order"
 )
 
 const durablePause = 50 * time.Millisecond

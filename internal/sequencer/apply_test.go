@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestALogKeepsItsFirstName(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestASequencerEndsWhileItsDiskIsStillFull(t *testing.T) {

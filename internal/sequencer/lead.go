@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/consensus"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/order"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/order"
 )
 
 const (
@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	errNotLeader = wire.Errorf(wire.NotLeader, "this sequencer does not lead")
-	errDeposed   = wire.Errorf(wire.Failed, "the sequencer lost the lead; the request may yet be applied")
+	errNotLeader = rpc.Errorf(rpc.NotLeader, "this sequencer does not lead")
+	errDeposed   = rpc.Errorf(rpc.Failed, "the sequencer lost the lead; the request may yet be applied")
 )
 
 // A submit is an open Submit call.
@@ -67,7 +67,7 @@ func (in *inbox) add(put func()) error {
 	case !in.open:
 		return errNotLeader
 	case in.bytes > openBytes || len(in.reads) > maxReads:
-		return wire.Errorf(wire.NotReady, "%v", errBusy)
+		return rpc.Errorf(rpc.NotReady, "%v", errBusy)
 	}
 	put()
 	select {
@@ -145,14 +145,14 @@ func (s *sequencer) serveClients() {
 func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
 	call, in := submit{request, request.Msgsize(), reply}, &s.inbox
 	if call.bytes > requestBytes {
-		reply(nil, wire.Errorf(wire.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
+		reply(nil, rpc.Errorf(rpc.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
 	} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
 		reply(nil, err)
 	}
 }
 
 // serveRead answers a method from a state that holds all that was saved before the call.
-func serveRead[Request, Reply any](s *sequencer, method *wire.Method[Request, Reply], answer func(*order.Machine, *Request) *Reply) {
+func serveRead[Request, Reply any](s *sequencer, method *rpc.Method[Request, Reply], answer func(*order.Machine, *Request) *Reply) {
 	method.HandleInline(s.env.Server, func(_ context.Context, request *Request, reply func(*Reply, error)) {
 		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err != nil {
@@ -243,7 +243,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		r.proposal.WallMs, r.started = s.env.WallMs(now), now
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
-			s.inbox.fail(r, wire.Errorf(wire.Failed, "encode a proposal: %v", err))
+			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))
 		} else if r.end, err = s.raft.Propose(l.buffer); err != nil {
 			s.inbox.fail(r, errNotLeader)
 		} else {

@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // BenchmarkOpenLoad offers three sequencers, on the real disk, 25,000 submissions of about
@@ -28,7 +28,7 @@ func BenchmarkOpenLoad(b *testing.B) {
 		return Run(ctx, env)
 	})
 	gateway := c.Dial("gateway-0")
-	if _, _, err := network.AskLeader(b.Context(), gateway, protocol.Submit, &protocol.SubmitRequest{}); err != nil {
+	if _, _, err := peers.AskLeader(b.Context(), gateway, protocol.Submit, &protocol.SubmitRequest{}); err != nil {
 		b.Fatal(err)
 	}
 	var (

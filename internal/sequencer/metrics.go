@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"weft.dev/weft/internal/consensus"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer/consensus"
 )
 
 var statusNames = map[protocol.Status]string{

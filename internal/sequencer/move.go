@@ -3,17 +3,17 @@ package sequencer
 import (
 	"context"
 
-	"weft.dev/weft/internal/mover"
-	"weft.dev/weft/internal/order"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/internal/sequencer/order"
 )
 
 func (s *sequencer) serveMoves() {
 	serveRead(s, protocol.Moves, (*order.Machine).Moves)
 	protocol.Move.HandleInline(s.env.Server, func(_ context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
 		if !request.Cancel && len(s.env.Network.Hosts(request.To)) == 0 {
-			reply(nil, wire.Errorf(wire.Invalid, "there is no group %d", request.To))
+			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return
 		}
 		s.submit(&protocol.SubmitRequest{Move: request}, func(applied *protocol.SubmitReply, err error) {

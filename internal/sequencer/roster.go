@@ -10,13 +10,13 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/consensus"
-	"weft.dev/weft/internal/health"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/order"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/health"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/order"
 )
 
 const (
@@ -79,7 +79,7 @@ type view struct {
 }
 
 func (s *sequencer) look(ctx context.Context) (*view, error) {
-	return wire.Wait(ctx, func(done func(*view, error)) {
+	return rpc.Wait(ctx, func(done func(*view, error)) {
 		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err != nil {
 				done(nil, err)
@@ -94,7 +94,7 @@ func (s *sequencer) look(ctx context.Context) (*view, error) {
 
 // onLoop runs f on the loop and waits for it.
 func onLoop[T any](ctx context.Context, s *sequencer, f func() (*T, error)) (*T, error) {
-	return wire.Wait(ctx, func(done func(*T, error)) { s.post(func() { done(f()) }) })
+	return rpc.Wait(ctx, func(done func(*T, error)) { s.post(func() { done(f()) }) })
 }
 
 func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
@@ -114,7 +114,7 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		err = s.checkLeaving(*c.leaving, now.head, before.Members.Voters, request.Force)
 	}
 	if err != nil {
-		return nil, wire.Errorf(wire.Invalid, "%v", err)
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	_, changed := s.env.Roster()
 	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
@@ -190,8 +190,8 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 // checkLeaving makes sure that the others can do without a node.
 func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []uint64, force bool) error {
 	net := s.env.Network
-	others := func(members []*network.Member) []*network.Member {
-		return slices.DeleteFunc(slices.Clone(members), func(m *network.Member) bool { return m.Name == n.Name })
+	others := func(members []*peers.Member) []*peers.Member {
+		return slices.DeleteFunc(slices.Clone(members), func(m *peers.Member) bool { return m.Name == n.Name })
 	}
 	switch {
 	case n.Role == cluster.Host && !force:
@@ -203,7 +203,7 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 			return fmt.Errorf("%s may hold the last copy of the log, as no other relay is caught up %q", n.Name, lacking)
 		}
 	case n.Role == cluster.Sequencer && slices.Contains(voters, idOf(n.Name)):
-		rest := slices.DeleteFunc(others(net.WithRole(cluster.Sequencer)), func(m *network.Member) bool { return !slices.Contains(voters, idOf(m.Name)) })
+		rest := slices.DeleteFunc(others(net.WithRole(cluster.Sequencer)), func(m *peers.Member) bool { return !slices.Contains(voters, idOf(m.Name)) })
 		if ready, lacking := caughtUp(rest, head.Block); ready <= len(rest)/2 {
 			return fmt.Errorf("without %s there would be no quorum: %d of the %d other voting sequencers are caught up %q", n.Name, ready, len(rest), lacking)
 		}
@@ -212,7 +212,7 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 }
 
 // caughtUp counts the members that are ready and have reached a block, and says what the others lack.
-func caughtUp(members []*network.Member, block uint64) (ready int, lacking []string) {
+func caughtUp(members []*peers.Member, block uint64) (ready int, lacking []string) {
 	time.Sleep(catchUpTime)
 	replies := health.AskAll(members, protocol.Health, &protocol.None{})
 	for _, m := range members {

@@ -23,12 +23,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/consensus"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/raftlog"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/relay"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/raftlog"
 )
 
 const (

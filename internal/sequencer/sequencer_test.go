@@ -10,14 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const patience = time.Minute
@@ -31,8 +31,8 @@ type group struct {
 	t        *testing.T
 	role     node.Role
 	envs     map[string]*node.Env
-	gateway  *network.Network
-	operator *network.Network
+	gateway  *peers.Network
+	operator *peers.Network
 	saved    map[entry.Position]*entry.Attempt
 }
 
@@ -88,7 +88,7 @@ func (g *group) try(within time.Duration) error {
 	ctx, cancel := context.WithTimeout(g.t.Context(), within)
 	defer cancel()
 	a := attempt(len(g.saved))
-	reply, _, err := network.AskLeader(ctx, g.gateway, protocol.Submit, &protocol.SubmitRequest{Gateway: "gateway-0", Submissions: []protocol.Submission{{Attempt: *a}}})
+	reply, _, err := peers.AskLeader(ctx, g.gateway, protocol.Submit, &protocol.SubmitRequest{Gateway: "gateway-0", Submissions: []protocol.Submission{{Attempt: *a}}})
 	if err != nil {
 		return err
 	}
@@ -289,7 +289,7 @@ func TestOnlyTheOperatorChangesNodes(t *testing.T) {
 	g.submit(1)
 	request := &protocol.ChangeRequest{Remove: "host-0-1", Force: true}
 	for _, caller := range []string{"gateway-0", "host-0-0", "sequencer-0"} {
-		if _, err := protocol.ChangeNodes.Call(t.Context(), g.Dial(caller).Leader().Peer, request); wire.CodeOf(err) != wire.Denied {
+		if _, err := protocol.ChangeNodes.Call(t.Context(), g.Dial(caller).Leader().Peer, request); rpc.CodeOf(err) != rpc.Denied {
 			t.Errorf("%s: got %v", caller, err)
 		}
 	}

@@ -9,12 +9,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/consensus"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/raftlog"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/raftlog"
 )
 
 const (
@@ -30,7 +30,7 @@ type transport struct {
 	fetching bool                       // a snapshot
 }
 
-func (s *sequencer) member(id uint64) *network.Member {
+func (s *sequencer) member(id uint64) *peers.Member {
 	for _, m := range s.env.Network.WithRole(cluster.Sequencer) {
 		if idOf(m.Name) == id {
 			return m
@@ -100,7 +100,7 @@ func (s *sequencer) servePeers() {
 		if len(request.Raft) > 0 {
 			m.Raft = new(pb.Message)
 			if err := proto.Unmarshal(request.Raft, m.Raft); err != nil {
-				reply(nil, wire.Errorf(wire.Invalid, "malformed Raft message: %v", err))
+				reply(nil, rpc.Errorf(rpc.Invalid, "malformed Raft message: %v", err))
 				return
 			}
 		}
@@ -136,7 +136,7 @@ func (s *sequencer) receive(connection context.Context, m consensus.Message) {
 func (s *sequencer) receiveSnapshot(m consensus.Message, done func(error)) {
 	source := s.member(m.From)
 	if source == nil || s.transport.fetching {
-		done(wire.Errorf(wire.NotReady, "%s can't fetch a snapshot now", s.env.Self.Name))
+		done(rpc.Errorf(rpc.NotReady, "%s can't fetch a snapshot now", s.env.Self.Name))
 		return
 	}
 	s.transport.fetching = true
@@ -152,7 +152,7 @@ func (s *sequencer) receiveSnapshot(m consensus.Message, done func(error)) {
 	}()
 }
 
-func (s *sequencer) fetchSnapshot(source *network.Member, index uint64) (*pb.Snapshot, error) {
+func (s *sequencer) fetchSnapshot(source *peers.Member, index uint64) (*pb.Snapshot, error) {
 	for file := []byte(nil); len(file) < maxSnapshotBytes; {
 		ctx, cancel := context.WithTimeout(s.ctx, pieceTimeout)
 		piece, err := protocol.RaftSnapshot.Call(ctx, source.Peer, &protocol.RaftSnapshotRequest{Index: index, Offset: int64(len(file))})

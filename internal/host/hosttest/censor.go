@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/host"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/protocol"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // A Censor stands between one host and its relay. At first it passes everything on.
@@ -24,7 +24,7 @@ type Censor struct {
 // Censor restarts a host behind one, and waits until it follows the log.
 func (r *Rig) Censor(name string) *Censor {
 	r.t.Helper()
-	c, server, relay := new(Censor), new(wire.Server), r.Operator.Relays()[0]
+	c, server, relay := new(Censor), new(rpc.Server), r.Operator.Relays()[0]
 	protocol.Follow.Handle(server, func(ctx context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
 		if c.Settlements.Load() {
 			request.Unsettled = nil
@@ -37,7 +37,7 @@ func (r *Rig) Censor(name string) *Censor {
 	})
 	protocol.Entries.Handle(server, func(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
 		if c.Entries.Load() {
-			return nil, wire.Errorf(wire.NotReady, "not today")
+			return nil, rpc.Errorf(rpc.NotReady, "not today")
 		}
 		reply, err := protocol.Entries.Call(ctx, relay.Peer, request)
 		if err == nil && c.Settlements.Load() {

@@ -19,21 +19,21 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"weft.dev/weft/internal/certs"
-	"weft.dev/weft/internal/cluster"
-	"weft.dev/weft/internal/dryrun"
-	"weft.dev/weft/internal/entry"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/host"
-	"weft.dev/weft/internal/mover"
-	"weft.dev/weft/internal/network"
-	"weft.dev/weft/internal/node"
-	"weft.dev/weft/internal/node/nodetest"
-	"weft.dev/weft/internal/placement"
-	"weft.dev/weft/internal/protocol"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer"
-	"weft.dev/weft/internal/submit"
-	"weft.dev/weft/internal/wire"
+	"weft.dev/weft/internal/sequencer/mover"
 )
 
 const sendersPerGroup = 2
@@ -44,7 +44,7 @@ var counter = common.FromHex("5f546001015f5536600c57005b5f5f5f5f5f5f355af100")
 // A Rig is a running network. Its methods belong to the test's goroutine.
 type Rig struct {
 	*nodetest.Cluster
-	Operator *network.Network
+	Operator *peers.Network
 	Counters []entry.Key // by the group that has it at first
 
 	t    *testing.T
@@ -58,7 +58,7 @@ type Rig struct {
 
 // An answer is what a host said of a counter.
 type answer struct {
-	host    *network.Member
+	host    *peers.Member
 	counter int
 	entry.Witness
 }
@@ -145,7 +145,7 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 	}
 }
 
-func (r *Rig) question(ctx context.Context, m *network.Member) {
+func (r *Rig) question(ctx context.Context, m *peers.Member) {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		hosted := r.countersOf(m.Group)
 		if len(hosted) == 0 {
@@ -244,7 +244,7 @@ func (r *Rig) Pruned(g entry.Group, p entry.Position) {
 	r.t.Helper()
 	r.Until("the log is pruned", func() bool {
 		_, err := protocol.Follow.Call(r.t.Context(), r.Operator.Relays()[0].Peer, &protocol.FollowRequest{Group: g, After: p})
-		return wire.CodeOf(err) == wire.Pruned
+		return rpc.CodeOf(err) == rpc.Pruned
 	})
 }
 
@@ -259,7 +259,7 @@ func (r *Rig) Outlast() {
 	relay := r.Operator.Relays()[0]
 	r.Until("the retention has passed", func() bool {
 		_, err := protocol.Block.Call(r.t.Context(), relay.Peer, &protocol.BlockRequest{Number: head.Block + 1})
-		return wire.CodeOf(err) == wire.Pruned
+		return rpc.CodeOf(err) == rpc.Pruned
 	})
 	r.Stop(relay.Name)
 	r.envs[relay.Name] = r.Start(relay.Name, sequencer.Run)

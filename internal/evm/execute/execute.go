@@ -1,0 +1,175 @@
+// Package execute turns an entry and its inputs into an outcome. It is the whole
+// of what participants must agree on, and depends on nothing else.
+package execute
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A Library returns the code with a hash that the log holds. It may block; if it
+// gives up, the run yields no outcome.
+type Library func(common.Hash) ([]byte, bool)
+
+// An Executor runs one task at a time.
+type Executor struct {
+	machine *evm.Machine
+	state   state
+	encoded []byte
+}
+
+// New returns an executor.
+func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
+
+// Run returns the outcome of a ready task, or nil if the library gave up.
+// msg is the entry's transaction; an entry that holds none is void.
+func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *entry.Outcome {
+	e := t.Entry
+	s := &x.state
+	s.reset(t, library)
+	o := &entry.Outcome{Position: e.Position, Verdict: entry.Void}
+	after := t.Inputs
+	if !t.Doomed && msg != nil {
+		r := x.machine.Run(evm.Env{Block: e.Block, Time: e.Time}, msg, s)
+		if values, ok := s.withinClaims(r); ok {
+			after, s.brought = values, slices.Concat(s.brought, r.Code)
+			o.Verdict, o.GasUsed, o.Logs = entry.Committed, r.GasUsed, r.Logs
+			if r.Err != nil {
+				o.Verdict, o.Output = entry.Reverted, r.Output
+			}
+		}
+		x.machine.Recycle(r)
+	}
+
+	writes := 0
+	for i := range e.Claims {
+		if e.Claims[i].Write {
+			writes++
+		}
+	}
+	o.Changes = make([]entry.Change, 0, writes)
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		if c.Write || o.Verdict == entry.Void {
+			o.Changes = append(o.Changes, entry.Change{Key: c.Key, Group: c.Group, Before: t.Inputs[i], After: after[i]})
+		}
+		if (c.Write || e.IsStep()) && c.Kind == entry.Code && after[i] != (common.Hash{}) {
+			code, _ := s.Code(c.Address, after[i])
+			o.Code = append(o.Code, code)
+		}
+	}
+	if s.gaveUp {
+		return nil
+	}
+	o.Digest = x.digest(*o)
+	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
+	return o
+}
+
+func (x *Executor) digest(o entry.Outcome) uint64 {
+	o.Digest = 0
+	x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
+	return xxhash.Sum64(x.encoded)
+}
+
+// A state lets the EVM see the claimed keys and nothing else.
+type state struct {
+	entry   *entry.Entry
+	inputs  []common.Hash
+	index   map[entry.Key]int // only if there are too many claims to search
+	brought [][]byte
+	hashes  []common.Hash // of the first so many of those
+	library Library
+	gaveUp  bool
+	after   []common.Hash
+}
+
+func (s *state) reset(t *schedule.Task, library Library) {
+	*s = state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library, after: s.after[:0]}
+	if claims := t.Entry.Claims; len(claims) > 48 {
+		s.index = make(map[entry.Key]int, len(claims))
+		for i := range claims {
+			s.index[claims[i].Key] = i
+		}
+	}
+}
+
+func (s *state) find(k *entry.Key) (int, bool) {
+	if s.index != nil {
+		i, ok := s.index[*k]
+		return i, ok
+	}
+	for i := range s.entry.Claims {
+		if c := &s.entry.Claims[i]; c.Slot[31] == k.Slot[31] && c.Address[19] == k.Address[19] && c.Key == *k {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+func (s *state) Get(k entry.Key) (common.Hash, bool) {
+	i, ok := s.find(&k)
+	if !ok {
+		return common.Hash{}, false
+	}
+	return s.inputs[i], true
+}
+
+func (s *state) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
+	for i, code := range s.brought {
+		if i == len(s.hashes) {
+			s.hashes = append(s.hashes, crypto.Keccak256Hash(code))
+		}
+		if s.hashes[i] == hash {
+			return code, true
+		}
+	}
+	code, ok := s.library(hash)
+	s.gaveUp = s.gaveUp || !ok
+	return code, ok
+}
+
+// withinClaims returns each claim's value after the run, unless the run read,
+// wrote or logged where it had no claim to.
+func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
+	if r.Aborted {
+		return nil, false
+	}
+	s.after = append(s.after, s.inputs...)
+	for i := range r.Accesses {
+		if a := &r.Accesses[i]; a.After != a.Before {
+			j, _ := s.find(&a.Key)
+			if !s.entry.Claims[j].Write {
+				return nil, false
+			}
+			s.after[j] = a.After
+		}
+	}
+	for i := range r.Logs {
+		if log := &r.Logs[i]; i > 0 && log.Address == r.Logs[i-1].Address {
+			log.Group = r.Logs[i-1].Group
+		} else if !s.mayLog(log) {
+			return nil, false
+		}
+	}
+	return s.after, true
+}
+
+// mayLog reports whether a claim makes the log's group a participant, and names the
+// group in the log. That it happens to be one is not enough: placement must decide no verdict.
+func (s *state) mayLog(log *entry.Log) bool {
+	for i := range s.entry.Claims {
+		if c := &s.entry.Claims[i]; c.Address == log.Address && (c.Write || c.Kind == entry.Logs) {
+			log.Group = c.Group
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,198 @@
+// Package chain reads the log as a chain of blocks, transactions and events.
+//
+// Everything that it returns is final. Void attempts are left out, a block is
+// described only once it is sealed, and every answer covers all that was saved
+// before the question. Where something does not exist, the answer is nil.
+package chain
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+const (
+	// A relay may have a block's seal to wait for, and a host a page of events to read.
+	slowPatience = 10 * peers.Patience
+	// askedAtOnce bounds the questions that one read has open.
+	askedAtOnce = 256
+)
+
+// A Chain is safe for concurrent use.
+type Chain struct {
+	network *peers.Network
+	blocks  *lru.Cache[uint64, *Block]
+	loading singleflight.Group
+	large   *semaphore.Weighted // turns at reading many events
+}
+
+// New returns the chain of a network.
+func New(n *peers.Network) *Chain {
+	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), large: semaphore.NewWeighted(largeAtOnce)}
+}
+
+// A Head is the end of the log, as a quorum confirmed it.
+type Head struct{ protocol.Head }
+
+// Head covers everything saved before the call.
+func (c *Chain) Head(ctx context.Context) (Head, error) {
+	head, err := c.network.Latest(ctx)
+	if err != nil {
+		return Head{}, err
+	}
+	return Head{*head}, nil
+}
+
+// HeadFor covers a position if that is saved. For a recent one it takes no round trip.
+func (c *Chain) HeadFor(ctx context.Context, p entry.Position) (Head, error) {
+	if head, ok := c.network.HeadAround(p); ok {
+		return Head{head}, nil
+	}
+	return c.Head(ctx)
+}
+
+// Number is the latest block's. The open block counts once it has an entry, so
+// that the number is never below a receipt's.
+func (h Head) Number() uint64 {
+	if h.Position > h.Sealed || h.Block == 0 {
+		return h.Block
+	}
+	return h.Block - 1
+}
+
+// Has returns an error unless the position is saved.
+func (h Head) Has(p entry.Position) error {
+	if p > h.Position {
+		return fmt.Errorf("position %d is beyond the end of the log, %d", p, h.Position)
+	}
+	return nil
+}
+
+// A Point is a position with the block that a call there sees.
+type Point struct {
+	Position entry.Position
+	Block    uint64
+	Time     uint64
+}
+
+// Point returns the head's.
+func (h Head) Point() Point { return Point{h.Position, h.Number(), h.Time} }
+
+// PointAt returns the point of a saved position.
+func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point, error) {
+	switch {
+	case p == 0 || p > head.Position:
+		return Point{}, head.Has(p)
+	case p > head.Sealed:
+		return Point{p, head.Block, head.Time}, nil
+	}
+	if around, ok := c.network.HeadAround(p); ok {
+		return Point{p, around.Block, around.Time}, nil
+	}
+	block, err := c.describe(ctx, &protocol.BlockRequest{Seq: head.Seq, At: p, Open: true})
+	if err != nil {
+		return Point{}, err
+	}
+	return Point{p, block.Number, block.Time}, nil
+}
+
+// Sent counts an address's transactions up to a position. next is the first
+// nonce that has no attempt at all.
+func (c *Chain) Sent(ctx context.Context, head Head, address common.Address, at entry.Position) (sent, next uint64, err error) {
+	request := &protocol.SenderRequest{Seq: head.Seq, Address: address, At: at}
+	sender, err := peers.Ask(ctx, c.network.Relays(), protocol.Sender, request, peers.Patience)
+	if err != nil {
+		return 0, 0, err
+	}
+	ran, err := c.settle(ctx, sender.Unsettled)
+	if err != nil {
+		return 0, 0, err
+	}
+	sent = sender.Nonce
+	for _, s := range ran {
+		sent = max(sent, s.Nonce+1)
+	}
+	return sent, max(sent, sender.Pending), nil
+}
+
+// Attempts returns a transaction's attempts, oldest first. All but the last are void.
+func (c *Chain) Attempts(ctx context.Context, hash common.Hash) ([]*entry.Entry, error) {
+	head, err := c.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := peers.Ask(ctx, c.network.Relays(), protocol.Find, &protocol.FindRequest{Seq: head.Seq, Hash: hash}, peers.Patience)
+	if err != nil {
+		return nil, err
+	}
+	return found.Entries, nil
+}
+
+// Transaction returns a transaction's last attempt, with its outcome unless that is void.
+func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry, *entry.Outcome, error) {
+	attempts, err := c.Attempts(ctx, hash)
+	if len(attempts) == 0 {
+		return nil, nil, err
+	}
+	last := attempts[len(attempts)-1]
+	outcome, err := c.network.Outcome(ctx, &last.Place)
+	if err != nil {
+		return nil, nil, err
+	}
+	if outcome.Verdict == entry.Void {
+		return last, nil, nil
+	}
+	return last, outcome, nil
+}
+
+// Outcomes returns the outcome of each entry.
+func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary) ([]*entry.Outcome, error) {
+	outcomes := make([]*entry.Outcome, len(entries))
+	return outcomes, each(ctx, len(entries), func(ctx context.Context, i int) (err error) {
+		outcomes[i], err = c.network.Outcome(ctx, &entries[i].Place)
+		return err
+	})
+}
+
+// settle fills in the verdicts that the log has not noted yet, and drops the void attempts.
+func (c *Chain) settle(ctx context.Context, entries []protocol.Summary) ([]protocol.Summary, error) {
+	var unsettled []protocol.Summary
+	for _, s := range entries {
+		if s.Verdict == 0 {
+			unsettled = append(unsettled, s)
+		}
+	}
+	outcomes, err := c.Outcomes(ctx, unsettled)
+	if err != nil {
+		return nil, err
+	}
+	ran := entries[:0]
+	for _, s := range entries {
+		if s.Verdict == 0 {
+			s.Verdict, s.GasUsed, outcomes = outcomes[0].Verdict, outcomes[0].GasUsed, outcomes[1:]
+		}
+		if s.Verdict != entry.Void {
+			ran = append(ran, s)
+		}
+	}
+	return ran, nil
+}
+
+// each runs ask for 0 to n-1, concurrently, until one fails.
+func each(ctx context.Context, n int, ask func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(askedAtOnce)
+	for i := range n {
+		group.Go(func() error { return ask(ctx, i) })
+	}
+	return group.Wait()
+}

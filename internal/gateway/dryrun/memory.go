@@ -1,0 +1,78 @@
+package dryrun
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+const (
+	memoryShards = 64
+	shardKeys    = 4096 // in each of two generations
+)
+
+// A recollection is what earlier runs taught about a key.
+type recollection struct {
+	likely  common.Hash    // only ever a guess, except for code that exists
+	asOf    entry.Position // of the newest version seen
+	sender  uint32         // for whom
+	fetched time.Duration  // when a prediction last had to ask for it
+}
+
+// memory keeps the keys used lately.
+type memory [memoryShards]shard
+
+type shard struct {
+	sync.Mutex
+	young, old map[entry.Key]recollection
+}
+
+func (m *memory) shard(k *entry.Key) *shard { return &m[(k.Address[19]^k.Slot[31])%memoryShards] }
+
+func (m *memory) get(k entry.Key) (recollection, bool) {
+	s := m.shard(&k)
+	s.Lock()
+	defer s.Unlock()
+	r, ok := s.young[k]
+	if !ok {
+		if r, ok = s.old[k]; ok {
+			s.put(k, r)
+		}
+	}
+	return r, ok
+}
+
+func (s *shard) put(k entry.Key, r recollection) {
+	if s.young == nil || len(s.young) >= shardKeys {
+		s.old, s.young = s.young, map[entry.Key]recollection{}
+	}
+	s.young[k] = r
+}
+
+// witnessed remembers a version, and reports whether the key is hot.
+func (m *memory) witnessed(k entry.Key, w entry.Witness, sender uint32, now time.Duration) (hot bool) {
+	s := m.shard(&k)
+	s.Lock()
+	defer s.Unlock()
+	r := s.young[k]
+	hot = r.sender != sender && now-r.fetched < hotWithin
+	if w.AsOf >= r.asOf {
+		r.likely, r.asOf = w.Value, w.AsOf
+	}
+	r.sender, r.fetched = sender, now
+	s.put(k, r)
+	return hot
+}
+
+// expect sets the guess at a key, which must not be code.
+func (m *memory) expect(k entry.Key, value common.Hash) {
+	s := m.shard(&k)
+	s.Lock()
+	defer s.Unlock()
+	r := s.young[k]
+	r.likely = value
+	s.put(k, r)
+}

@@ -1,0 +1,129 @@
+// Package ethapi gives the network Ethereum's JSON-RPC methods, and a few of its own.
+//
+// It only translates: package chain reads the log, dryrun the state, and submit
+// sends. docs/differences.md lists what a client can tell apart from Ethereum.
+package ethapi
+
+import (
+	"context"
+	"runtime"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
+type Pipeline interface {
+	Receive(ctx context.Context, raw []byte, done func(*evm.Tx, submit.Result, error))
+	Pending(common.Hash) *evm.Tx
+}
+
+// A backend is what the namespaces share. Their exported methods are the API.
+type backend struct {
+	chainID  uint64
+	limits   cluster.Limits
+	network  *peers.Network
+	chain    *chain.Chain
+	runner   *dryrun.Runner
+	pipeline Pipeline
+	filters  *filters
+	large    *semaphore.Weighted
+}
+
+// largeAtOnce bounds the replies of many megabytes that are being put together.
+const largeAtOnce = 8
+
+// awaitRoom takes a turn at building a large reply. It lasts until the call's context ends.
+func (b *backend) awaitRoom(ctx context.Context) error {
+	err := b.large.Acquire(ctx, 1)
+	if err == nil {
+		context.AfterFunc(ctx, func() { b.large.Release(1) })
+	}
+	return err
+}
+
+type (
+	eth     struct{ *backend }
+	debug   struct{ *backend }
+	weft    struct{ *backend }
+	net     struct{ *backend }
+	web3    struct{}
+	hardhat struct{ file *cluster.File }
+)
+
+// New returns the methods, for a jsonrpc.Server.
+func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline) (jsonrpc.API, error) {
+	limits := file.Limits.WithDefaults()
+	b := &backend{
+		chainID:  file.ChainID,
+		limits:   limits,
+		network:  n,
+		chain:    chain.New(n),
+		runner:   runner,
+		pipeline: pipeline,
+		filters:  newFilters(limits.Subscriptions),
+		large:    semaphore.NewWeighted(largeAtOnce),
+	}
+	reads := rpc.NewServer()
+	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}
+	if file.ChainID == cluster.DevChainID {
+		namespaces["hardhat"] = hardhat{file}
+	}
+	for name, methods := range namespaces {
+		if err := reads.RegisterName(name, methods); err != nil {
+			return jsonrpc.API{}, err
+		}
+	}
+	return jsonrpc.API{
+		Reads:     reads,
+		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
+		Subscribe: b.subscribe,
+	}, nil
+}
+
+func (e eth) ChainId() hexutil.Uint64 { return hexutil.Uint64(e.chainID) }
+
+// Accounts is empty: a gateway holds no keys.
+func (eth) Accounts() []common.Address { return []common.Address{} }
+
+// Syncing is false: a gateway has nothing to catch up on.
+func (eth) Syncing() bool { return false }
+
+func (eth) Coinbase() common.Address { return common.Address{} }
+
+func (n net) Version() string { return strconv.FormatUint(n.chainID, 10) }
+
+func (net) Listening() bool { return true }
+
+func (n net) PeerCount() hexutil.Uint {
+	return hexutil.Uint(len(n.network.Others(n.network.Members())))
+}
+
+func (web3) ClientVersion() string {
+	return "Weft/" + runtime.GOOS + "-" + runtime.GOARCH + "/" + runtime.Version()
+}
+
+func (web3) Sha3(data hexutil.Bytes) common.Hash { return crypto.Keccak256Hash(data) }
+
+type hardhatMetadata struct {
+	ClientVersion string      `json:"clientVersion"`
+	ChainID       uint64      `json:"chainId"`
+	InstanceID    common.Hash `json:"instanceId"`
+}
+
+// Metadata is how Ignition learns that a dev network is a new one. It refuses to deploy without.
+func (h hardhat) Metadata() hardhatMetadata {
+	return hardhatMetadata{web3{}.ClientVersion(), h.file.ChainID, crypto.Keccak256Hash([]byte(h.file.Instance))}
+}

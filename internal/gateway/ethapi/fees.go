@@ -1,0 +1,50 @@
+package ethapi
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+)
+
+// go-ethereum's bounds on eth_feeHistory.
+const (
+	maxFeeBlocks   = 1024
+	maxPercentiles = 100
+)
+
+// Gas is free.
+func (eth) GasPrice() hexutil.Uint64             { return 0 }
+func (eth) MaxPriorityFeePerGas() hexutil.Uint64 { return 0 }
+
+// BlobBaseFee is what the opcode gives.
+func (eth) BlobBaseFee() hexutil.Uint64 { return 1 }
+
+type feeHistory struct {
+	OldestBlock  hexutil.Uint64     `json:"oldestBlock"`
+	BaseFee      []hexutil.Uint64   `json:"baseFeePerGas"`
+	GasUsedRatio []float64          `json:"gasUsedRatio"` // zero: blocks do not fill
+	Reward       [][]hexutil.Uint64 `json:"reward,omitempty"`
+}
+
+func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest blockRef, percentiles *[]float64) (*feeHistory, error) {
+	head, last, err := e.number(ctx, newest)
+	if err != nil {
+		return nil, err
+	}
+	if last > head.Block {
+		return nil, errNoBlock
+	}
+	n := min(uint64(count), last+1, maxFeeBlocks)
+	history := &feeHistory{OldestBlock: hexutil.Uint64(last + 1 - n), BaseFee: make([]hexutil.Uint64, n+1), GasUsedRatio: make([]float64, n)}
+	if percentiles != nil && len(*percentiles) > 0 {
+		if len(*percentiles) > maxPercentiles {
+			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "more than %d reward percentiles", maxPercentiles)
+		}
+		history.Reward = slices.Repeat([][]hexutil.Uint64{make([]hexutil.Uint64, len(*percentiles))}, int(n))
+	}
+	return history, nil
+}

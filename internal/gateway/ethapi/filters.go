@@ -1,0 +1,142 @@
+package ethapi
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// filterLife is how long a filter outlives its last use.
+	filterLife = 5 * time.Minute
+	// maxBlockChanges is more blocks than a filter's life has.
+	maxBlockChanges = 1 << 12
+)
+
+var errNoFilter = errors.New("filter not found")
+
+// A filter is only a cursor: the hosts keep its events. It moves once they have been read.
+type filter struct {
+	criteria *criteria // nil for blocks
+	used     time.Time // under the table's lock
+
+	polling  sync.Mutex
+	position entry.Position
+	block    uint64
+}
+
+type filters struct {
+	limit int
+	mu    sync.Mutex
+	byID  map[string]*filter
+}
+
+func newFilters(limit int) *filters { return &filters{limit: limit, byID: map[string]*filter{}} }
+
+func (fs *filters) add(f *filter) (string, error) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if len(fs.byID) >= fs.limit {
+		maps.DeleteFunc(fs.byID, func(_ string, old *filter) bool { return time.Since(old.used) > filterLife })
+	}
+	if len(fs.byID) >= fs.limit {
+		return "", jsonrpc.Errorf(jsonrpc.LimitExceeded, "filter limit exceeded")
+	}
+	id := jsonrpc.NewID()
+	fs.byID[id], f.used = f, time.Now()
+	return id, nil
+}
+
+func (fs *filters) get(id string) *filter {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f := fs.byID[id]
+	if f != nil {
+		f.used = time.Now()
+	}
+	return f
+}
+
+func (fs *filters) remove(id string) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	_, found := fs.byID[id]
+	delete(fs.byID, id)
+	return found
+}
+
+// newFilter returns a filter for what is saved from now on.
+func (b *backend) newFilter(ctx context.Context, c *criteria) (*filter, error) {
+	head, err := b.chain.Head(ctx)
+	return &filter{criteria: c, position: head.Position, block: head.Number()}, err
+}
+
+func (b *backend) install(ctx context.Context, c *criteria) (string, error) {
+	f, err := b.newFilter(ctx, c)
+	if err != nil {
+		return "", err
+	}
+	return b.filters.add(f)
+}
+
+func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) { return e.install(ctx, &c) }
+
+func (e eth) NewBlockFilter(ctx context.Context) (string, error) { return e.install(ctx, nil) }
+
+func (e eth) UninstallFilter(id string) bool { return e.filters.remove(id) }
+
+func (e eth) GetFilterLogs(ctx context.Context, id string) (events, error) {
+	f := e.filters.get(id)
+	if f == nil || f.criteria == nil {
+		return nil, errNoFilter
+	}
+	return e.GetLogs(ctx, *f.criteria)
+}
+
+// GetFilterChanges gives logs or block hashes.
+func (e eth) GetFilterChanges(ctx context.Context, id string) (any, error) {
+	f := e.filters.get(id)
+	if f == nil {
+		return nil, errNoFilter
+	}
+	f.polling.Lock()
+	defer f.polling.Unlock()
+	if f.criteria != nil {
+		return e.nextEvents(ctx, f)
+	}
+	head, err := e.chain.Head(ctx)
+	hashes := []common.Hash{}
+	for err == nil && f.block < head.Number() && len(hashes) < maxBlockChanges {
+		f.block++
+		hashes = append(hashes, entry.BlockHash(f.block))
+	}
+	return hashes, err
+}
+
+// nextEvents moves a filter on, unless it fails.
+func (b *backend) nextEvents(ctx context.Context, f *filter) (events, error) {
+	head, err := b.chain.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, through, err := b.chain.EventsAfter(ctx, f.criteria.filter, f.position, head.Position)
+	if err == nil {
+		err = ctx.Err() // nobody would get them
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.position = through
+	return slices.DeleteFunc(found, func(e protocol.Event) bool {
+		return f.criteria.from.compare(&e.Record) > 0 || f.criteria.to.compare(&e.Record) < 0
+	}), nil
+}

@@ -1,0 +1,168 @@
+package ethapi
+
+import (
+	"encoding/hex"
+	"hash/maphash"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// A receipt is written by hand, because every send ends in one.
+type receipt struct {
+	tx      *evm.Tx
+	place   *entry.Place
+	outcome *entry.Outcome
+}
+
+// MarshalJSON implements json.Marshaler.
+func (r receipt) MarshalJSON() ([]byte, error) { return r.append(nil), nil }
+
+func (r receipt) append(b []byte) []byte {
+	tx, place, outcome := r.tx, r.place, r.outcome
+	b = append(b, '{')
+	start := len(b)
+	b = appendOrigin(b, &protocol.Record{Position: place.Position, Block: place.Block, Time: place.Time, Index: place.Index, Hash: tx.Hash})
+	origin := b[start:] // each log repeats it
+
+	b = appendBytes(append(b, `,"from":`...), tx.From[:])
+	if tx.To != nil {
+		b = append(appendBytes(append(b, `,"to":`...), tx.To[:]), `,"contractAddress":null`...)
+	} else {
+		b = appendBytes(append(b, `,"to":null,"contractAddress":`...), crypto.CreateAddress(tx.From, tx.Nonce).Bytes())
+	}
+	b = appendQuantity(append(b, `,"type":`...), typeOf(tx.Raw))
+	b = appendQuantity(append(b, `,"gasUsed":`...), outcome.GasUsed)
+	b = appendQuantity(append(b, `,"cumulativeGasUsed":`...), outcome.GasUsed)
+	if outcome.Verdict == entry.Committed {
+		b = append(b, `,"status":"0x1"`...)
+	} else if b = append(b, `,"status":"0x0"`...); len(outcome.Output) > 0 {
+		b = appendBytes(append(b, `,"revertReason":`...), outcome.Output)
+	}
+	b = append(b, `,"effectiveGasPrice":"0x0","logs":[`...)
+	var bloom types.Bloom
+	for i := range outcome.Logs {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		log := &outcome.Logs[i]
+		b = appendLog(append(append(b, '{'), origin...), log, place.Index, uint32(i))
+		addToBloom(&bloom, log.Address[:])
+		for j := range log.Topics {
+			addToBloom(&bloom, log.Topics[j][:])
+		}
+	}
+	return append(appendBytes(append(b, `],"logsBloom":`...), bloom[:]), '}')
+}
+
+func typeOf(raw []byte) uint64 {
+	if raw[0] > 0x7f { // an RLP list
+		return types.LegacyTxType
+	}
+	return uint64(raw[0])
+}
+
+// events are logs as clients see them.
+type events []protocol.Event
+
+// MarshalJSON implements json.Marshaler.
+func (es events) MarshalJSON() ([]byte, error) {
+	b := []byte{'['}
+	for i := range es {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendEvent(b, &es[i])
+	}
+	return append(b, ']'), nil
+}
+
+func appendEvent(b []byte, e *protocol.Event) []byte {
+	return appendLog(appendOrigin(append(b, '{'), &e.Record), &e.Log, e.Record.Index, e.Index)
+}
+
+func appendOrigin(b []byte, r *protocol.Record) []byte {
+	block := blockHash(r.Block)
+	b = appendBytes(append(b, `"transactionHash":`...), r.Hash[:])
+	b = appendQuantity(append(b, `,"transactionIndex":`...), uint64(r.Index))
+	b = appendQuantity(append(b, `,"position":`...), uint64(r.Position))
+	b = appendBytes(append(b, `,"blockHash":`...), block[:])
+	b = appendQuantity(append(b, `,"blockNumber":`...), r.Block)
+	return appendQuantity(append(b, `,"blockTimestamp":`...), r.Time)
+}
+
+// appendLog ends an object that already holds the origin.
+func appendLog(b []byte, log *entry.Log, txIndex, n uint32) []byte {
+	b = appendQuantity(append(b, `,"logIndex":`...), uint64(txIndex)<<16|uint64(n))
+	b = appendBytes(append(b, `,"address":`...), log.Address[:])
+	b = append(b, `,"topics":[`...)
+	for i := range log.Topics {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendBytes(b, log.Topics[i][:])
+	}
+	return append(appendBytes(append(b, `],"data":`...), log.Data), `,"removed":false}`...)
+}
+
+func appendBytes(b, data []byte) []byte {
+	return append(hex.AppendEncode(append(b, `"0x`...), data), '"')
+}
+
+func appendQuantity(b []byte, n uint64) []byte {
+	return append(strconv.AppendUint(append(b, `"0x`...), n, 16), '"')
+}
+
+type numberedHash struct {
+	number uint64
+	hash   common.Hash
+}
+
+var recentBlocks [16]atomic.Pointer[numberedHash]
+
+// blockHash is entry.BlockHash without the hashing, most of the time.
+func blockHash(number uint64) common.Hash {
+	slot := &recentBlocks[number%uint64(len(recentBlocks))]
+	known := slot.Load()
+	if known == nil || known.number != number {
+		known = &numberedHash{number, entry.BlockHash(number)}
+		slot.Store(known)
+	}
+	return known.hash
+}
+
+// A bloomed is an address or a topic, with the bytes of its hash that a bloom uses.
+type bloomed struct {
+	value  common.Hash
+	length uint8
+	hash   [6]byte
+}
+
+// Contracts and event signatures repeat, and hashing them again would be most of a receipt's cost.
+var (
+	blooms    [1 << 16]atomic.Pointer[bloomed]
+	bloomSeed = maphash.MakeSeed()
+)
+
+func addToBloom(bloom *types.Bloom, value []byte) {
+	slot := &blooms[maphash.Bytes(bloomSeed, value)%uint64(len(blooms))]
+	known := slot.Load()
+	if known == nil || string(known.value[:known.length]) != string(value) {
+		known = &bloomed{length: uint8(len(value))}
+		copy(known.value[:], value)
+		hash := crypto.Keccak256Hash(known.value[:known.length])
+		copy(known.hash[:], hash[:])
+		slot.Store(known)
+	}
+	for i := 0; i < len(known.hash); i += 2 {
+		bit := (int(known.hash[i])<<8 | int(known.hash[i+1])) % types.BloomBitLength
+		bloom[types.BloomByteLength-1-bit/8] |= 1 << (bit % 8)
+	}
+}

@@ -1,0 +1,152 @@
+package ethapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+	gethmath "github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+var errNoBlock = errors.New("header not found")
+
+// A position is written in hex, like any quantity, or as a JSON number.
+type position = gethmath.HexOrDecimal64
+
+// A blockRef is a block parameter: a tag, a number, a hash, one of EIP-1898's
+// objects or {"position": …}. The zero value is "latest".
+type blockRef struct {
+	kind  refKind
+	value uint64
+}
+
+type refKind uint8
+
+const (
+	latest refKind = iota // also "safe" and "finalized": everything served is final
+	pending
+	byNumber
+	byPosition
+)
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *blockRef) UnmarshalJSON(data []byte) error {
+	if len(data) > 0 && data[0] == '{' {
+		var object struct{ Position, BlockNumber, BlockHash json.RawMessage }
+		if err := json.Unmarshal(data, &object); err != nil {
+			return err
+		}
+		if object.Position != nil {
+			if object.BlockNumber != nil || object.BlockHash != nil {
+				return errors.New("give a position or a block, not both")
+			}
+			r.kind = byPosition
+			return (*position)(&r.value).UnmarshalJSON(object.Position)
+		}
+	}
+	var block rpc.BlockNumberOrHash
+	if err := block.UnmarshalJSON(data); err != nil {
+		return err
+	}
+	switch number, hash := block.BlockNumber, block.BlockHash; {
+	case hash != nil:
+		*r = byHash(*hash)
+	case number == nil:
+		return errors.New("give a blockNumber, a blockHash or a position")
+	case *number == rpc.PendingBlockNumber:
+		r.kind = pending
+	case *number == rpc.EarliestBlockNumber:
+		r.kind = byNumber
+	case *number >= 0:
+		*r = blockRef{byNumber, uint64(*number)}
+	}
+	return nil
+}
+
+// byHash turns a hash that is no block's into a number that no block will have.
+func byHash(hash common.Hash) blockRef {
+	number, ok := entry.BlockNumber(hash)
+	if !ok {
+		number = math.MaxUint64
+	}
+	return blockRef{byNumber, number}
+}
+
+func orLatest(r *blockRef) blockRef {
+	if r == nil {
+		return blockRef{}
+	}
+	return *r
+}
+
+// number returns the head, and the block that r names, which may lie beyond it.
+func (b *backend) number(ctx context.Context, r blockRef) (chain.Head, uint64, error) {
+	head, err := b.chain.Head(ctx)
+	if err != nil {
+		return head, 0, err
+	}
+	switch r.kind {
+	case byNumber:
+		return head, r.value, nil
+	case byPosition:
+		at, err := b.chain.PointAt(ctx, head, entry.Position(r.value))
+		return head, at.Block, err
+	}
+	return head, head.Number(), nil
+}
+
+// point returns the head, and the state that r names.
+func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at chain.Point, err error) {
+	if r.kind == byPosition {
+		head, err = b.chain.HeadFor(ctx, entry.Position(r.value))
+	} else {
+		head, err = b.chain.Head(ctx)
+	}
+	if err != nil {
+		return head, chain.Point{}, err
+	}
+	at = head.Point()
+	switch r.kind {
+	case pending:
+		at.Block = head.Block
+	case byPosition:
+		at, err = b.chain.PointAt(ctx, head, entry.Position(r.value))
+	case byNumber:
+		var span *chain.Span
+		if span, err = b.span(ctx, head, r.value); err == nil {
+			at = span.End()
+		}
+	}
+	return head, at, err
+}
+
+// span is for a block that has to exist.
+func (b *backend) span(ctx context.Context, head chain.Head, number uint64) (*chain.Span, error) {
+	span, err := b.chain.Span(ctx, head, number)
+	if err != nil {
+		return nil, err
+	}
+	if span == nil {
+		return nil, errNoBlock
+	}
+	return span, nil
+}
+
+// compare orders r against a transaction's place. A tag equals every place.
+func (r blockRef) compare(record *protocol.Record) int {
+	switch r.kind {
+	case byNumber:
+		return cmp.Compare(r.value, record.Block)
+	case byPosition:
+		return cmp.Compare(r.value, uint64(record.Position))
+	}
+	return 0
+}

@@ -1,0 +1,134 @@
+package ethapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/submit"
+)
+
+const (
+	// sendWait holds a plain send until its receipt exists, so that the client's
+	// first poll finds it. viem gives up on a request after 10 s.
+	sendWait = 8 * time.Second
+	// syncWait outlasts a group's pause and the backlog after it.
+	syncWait    = time.Minute
+	maxSyncWait = 5 * time.Minute
+)
+
+// The error codes of EIP-7966.
+const (
+	codeUnknown  = 4
+	codeRefused  = 5
+	codeNonceGap = 6
+)
+
+// sendRaw is eth_sendRawTransaction.
+func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
+	raw, err := rawTransaction(params, 1)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	b.send(ctx, raw, sendWait, func(tx *evm.Tx, result submit.Result, err error) {
+		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+		case isInvalid(err):
+			done(nil, err)
+		case refused && refusal.Retry:
+			done(nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", refusal.Message))
+		case refused:
+			done(nil, refusal)
+		case err != nil && !result.Saved:
+			done(nil, unknown(tx, result, err))
+		default:
+			done(func(reply []byte) []byte { return appendBytes(reply, tx.Hash[:]) }, nil)
+		}
+	})
+}
+
+// sendRawSync is eth_sendRawTransactionSync.
+func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
+	raw, err := rawTransaction(params, 2)
+	var wait time.Duration
+	if err == nil {
+		wait, err = patience(params[1:])
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	b.send(ctx, raw, wait, func(tx *evm.Tx, result submit.Result, err error) {
+		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+		case isInvalid(err):
+			done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
+		case refused && refusal.Gap:
+			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)})
+		case refused:
+			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: tx.Hash})
+		case err != nil:
+			done(nil, unknown(tx, result, err))
+		default:
+			done(receipt{tx, &result.Place, result.Outcome}.append, nil)
+		}
+	})
+}
+
+func isInvalid(err error) bool {
+	_, invalid := errors.AsType[submit.Invalid](err)
+	return invalid
+}
+
+func (b *backend) send(ctx context.Context, raw []byte, wait time.Duration, done func(*evm.Tx, submit.Result, error)) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	b.pipeline.Receive(ctx, raw, func(tx *evm.Tx, result submit.Result, err error) {
+		cancel()
+		done(tx, result, err)
+	})
+}
+
+// patience reads the optional time-out of eth_sendRawTransactionSync.
+func patience(params []gjson.Result) (time.Duration, error) {
+	var ms math.HexOrDecimal64
+	if len(params) > 0 && params[0].Type != gjson.Null && ms.UnmarshalJSON([]byte(params[0].Raw)) != nil {
+		return 0, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 1: want a timeout in milliseconds")
+	}
+	if ms == 0 {
+		return syncWait, nil
+	}
+	return time.Duration(min(uint64(ms), uint64(maxSyncWait.Milliseconds()))) * time.Millisecond, nil
+}
+
+// unknown is the answer to a send that has neither a receipt nor a refusal.
+func unknown(tx *evm.Tx, result submit.Result, cause error) error {
+	why := "timed out"
+	if !errors.Is(cause, context.DeadlineExceeded) {
+		why = "outcome unknown (" + cause.Error() + ")"
+	}
+	state := "may or may not execute: send the same bytes again"
+	if result.Saved {
+		state = "is saved but has no receipt yet: ask for it, or send the same bytes again"
+	}
+	return &jsonrpc.Error{Code: codeUnknown, Message: fmt.Sprintf("%s: transaction %s %s", why, tx.Hash, state), Data: tx.Hash}
+}
+
+func rawTransaction(params []gjson.Result, most int) ([]byte, error) {
+	switch {
+	case len(params) == 0:
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "missing value for required argument 0")
+	case len(params) > most:
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "too many arguments, want at most %d", most)
+	}
+	raw, err := hexutil.Decode(params[0].Str)
+	if err != nil {
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 0: %v", err)
+	}
+	return raw, nil
+}

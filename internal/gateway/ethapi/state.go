@@ -1,0 +1,69 @@
+package ethapi
+
+import (
+	"context"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/entry"
+)
+
+func (b *backend) get(ctx context.Context, key entry.Key, r *blockRef) (common.Hash, error) {
+	_, at, err := b.point(ctx, orLatest(r))
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return b.runner.At(at.Position).Get(ctx, key)
+}
+
+func (e eth) GetBalance(ctx context.Context, address common.Address, r *blockRef) (*hexutil.Big, error) {
+	balance, err := e.get(ctx, entry.Key{Address: address, Kind: entry.Balance}, r)
+	return (*hexutil.Big)(balance.Big()), err
+}
+
+// GetStorageAt takes a slot with or without its leading zeros.
+func (e eth) GetStorageAt(ctx context.Context, address common.Address, slot string, r *blockRef) (common.Hash, error) {
+	digits := strings.TrimPrefix(slot, "0x")
+	if len(digits) > 2*common.HashLength || strings.Trim(digits, "0123456789abcdefABCDEF") != "" {
+		return common.Hash{}, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid storage key: want at most 32 bytes in hex")
+	}
+	return e.get(ctx, entry.Key{Address: address, Slot: common.HexToHash(digits)}, r)
+}
+
+func (e eth) GetCode(ctx context.Context, address common.Address, r *blockRef) (hexutil.Bytes, error) {
+	_, at, err := e.point(ctx, orLatest(r))
+	if err != nil {
+		return nil, err
+	}
+	return e.runner.At(at.Position).Code(ctx, address)
+}
+
+func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r *blockRef) (hexutil.Uint64, error) {
+	ref := orLatest(r)
+	head, at, err := e.point(ctx, ref)
+	if err != nil {
+		return 0, err
+	}
+	nonce, err := e.nonce(ctx, head, at, address, ref.kind == pending)
+	return hexutil.Uint64(nonce), err
+}
+
+// nonce asks an address's group only if it has never sent, and so may be a contract.
+func (b *backend) nonce(ctx context.Context, head chain.Head, at chain.Point, address common.Address, pending bool) (uint64, error) {
+	sent, next, err := b.chain.Sent(ctx, head, address, at.Position)
+	switch {
+	case err != nil:
+		return 0, err
+	case pending:
+		sent = next
+	}
+	if next > 0 {
+		return sent, nil
+	}
+	nonce, err := b.runner.At(at.Position).Get(ctx, entry.Key{Address: address, Kind: entry.Nonce})
+	return nonce.Big().Uint64(), err
+}

@@ -1,0 +1,76 @@
+package ethapi
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// pollInterval is how often a subscription looks for news.
+const pollInterval = 50 * time.Millisecond
+
+// subscribe is eth_subscribe. A subscription is a filter that the gateway polls.
+func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc.Feed, error) {
+	var c *criteria
+	poll := b.emitHeads
+	switch kind := params[0].Str; kind {
+	case "newHeads":
+	case "logs":
+		c, poll = new(criteria), b.emitEvents
+		if len(params) > 1 {
+			if err := json.Unmarshal([]byte(params[1].Raw), c); err != nil {
+				return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 1: %v", err)
+			}
+		}
+	default:
+		return nil, jsonrpc.Errorf(jsonrpc.NoSuchMethod, "no %.40q subscription: there are logs and newHeads", kind)
+	}
+	f, err := b.newFilter(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context, emit func(any) error) error {
+		for {
+			// Any other failure passes, and the filter has not moved.
+			if err := poll(ctx, f, emit); rpc.CodeOf(err) == rpc.Pruned {
+				return err
+			}
+			// Subscriptions wake together, and so share one question to the leader.
+			select {
+			case <-time.After(pollInterval - time.Duration(time.Now().UnixNano())%pollInterval):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}, nil
+}
+
+func (b *backend) emitEvents(ctx context.Context, f *filter, emit func(any) error) error {
+	found, err := b.nextEvents(ctx, f)
+	for i := 0; i < len(found) && err == nil; i++ {
+		err = emit(json.RawMessage(appendEvent(nil, &found[i])))
+	}
+	return err
+}
+
+func (b *backend) emitHeads(ctx context.Context, f *filter, emit func(any) error) error {
+	head, err := b.chain.Head(ctx)
+	if err != nil {
+		return err
+	}
+	for ; f.block < head.Number(); f.block++ {
+		block, err := b.chain.Block(ctx, head, f.block+1)
+		if err != nil {
+			return err
+		}
+		if err := emit(newHeader(block)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package ethapi
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+)
+
+type transaction struct {
+	Hash       common.Hash       `json:"hash"`
+	Type       hexutil.Uint64    `json:"type"`
+	ChainID    *hexutil.Big      `json:"chainId,omitempty"`
+	From       common.Address    `json:"from"`
+	To         *common.Address   `json:"to"`
+	Nonce      hexutil.Uint64    `json:"nonce"`
+	Value      *hexutil.Big      `json:"value"`
+	Input      hexutil.Bytes     `json:"input"`
+	Gas        hexutil.Uint64    `json:"gas"`
+	GasPrice   *hexutil.Big      `json:"gasPrice"`
+	FeeCap     *hexutil.Big      `json:"maxFeePerGas,omitempty"`
+	TipCap     *hexutil.Big      `json:"maxPriorityFeePerGas,omitempty"`
+	AccessList *types.AccessList `json:"accessList,omitempty"`
+	V          *hexutil.Big      `json:"v"`
+	R          *hexutil.Big      `json:"r"`
+	S          *hexutil.Big      `json:"s"`
+	YParity    *hexutil.Big      `json:"yParity,omitempty"`
+
+	// The rest is null while the transaction is pending.
+	BlockHash      *common.Hash    `json:"blockHash"`
+	BlockNumber    *hexutil.Uint64 `json:"blockNumber"`
+	BlockTimestamp *hexutil.Uint64 `json:"blockTimestamp"`
+	Index          *hexutil.Uint64 `json:"transactionIndex"`
+	Position       *hexutil.Uint64 `json:"position"`
+}
+
+// newTransaction describes a signed transaction, which is pending if place is nil.
+func newTransaction(raw []byte, sender common.Address, place *entry.Place) (*transaction, error) {
+	var signed types.Transaction
+	if err := signed.UnmarshalBinary(raw); err != nil {
+		return nil, err
+	}
+	v, r, s := signed.RawSignatureValues()
+	tx := &transaction{
+		Hash: signed.Hash(), Type: hexutil.Uint64(signed.Type()), From: sender, To: signed.To(),
+		Nonce: hexutil.Uint64(signed.Nonce()), Value: (*hexutil.Big)(signed.Value()), Input: signed.Data(),
+		Gas: hexutil.Uint64(signed.Gas()), GasPrice: (*hexutil.Big)(signed.GasPrice()),
+		V: (*hexutil.Big)(v), R: (*hexutil.Big)(r), S: (*hexutil.Big)(s),
+	}
+	if signed.Protected() {
+		tx.ChainID = (*hexutil.Big)(signed.ChainId())
+	}
+	if signed.Type() != types.LegacyTxType {
+		tx.AccessList, tx.YParity = new(signed.AccessList()), tx.V
+	}
+	if signed.Type() == types.DynamicFeeTxType { // its gasPrice is not signed, but what it paid
+		tx.FeeCap, tx.TipCap, tx.GasPrice = (*hexutil.Big)(signed.GasFeeCap()), (*hexutil.Big)(signed.GasTipCap()), new(hexutil.Big)
+	}
+	if place != nil {
+		tx.BlockHash, tx.BlockNumber = new(blockHash(place.Block)), new(hexutil.Uint64(place.Block))
+		tx.BlockTimestamp = new(hexutil.Uint64(place.Time))
+		tx.Index, tx.Position = new(hexutil.Uint64(place.Index)), new(hexutil.Uint64(place.Position))
+	}
+	return tx, nil
+}
+
+// decode is for a transaction that is in the log, and so has passed its checks.
+func decode(raw []byte, sender common.Address, hash common.Hash) (*evm.Tx, error) {
+	tx, err := evm.Decode(raw, sender)
+	if err == nil {
+		tx.Hash = hash
+	}
+	return tx, err
+}
+
+// find returns a transaction's signed bytes, or nil, and its place if it has run.
+func (b *backend) find(ctx context.Context, hash common.Hash) (raw []byte, sender common.Address, place *entry.Place, err error) {
+	waiting := b.pipeline.Pending(hash) // first, or it could move to the log between the two looks
+	last, outcome, err := b.chain.Transaction(ctx, hash)
+	switch {
+	case err != nil:
+	case outcome != nil:
+		raw, sender, place = last.Raw, last.Sender, &last.Place
+	case last != nil:
+		raw, sender = last.Raw, last.Sender
+	case waiting != nil:
+		raw, sender = waiting.Raw, waiting.From
+	}
+	return raw, sender, place, err
+}
+
+func (e eth) GetTransactionByHash(ctx context.Context, hash common.Hash) (*transaction, error) {
+	raw, sender, place, err := e.find(ctx, hash)
+	if raw == nil {
+		return nil, err
+	}
+	return newTransaction(raw, sender, place)
+}
+
+func (e eth) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (*hexutil.Bytes, error) {
+	raw, _, _, err := e.find(ctx, hash)
+	if raw == nil {
+		return nil, err
+	}
+	return new(hexutil.Bytes(raw)), nil
+}
+
+// GetTransactionReceipt gives a *receipt or nothing: the rpc package would call a nil one's MarshalJSON.
+func (e eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (any, error) {
+	last, outcome, err := e.chain.Transaction(ctx, hash)
+	if outcome == nil {
+		return nil, err
+	}
+	tx, err := decode(last.Raw, last.Sender, hash)
+	if err != nil {
+		return nil, err
+	}
+	return &receipt{tx, &last.Place, outcome}, nil
+}

@@ -1,0 +1,212 @@
+// Package jsonrpc is a gateway's front door: JSON-RPC over HTTP and WebSocket,
+// within the cluster's limits.
+//
+// It takes each request apart into calls and runs them all at once, those of a
+// batch too. Ordinary methods are go-ethereum's rpc package's to dispatch. Sends
+// skip it, because they are most of the traffic, and so do subscriptions, because
+// a slow subscriber has to slow its feed and not fill a queue.
+//
+// A call that a limit turns away has not run.
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/tidwall/gjson"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// stall is how long a client may take to send a request or to accept a write.
+const stall = 30 * time.Second
+
+// A Send starts a call without waiting for it, and later calls done once, which does not block. It bounds its own wait.
+type Send func(ctx context.Context, params []gjson.Result, done func(Result, error))
+
+// A Result appends itself as JSON.
+type Result func([]byte) []byte
+
+// A Feed emits a subscription's events until the context ends. If it gives up
+// first, the connection is closed, so that the client cannot miss events unawares.
+type Feed func(ctx context.Context, emit func(event any) error) error
+
+// An API is what a Server serves.
+type API struct {
+	Reads     *rpc.Server
+	Sends     map[string]Send
+	Subscribe func(ctx context.Context, params []gjson.Result) (Feed, error)
+	// Pages answers the GET requests that are not WebSocket upgrades. It may be nil.
+	Pages http.Handler
+}
+
+// A Server is an http.Handler for an API.
+type Server struct {
+	api     API
+	limits  cluster.Limits
+	log     *slog.Logger
+	clients *clients
+
+	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
+	starting                    chan struct{}
+	sends, reads, subscriptions *semaphore.Weighted
+	// Replies have a budget of their own, so that slow readers cannot keep requests out.
+	heldBytes, heldReplyBytes *semaphore.Weighted
+
+	calls   *prometheus.CounterVec
+	limited *prometheus.CounterVec
+}
+
+// NewServer returns a server that keeps to the limits.
+func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promauto.Factory) *Server {
+	limits = limits.WithDefaults()
+	if api.Pages == nil {
+		api.Pages = http.NotFoundHandler()
+	}
+	api.Reads.SetHTTPBodyLimit(limits.RequestBytes)
+	return &Server{
+		api:            api,
+		limits:         limits,
+		log:            log,
+		clients:        newClients(limits),
+		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
+		sends:          semaphore.NewWeighted(int64(limits.Sends)),
+		reads:          semaphore.NewWeighted(int64(limits.Reads)),
+		subscriptions:  semaphore.NewWeighted(int64(limits.Subscriptions)),
+		heldBytes:      semaphore.NewWeighted(int64(limits.HeldBytes)),
+		heldReplyBytes: semaphore.NewWeighted(int64(limits.HeldBytes)),
+		calls: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "weft_rpc_calls_total", Help: "JSON-RPC calls that ran, by kind: send or read.",
+		}, []string{"kind"}),
+		limited: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "weft_rpc_limited_total", Help: "JSON-RPC calls turned away, by the limit that they met.",
+		}, []string{"limit"}),
+	}
+}
+
+// Serve answers clients until the context ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:           s,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: stall,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(netutil.LimitListener(listener, s.limits.Connections)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Any web page may call: a gateway holds no keys and trusts no cookie.
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if r.Method == http.MethodOptions {
+		w.Header().Set("Access-Control-Allow-Headers", "*, Authorization")
+		w.Header().Set("Access-Control-Max-Age", "600")
+		return
+	}
+	from, err := s.clients.identify(r)
+	switch {
+	case err != nil:
+		s.limited.WithLabelValues("key").Inc()
+		respond(w, http.StatusUnauthorized, appendFailure(nil, nullID, err))
+	case websocket.IsWebSocketUpgrade(r):
+		s.serveSocket(w, r, from)
+	case r.Method == http.MethodPost:
+		s.servePost(w, r, from)
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		http.Error(w, "JSON-RPC takes POST", http.StatusMethodNotAllowed)
+	case !from.Allow():
+		respond(w, http.StatusTooManyRequests, appendFailure(nil, nullID, s.exceeded("rate")))
+	default:
+		s.api.Pages.ServeHTTP(w, r)
+	}
+}
+
+func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client) {
+	// Deadlines fail only on a connection that is gone, and then so does the read.
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(stall))
+	request, err := s.hold(r.Body)
+	if err != nil {
+		status := http.StatusBadRequest
+		if errors.Is(err, errTooLarge) {
+			status = http.StatusRequestEntityTooLarge
+		} else if errors.Is(err, errNoRoom) {
+			status = http.StatusServiceUnavailable
+		}
+		w.Header().Set("Connection", "close")
+		respond(w, status, appendFailure(nil, nullID, err))
+		return
+	}
+	defer s.release(request)
+	_ = control.SetReadDeadline(time.Time{})
+	(&exchange{Server: s, from: from}).answer(r.Context(), parse(request), func(reply []byte) {
+		_ = control.SetWriteDeadline(time.Now().Add(stall))
+		respond(w, http.StatusOK, reply)
+	})
+}
+
+func respond(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // the client has left
+}
+
+var (
+	errTooLarge = &Error{Code: LimitExceeded, Message: "the request is larger than this gateway accepts"}
+	errNoRoom   = &Error{Code: LimitExceeded, Message: "this gateway has no room for the request or its reply: try again"}
+)
+
+// hold reads a request, which counts against HeldBytes from its first byte until release.
+func (s *Server) hold(body io.Reader) (request []byte, err error) {
+	for err == nil {
+		if len(request) == cap(request) {
+			size := min(max(2*cap(request), 1024), s.limits.RequestBytes+1)
+			if !s.heldBytes.TryAcquire(int64(size - cap(request))) {
+				s.limited.WithLabelValues("memory").Inc()
+				err = errNoRoom
+				break
+			}
+			request = append(make([]byte, 0, size), request...)
+		}
+		var n int
+		n, err = body.Read(request[len(request):cap(request)])
+		if request = request[:len(request)+n]; len(request) > s.limits.RequestBytes {
+			s.limited.WithLabelValues("request size").Inc()
+			err = errTooLarge
+		}
+	}
+	if err != io.EOF {
+		s.release(request)
+		return nil, err
+	}
+	return request, nil
+}
+
+func (s *Server) release(request []byte) { s.heldBytes.Release(int64(cap(request))) }
+
+// exceeded counts a call that a limit turns away, and words its error.
+func (s *Server) exceeded(limit string) error {
+	s.limited.WithLabelValues(limit).Inc()
+	return Errorf(LimitExceeded, "%s limit exceeded: the call did not run", limit)
+}

@@ -1,0 +1,294 @@
+// Package schedule decides when a host may run an entry, and with which inputs.
+//
+// Dependencies only point backwards in the log, so nothing can deadlock, and an
+// input may come from anywhere because it is a pure function of the log.
+//
+// A Graph does no I/O. Its caller adds the group's entries in log order, and
+// after each call takes Ready, Needs and Urged. It runs each ready task, on any core,
+// and calls Finish. It meets each need with Learn or, if nobody answers, with
+// Recompute. Now and then it stores Prefix and calls Stored and Forget.
+//
+// Only one host has to Start an entry and collect its inputs: the one in the lead
+// group that the gateway asks. The others hold it until the log brings those inputs to Settle.
+package schedule
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A Task is an entry on its way to an outcome. Once ready, its inputs are fixed.
+type Task struct {
+	Entry  *entry.Entry
+	Inputs []common.Hash // for each claim, the key's value just before the entry
+	Code   [][]byte      // code that came with the inputs
+	Doomed bool          // the sender's previous attempt was void
+	Depth  int           // 0 for the group's own entries; else how far recomputation has gone
+	Data   any           // the caller's
+
+	Outcome *entry.Outcome // nil until Finish
+	slot    *slot
+	missing int
+	stage   stage
+	noted   bool // its settlement has come
+	since   int  // the generation in which it came
+}
+
+// Waiters is how many inputs of other tasks wait for this one.
+func (t *Task) Waiters() int { return len(t.slot.waiters) }
+
+// A Need is an outcome that this host will not produce by itself.
+type Need struct {
+	Position entry.Position
+	Group    entry.Group // a participant that keeps the wanted part
+	Lead     entry.Group // the participant that is likeliest to have it first, if it still has all
+}
+
+// A slot is all that is known or wanted about one position.
+type slot struct {
+	position entry.Position
+	task     *Task            // if this host runs it
+	parts    []*entry.Outcome // what others have told
+	waiters  []waiter
+	used     int // the generation in which it was last of use
+}
+
+// A waiter is a task's claim, or its previous attempt, that lacks an input.
+type waiter struct {
+	task  *Task
+	claim int
+}
+
+const previousAttempt = -1
+
+// A Graph is one host's unfinished and recent work. It is not safe for concurrent use.
+type Graph struct {
+	group entry.Group
+	mark  entry.Position
+
+	slots      map[entry.Position]*slot
+	own        []*Task               // not yet stored, in log order
+	unsettled  []*Task               // those of them that may lack inputs
+	executed   int                   // how many of them, from the first, are known to be finished
+	versions   map[entry.Key][]*Task // those of them that claim to write each of the group's keys
+	creations  int                   // how many of those claims are of code
+	published  map[entry.Key][]entry.Witness
+	anchored   map[entry.Position]bool // entries whose previous attempt is known not to be void
+	generation int
+	recomputed int // the last generation in which anything was
+
+	ready []*Task
+	urged []*Task
+	needs []Need
+}
+
+// New returns the graph of a host that has stored everything up to a position.
+func New(group entry.Group, stored entry.Position) *Graph {
+	return &Graph{
+		group: group, mark: stored,
+		slots:     map[entry.Position]*slot{},
+		versions:  map[entry.Key][]*Task{},
+		published: map[entry.Key][]entry.Witness{},
+		anchored:  map[entry.Position]bool{},
+	}
+}
+
+// Mark is the position up to which all the group's entries have been added.
+func (g *Graph) Mark() entry.Position { return g.mark }
+
+// Advance notes that the group has no further entry up to mark.
+func (g *Graph) Advance(mark entry.Position) { g.mark = max(g.mark, mark) }
+
+// Recompute takes an entry of other groups that is to be run here, from the log, and its settlement if it has one.
+func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
+	s := g.slot(e.Position)
+	if s.task != nil {
+		return
+	}
+	t := &Task{Entry: e, Data: data, Depth: 1, slot: s, stage: urged}
+	s.task = t
+	for _, w := range s.waiters {
+		t.Depth = max(t.Depth, w.task.Depth+1)
+		if w.task.Depth == 0 {
+			g.publish(w.task.Entry)
+		}
+	}
+	g.publish(e)
+	g.recomputed = g.generation
+	if note != nil {
+		g.Settle(note)
+	}
+	g.Start(t)
+}
+
+// publish remembers an entry's witnesses and its anchor. They are where recomputation stops:
+// without them it would follow a busy key's writers, or a busy sender's attempts, back for ever.
+func (g *Graph) publish(e *entry.Entry) {
+	g.anchored[e.Anchor] = true
+	if g.anchored[e.Position] {
+		g.anchored[e.Previous] = true // that one is not void, so neither is its own previous
+	}
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		known := g.published[c.Key]
+		if c.Writer != 0 && (len(known) == 0 || known[len(known)-1].AsOf != c.AsOf) {
+			g.published[c.Key] = append(known, c.Witness)
+		}
+	}
+}
+
+func (g *Graph) slot(p entry.Position) *slot {
+	s := g.slots[p]
+	if s == nil {
+		s = &slot{position: p}
+		g.slots[p] = s
+	}
+	s.used = g.generation
+	return s
+}
+
+// Start looks for each input of a task that has none yet, and waits for those not at hand.
+// It reports whether the task was such.
+func (g *Graph) Start(t *Task) bool {
+	if t.stage >= started {
+		return false
+	}
+	e := t.Entry
+	t.stage = started
+	t.Inputs = make([]common.Hash, len(e.Claims))
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		switch {
+		case c.Writer == 0:
+			t.Inputs[i] = c.Value
+		case t.Depth == 0:
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
+		case !g.fromPublished(t, i):
+			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
+		}
+	}
+	if e.Previous != 0 && !g.anchored[e.Position] {
+		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup})
+	}
+	g.release(t)
+	return true
+}
+
+// fromPublished uses any witness taken between the claim's writer and its entry.
+func (g *Graph) fromPublished(t *Task, claim int) bool {
+	c := &t.Entry.Claims[claim]
+	for _, w := range g.published[c.Key] {
+		if c.Writer <= w.AsOf && w.AsOf < t.Entry.Position {
+			t.Inputs[claim] = w.Value
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Graph) await(w waiter, need Need) {
+	s := g.slot(need.Position)
+	if s.task != nil && s.task.Outcome != nil && w.take(s.task.Outcome) {
+		return
+	}
+	for _, part := range s.parts {
+		if w.take(part) {
+			return
+		}
+	}
+	if s.task == nil && !s.awaits(need.Group) {
+		g.needs = append(g.needs, need)
+	}
+	w.task.missing++
+	s.waiters = append(s.waiters, w)
+	if s.task != nil {
+		g.Urge(s.task)
+	}
+}
+
+// awaits reports whether anyone waits for the part that a group keeps.
+func (s *slot) awaits(group entry.Group) bool {
+	return slices.ContainsFunc(s.waiters, func(w waiter) bool {
+		if w.claim == previousAttempt {
+			return w.task.Entry.PreviousGroup == group
+		}
+		return w.task.Entry.Claims[w.claim].Group == group
+	})
+}
+
+// take gives the waiter its input, if the outcome has it.
+func (w waiter) take(o *entry.Outcome) bool {
+	if w.claim == previousAttempt {
+		w.task.Doomed = o.Verdict == entry.Void
+		return true
+	}
+	key := &w.task.Entry.Claims[w.claim].Key
+	change := o.Find(key)
+	if change == nil {
+		return false
+	}
+	w.task.Inputs[w.claim] = change.After
+	if key.Kind == entry.Code {
+		w.task.Code = append(w.task.Code, o.Code...)
+	}
+	return true
+}
+
+// Finish takes the outcome of a ready task.
+func (g *Graph) Finish(t *Task, o *entry.Outcome) {
+	t.Outcome, t.Inputs, t.Code, t.Data = o, nil, nil, nil
+	t.slot.used = g.generation
+	g.offer(t.slot, o)
+}
+
+// Learn takes an outcome, or a part of one, that another host has told.
+func (g *Graph) Learn(o *entry.Outcome) {
+	s := g.slot(o.Position)
+	s.parts = append(s.parts, o)
+	g.offer(s, o)
+}
+
+func (g *Graph) offer(s *slot, o *entry.Outcome) {
+	var still []waiter
+	for _, w := range s.waiters {
+		if !w.take(o) {
+			still = append(still, w)
+		} else {
+			w.task.missing--
+			g.release(w.task)
+		}
+	}
+	s.waiters = still
+}
+
+// Ready appends the tasks that have got their last input since the previous call.
+func (g *Graph) Ready(tasks []*Task) []*Task {
+	tasks = append(tasks, g.ready...)
+	clear(g.ready)
+	g.ready = g.ready[:0]
+	return tasks
+}
+
+// Needs returns what has become needed since the previous call.
+func (g *Graph) Needs() []Need {
+	needs := g.needs
+	g.needs = nil
+	return needs
+}
+
+// Lacks reports whether a need is still unmet, with no run here that will meet it.
+func (g *Graph) Lacks(need Need) bool {
+	s := g.slots[need.Position]
+	return s != nil && s.task == nil && s.awaits(need.Group)
+}
+
+// Task returns this host's run of a position, or nil if it has none in memory.
+func (g *Graph) Task(p entry.Position) *Task {
+	if s := g.slots[p]; s != nil {
+		return s.task
+	}
+	return nil
+}

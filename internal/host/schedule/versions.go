@@ -1,0 +1,136 @@
+package schedule
+
+import (
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+)
+
+// A Version answers a question about one of the group's keys.
+type Version struct {
+	Value common.Hash
+	AsOf  entry.Position
+	// Stored means that no entry in memory decides it: Value is the store's as of AsOf.
+	Stored bool
+}
+
+// Newest returns the key's newest finished version.
+func (g *Graph) Newest(k entry.Key) Version {
+	writers, asOf := g.versions[k], g.mark
+	for i := len(writers) - 1; i >= 0; i-- {
+		if o := writers[i].Outcome; o != nil {
+			return Version{Value: o.Find(&k).After, AsOf: asOf}
+		}
+		asOf = writers[i].Entry.Position - 1
+	}
+	return Version{AsOf: asOf, Stored: true}
+}
+
+// At returns the key's version at a position no later than the mark, or else the
+// position of the entry that has to finish first.
+func (g *Graph) At(k entry.Key, p entry.Position) (v Version, unfinished entry.Position) {
+	writers := g.versions[k]
+	i := sort.Search(len(writers), func(i int) bool { return writers[i].Entry.Position > p })
+	if i == 0 {
+		return Version{AsOf: p, Stored: true}, 0
+	}
+	last := writers[i-1]
+	if last.Outcome == nil {
+		return Version{}, last.Entry.Position
+	}
+	return Version{Value: last.Outcome.Find(&k).After, AsOf: p}, 0
+}
+
+// Answer returns what a host may tell of a key: its version at p or, if newest, one no older.
+// Otherwise it returns the position that has to arrive, finish or be stored first.
+func (g *Graph) Answer(placed *placement.Map, k entry.Key, p entry.Position, newest bool) (v Version, missing entry.Position) {
+	if p > g.mark {
+		return Version{}, p
+	}
+	if v, missing = g.At(k, p); missing != 0 {
+		return Version{}, missing
+	}
+	if newest {
+		v = g.Newest(k)
+	}
+	// What a move brings goes only to the store. The move that counts is the
+	// last before the version, even if the key has left again since.
+	if len(placed.Placements()) > 0 {
+		if group, since := placed.At(k.Address, v.AsOf); group == g.group && !g.Passed(since) {
+			return Version{}, since
+		}
+	}
+	return v, 0
+}
+
+// Backlog is how many of the group's entries are not yet stored.
+func (g *Graph) Backlog() int { return len(g.own) }
+
+// Creations is how many contracts those entries may create in the group. Their code stays in memory until it is stored.
+func (g *Graph) Creations() int { return g.creations }
+
+// Prefix returns the finished tasks that are not yet stored and have no
+// unfinished one before them, and the position that they reach.
+func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
+	for g.executed < len(g.own) && g.own[g.executed].Outcome != nil {
+		g.executed++
+	}
+	through = g.mark
+	if g.executed < len(g.own) {
+		through = g.own[g.executed].Entry.Position - 1
+	}
+	return g.own[:g.executed:g.executed], through
+}
+
+// Stored notes that the store has the first n tasks of Prefix.
+func (g *Graph) Stored(n int) {
+	for _, t := range g.own[:n] {
+		for i := range t.Entry.Claims {
+			c := &t.Entry.Claims[i]
+			if !c.Write || c.Group != g.group {
+				continue
+			}
+			if c.Kind == entry.Code {
+				g.creations--
+			}
+			if writers := g.versions[c.Key]; len(writers) == 1 {
+				delete(g.versions, c.Key)
+			} else {
+				g.versions[c.Key] = writers[1:]
+			}
+		}
+	}
+	g.own, g.executed = g.own[n:], g.executed-n
+}
+
+// Forget drops the outcomes that have been of no use since the call before the
+// previous one. They can be asked for or recomputed again.
+func (g *Graph) Forget() {
+	g.generation++
+	g.urgeOld()
+	unstored := g.mark + 1
+	if len(g.own) > 0 {
+		unstored = g.own[0].Entry.Position
+	}
+	for p, s := range g.slots {
+		busy := len(s.waiters) > 0 || s.task != nil && (s.task.Outcome == nil || s.task.Depth == 0 && p >= unstored)
+		switch {
+		case !busy && s.used < g.generation-1:
+			delete(g.slots, p)
+		case busy && s.task != nil && s.task.Depth > 0:
+			g.recomputed = g.generation
+		}
+	}
+	if g.recomputed < g.generation-1 {
+		clear(g.published)
+		clear(g.anchored)
+	}
+}
+
+// Passed reports whether all the group's entries up to p have gone to the store.
+func (g *Graph) Passed(p entry.Position) bool {
+	return p <= g.mark && (len(g.own) == 0 || g.own[0].Entry.Position > p)
+}

@@ -1,0 +1,252 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/klauspost/compress/s2"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// packBytes trades the cost of a record against that of reading one result.
+	packBytes = 32 << 10
+	// checkedKeys is how many keys of each Apply are compared with the disk:
+	// all of a quiet group's, and likely the hot ones of a busy group's.
+	checkedKeys = 8
+	// epochResults bounds an epoch, and so the history that each compaction rewrites.
+	epochResults = 1 << 18
+	// keptWrites bounds the scratch space that outlives an Apply.
+	keptWrites = 1 << 13
+)
+
+// A Contradiction is a result that found another value in a key than the store
+// had. It is applied all the same: the fault may lie with a witness in the log,
+// which every replica must follow. Apply looks only where that is cheap.
+type Contradiction struct {
+	Key           entry.Key
+	Found, Stored common.Hash
+}
+
+// A write is what one Apply, or all since a spill, did to one key.
+type write struct {
+	key      entry.Key
+	before   common.Hash
+	newest   version
+	versions []version // each change's position, and the value that it found
+}
+
+// scratch is the writer's working space, reused so that Apply hardly allocates.
+type scratch struct {
+	index   map[entry.Key]int
+	writes  []write
+	results []protocol.Result // as they are stored
+	value   []byte
+}
+
+// Apply extends the prefix to through, atomically but not durably. The results
+// are all of the group's after Position, in order, and cut by Outcome.Keep.
+// The first of all is the genesis, at position 0.
+func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	h := *s.head.Load()
+	if err := h.advance(results, through); err != nil {
+		return err
+	}
+	if len(results) == 0 {
+		s.head.Store(&h)
+		s.unsaved = true
+		return nil
+	}
+	w := &s.scratch
+	w.reset()
+	defer func() { clear(w.results) }()
+	for i := range results {
+		if err := s.add(&results[i]); err != nil {
+			return err
+		}
+	}
+	if err := s.verify(w.writes[:min(len(w.writes), checkedKeys)]); err != nil {
+		return err
+	}
+	for i := range w.results {
+		s.addToPack(&h, &w.results[i])
+	}
+	s.buffer.absorb(w.writes)
+	s.head.Store(&h)
+	s.unsaved = true
+	if s.inEpoch += len(results); s.inEpoch >= epochResults {
+		return s.startEpoch()
+	}
+	if s.buffer.bytes >= s.maxBufferBytes {
+		return s.spill()
+	}
+	return nil
+}
+
+func (h *head) advance(results []protocol.Result, through entry.Position) error {
+	for i := range results {
+		p := results[i].Record.Position
+		if h.started && p <= h.position || p > through {
+			return fmt.Errorf("store: a result at %d is not between %d and %d", p, h.position, through)
+		}
+		h.position, h.lastResult, h.started = p, p, true
+	}
+	if through < h.position {
+		return fmt.Errorf("store: the prefix can't shrink from %d to %d", h.position, through)
+	}
+	h.position, h.started = through, true
+	return nil
+}
+
+func (w *scratch) reset() {
+	if w.index == nil || len(w.writes) > keptWrites {
+		*w = scratch{index: map[entry.Key]int{}}
+	}
+	clear(w.index)
+	w.writes, w.results = w.writes[:0], w.results[:0]
+}
+
+// add does the part of an Apply that can fail, and changes nothing that a reader can see but code.
+func (s *Store) add(r *protocol.Result) error {
+	w, p := &s.scratch, r.Record.Position
+	stored, err := s.extractCode(r.Outcome)
+	if err != nil {
+		return err
+	}
+	moved, err := s.fillBefore(r.Moved)
+	if err != nil {
+		return err
+	}
+	packed := protocol.Result{Record: r.Record, Outcome: stored, Moved: moved}
+	w.results = append(w.results, packed)
+	changes := effects(&packed)
+	for i := range changes {
+		c := &changes[i]
+		k := w.writeOf(c)
+		if k.newest.value != c.Before {
+			s.contradicted(Contradiction{c.Key, c.Before, k.newest.value})
+		}
+		if c.Before != c.After {
+			if len(k.versions) == 0 || k.newest.position != p { // a move may change a key again
+				k.versions = append(k.versions, version{p, c.Before})
+			}
+			k.newest = version{p, c.After}
+		}
+	}
+	return nil
+}
+
+// fillBefore completes a move's changes. The log does not know what this store had in their keys.
+func (s *Store) fillBefore(moved []entry.Change) ([]entry.Change, error) {
+	w := &s.scratch
+	moved = slices.Clone(moved)
+	for i := range moved {
+		if j, ok := w.index[moved[i].Key]; ok {
+			moved[i].Before = w.writes[j].newest.value
+			continue
+		}
+		newest, err := s.version(&moved[i].Key, entry.Forever)
+		if err != nil {
+			return nil, err
+		}
+		moved[i].Before = newest.value
+	}
+	return moved, nil
+}
+
+// effects returns what a result does to the state.
+func effects(r *protocol.Result) []entry.Change {
+	if r.Outcome.Verdict == entry.Void {
+		return r.Moved
+	}
+	return append(slices.Clip(r.Outcome.Changes), r.Moved...)
+}
+
+// extractCode stores an outcome's code, and returns it with hashes in place of the code.
+func (s *Store) extractCode(o *entry.Outcome) (*entry.Outcome, error) {
+	if len(o.Code) == 0 {
+		return o, nil
+	}
+	stored := *o
+	stored.Code = nil
+	for _, code := range o.Code {
+		hash := crypto.Keccak256Hash(code)
+		stored.Code = append(stored.Code, hash[:])
+		found, err := s.lookup(codeKey(hash), func([]byte) error { return nil })
+		if err == nil && !found {
+			err = s.db.Set(codeKey(hash), code, pebble.NoSync)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &stored, nil
+}
+
+// addToPack only appends to what h refers to, so readers of an older head are not disturbed.
+func (s *Store) addToPack(h *head, r *protocol.Result) {
+	w, p := &s.scratch, &h.open
+	before := h.tally
+	if count(&h.tally, r); r.Record.Position == 0 {
+		return
+	}
+	if len(p.plain) == 0 {
+		p.plain = appendTally(p.plain, before)
+	}
+	w.value, _ = r.MarshalMsg(w.value[:0]) // a result always encodes
+	p.plain, p.last = appendItem(p.plain, r.Record.Position, w.value), r.Record.Position
+	for i := range r.Outcome.Logs {
+		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(p.loggers, log.Address) {
+			p.loggers = append(p.loggers, log.Address)
+		}
+	}
+	if len(p.plain) >= packBytes {
+		s.closePack(h)
+		p.plain = make([]byte, 0, packBytes+packBytes/4)
+	}
+}
+
+func (s *Store) closePack(h *head) {
+	if w := &s.scratch; len(h.open.plain) > 0 {
+		w.value = s2.Encode(w.value[:cap(w.value)], h.open.plain)
+		h.packs = append(h.packs, pack{last: h.open.last, loggers: h.open.loggers, compressed: slices.Clone(w.value)})
+		h.open = pack{}
+		s.buffer.bytes += len(w.value)
+	}
+}
+
+func (w *scratch) writeOf(c *entry.Change) *write {
+	i, ok := w.index[c.Key]
+	if !ok {
+		i = len(w.writes)
+		w.index[c.Key] = i
+		w.writes = slices.Grow(w.writes, 1)[:i+1]
+		w.writes[i] = write{key: c.Key, before: c.Before, newest: version{value: c.Before}, versions: w.writes[i].versions[:0]}
+	}
+	return &w.writes[i]
+}
+
+func (s *Store) verify(writes []write) error {
+	for i := range writes {
+		k := &writes[i]
+		stored, err := s.version(&k.key, entry.Forever)
+		if err != nil {
+			return err
+		}
+		if stored.value != k.before {
+			s.contradicted(Contradiction{k.key, k.before, stored.value})
+		}
+	}
+	return nil
+}

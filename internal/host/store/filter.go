@@ -1,0 +1,101 @@
+package store
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+const (
+	keysPerWord      = 3
+	firstFilterWords = 1 << 11
+	// maxFilterWords is the largest layer. All together take 11 MB, and hold four million keys.
+	maxFilterWords = 1 << 20
+	// surveyKeys is how many of the database's keys are added at a time.
+	surveyKeys = 1 << 16
+)
+
+// A filter tells that the database lacks a key, as it does most users' slots in most contracts.
+// Pebble's own filters are slow at that: it opens each level's table first, and ignores the last level's.
+//
+// It is a Bloom filter that grows by layers. It is of no use until it has surveyed the
+// keys that the store was opened with, or once there are too many.
+type filter struct {
+	layers         [][]uint64
+	room           int // for keys in the last layer
+	surveyed, full bool
+}
+
+var filterSeed = maphash.MakeSeed()
+
+func hashOf(key *entry.Key) uint64 {
+	var b [maxKeyBytes]byte
+	return maphash.Bytes(filterSeed, appendKey(b[:0], key))
+}
+
+func wordOf(layer []uint64, hash uint64) (word *uint64, bits uint64) {
+	return &layer[hash>>32&uint64(len(layer)-1)], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+}
+
+func (f *filter) has(hash uint64) bool {
+	for _, layer := range slices.Backward(f.layers) {
+		if word, bits := wordOf(layer, hash); *word&bits == bits {
+			return true
+		}
+	}
+	return false
+}
+
+// lacks is never wrongly true.
+func (f *filter) lacks(key *entry.Key) bool { return f.surveyed && !f.full && !f.has(hashOf(key)) }
+
+func (f *filter) add(hash uint64) {
+	if f.full || f.has(hash) {
+		return
+	}
+	if f.room == 0 {
+		words := firstFilterWords << (3 * len(f.layers))
+		if f.full = words > maxFilterWords; f.full {
+			f.layers = nil
+			return
+		}
+		f.layers, f.room = append(f.layers, make([]uint64, words)), keysPerWord*words
+	}
+	word, bits := wordOf(f.layers[len(f.layers)-1], hash)
+	*word |= bits
+	f.room--
+}
+
+// survey adds some more of the database's keys to the filter. Keys that are
+// written meanwhile are added by Apply. The caller holds s.writing, or is Open.
+func (s *Store) survey() error {
+	b := &s.buffer
+	if b.filter.surveyed || b.filter.full {
+		return nil
+	}
+	var hashes []uint64
+	var next []byte
+	err := s.iterate(append([]byte{newestSpace}, s.unsurveyed...), []byte{newestSpace + 1}, func(it *pebble.Iterator) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			if len(hashes) == surveyKeys {
+				next = slices.Clone(it.Key()[1:])
+				break
+			}
+			hashes = append(hashes, maphash.Bytes(filterSeed, it.Key()[1:]))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, hash := range hashes {
+		b.filter.add(hash)
+	}
+	s.unsurveyed, b.filter.surveyed = next, next == nil
+	return nil
+}

@@ -1,0 +1,77 @@
+// Package cluster describes a network: its nodes, its settings and its genesis.
+// Every node starts from the same cluster file.
+package cluster
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:ignore File Account
+//msgp:replace entry.Group with:uint16
+
+// A Role is what a node does. It is also in the node's certificate.
+type Role string
+
+const (
+	Sequencer Role = "sequencer" // also serves as a relay
+	Relay     Role = "relay"
+	Host      Role = "host"
+	Gateway   Role = "gateway"
+	Operator  Role = "operator" // a person's tools, not a node
+)
+
+// A Node is one process.
+type Node struct {
+	Name  string      `json:"name"`
+	Role  Role        `json:"role"`
+	Group entry.Group `json:"group"` // hosts only
+	Zone  string      `json:"zone,omitempty"`
+	Addr  string      `json:"addr"`          // for other nodes, with mutual TLS
+	Ops   string      `json:"ops"`           // metrics, pprof and health, over HTTP
+	RPC   string      `json:"rpc,omitempty"` // gateways only: for clients
+}
+
+// A File is the cluster file.
+type File struct {
+	ChainID uint64 `json:"chainId"`
+	// Instance tells apart dev networks, which all have one chain ID.
+	Instance string `json:"instance,omitempty"`
+	// Groups is how many groups share addresses by hash. It never changes.
+	Groups int `json:"groups"`
+	// RetentionSeconds is how long the log, receipts and old versions are kept at least.
+	RetentionSeconds int    `json:"retentionSeconds"`
+	Limits           Limits `json:"limits,omitzero"`
+	// Version counts the changes that "weft node" has made to Nodes. A node that
+	// learns of a higher one from the log uses that list instead.
+	Version uint64                     `json:"version,omitempty"`
+	Nodes   []Node                     `json:"nodes"`
+	Genesis map[common.Address]Account `json:"genesis"`
+}
+
+// An Account is an address's state at position 0.
+type Account struct {
+	Balance *hexutil.Big                `json:"balance,omitempty"`
+	Nonce   uint64                      `json:"nonce,omitempty"`
+	Code    hexutil.Bytes               `json:"code,omitempty"`
+	Storage map[common.Hash]common.Hash `json:"storage,omitempty"`
+}
+
+// Retention is RetentionSeconds as a duration.
+func (f *File) Retention() time.Duration { return time.Duration(f.RetentionSeconds) * time.Second }
+
+// WithRole returns the nodes that have the role, in the file's order.
+func (f *File) WithRole(role Role) []Node {
+	var nodes []Node
+	for _, n := range f.Nodes {
+		if n.Role == role {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}

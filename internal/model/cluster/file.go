@@ -1,0 +1,155 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// FileName is the cluster file's usual name.
+const FileName = "cluster.json"
+
+// Load reads and validates a cluster file.
+func Load(path string) (*File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	f := new(File)
+	if err = decoder.Decode(f); err == nil {
+		err = f.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	return f, nil
+}
+
+// Save validates the file and writes it, all or nothing.
+func (f *File) Save(path string) error {
+	if err := f.Validate(); err != nil {
+		return err
+	}
+	data, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		return err
+	}
+	draft, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(append(data, '\n'))
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), path)
+}
+
+// Node returns the named node.
+func (f *File) Node(name string) (Node, error) {
+	for _, n := range f.Nodes {
+		if n.Name == name {
+			return n, nil
+		}
+	}
+	return Node{}, fmt.Errorf("the cluster file has no node named %q", name)
+}
+
+// Validate returns the first reason why a network could not run from the file.
+func (f *File) Validate() error {
+	switch {
+	case f.ChainID == 0:
+		return errors.New("chainId must not be 0")
+	case f.Groups < 1 || f.Groups > math.MaxUint16:
+		return fmt.Errorf("groups is %d; it must be from 1 to %d", f.Groups, math.MaxUint16)
+	case f.RetentionSeconds < 1:
+		return errors.New("retentionSeconds must be at least 1")
+	case f.Limits.negative():
+		return errors.New("limits must not be negative")
+	case len(f.WithRole(Sequencer)) == 0:
+		return errors.New("there is no sequencer")
+	}
+	names, listeners := map[string]bool{}, map[string]string{}
+	hosted, groups := map[entry.Group]bool{}, f.Groups
+	for _, n := range f.Nodes {
+		if err := n.Validate(); err != nil {
+			return err
+		}
+		if names[n.Name] {
+			return fmt.Errorf("two nodes are named %s", n.Name)
+		}
+		names[n.Name] = true
+		for _, addr := range n.Addrs() {
+			if other, taken := listeners[addr]; taken {
+				return fmt.Errorf("nodes %s and %s both listen on %s", other, n.Name, addr)
+			}
+			listeners[addr] = n.Name
+		}
+		if n.Role == Host {
+			hosted[n.Group], groups = true, max(groups, int(n.Group)+1)
+		}
+	}
+	for g := range groups {
+		if !hosted[entry.Group(g)] {
+			return fmt.Errorf("group %d has no host", g)
+		}
+	}
+	return nil
+}
+
+// A name is also a folder's name and the DNS name in a certificate.
+var validName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// Validate checks what can be checked without the other nodes.
+func (n Node) Validate() error {
+	switch {
+	case !validName.MatchString(n.Name):
+		return fmt.Errorf("node name %q: use lower-case letters, digits and hyphens, starting with a letter", n.Name)
+	case n.Name == string(Operator) || n.Name == "ca" || n.Name == "all" || n.Name == "leader":
+		return fmt.Errorf("node name %q is reserved", n.Name)
+	case n.Role != Sequencer && n.Role != Relay && n.Role != Host && n.Role != Gateway:
+		return fmt.Errorf("node %s: role %q is not sequencer, relay, host or gateway", n.Name, n.Role)
+	case (n.Role == Gateway) != (n.RPC != ""):
+		return fmt.Errorf("node %s: gateways, and only they, have an rpc address", n.Name)
+	}
+	for _, addr := range n.Addrs() {
+		host, port, _ := net.SplitHostPort(addr)
+		if number, err := strconv.ParseUint(port, 10, 16); host == "" || err != nil || number == 0 {
+			return fmt.Errorf("node %s: address %q is not host:port", n.Name, addr)
+		}
+	}
+	return nil
+}
+
+// Addrs returns every address on which the node listens.
+func (n Node) Addrs() []string {
+	if n.RPC == "" {
+		return []string{n.Addr, n.Ops}
+	}
+	return []string{n.Addr, n.Ops, n.RPC}
+}
+
+// Machine is the name or address of the machine that the node runs on.
+func (n Node) Machine() string {
+	host, _, _ := net.SplitHostPort(n.Addr)
+	return host
+}
+
+// URLs returns each gateway's JSON-RPC endpoint.
+func (f *File) URLs() []string {
+	var urls []string
+	for _, n := range f.WithRole(Gateway) {
+		urls = append(urls, "http://"+n.RPC)
+	}
+	return urls
+}

@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"fmt"
+	"math"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A Shape says how many nodes of each role a network has.
+type Shape struct {
+	Sequencers int
+	Relays     int
+	Gateways   int
+	Groups     int
+	Replicas   int // hosts in each group
+}
+
+// Nodes returns nodes without addresses, named sequencer-0, relay-0, gateway-0
+// and host-GROUP-REPLICA, in that order.
+func (s Shape) Nodes() []Node {
+	var nodes []Node
+	add := func(role Role, count int) {
+		for i := range count {
+			nodes = append(nodes, Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role})
+		}
+	}
+	add(Sequencer, s.Sequencers)
+	add(Relay, s.Relays)
+	add(Gateway, s.Gateways)
+	for g := range s.Groups {
+		for i := range s.Replicas {
+			nodes = append(nodes, Node{Name: fmt.Sprintf("%s-%d-%d", Host, g, i), Role: Host, Group: entry.Group(g)})
+		}
+	}
+	return nodes
+}
+
+// Shape counts the file's nodes. Replicas is that of group 0.
+func (f *File) Shape() Shape {
+	s := Shape{Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)), Groups: f.Groups}
+	for _, n := range f.WithRole(Host) {
+		if n.Group == 0 {
+			s.Replicas++
+		}
+	}
+	return s
+}
+
+// Validate rejects counts that make no network.
+func (s Shape) Validate() error {
+	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || s.Relays < 0 || s.Groups > math.MaxUint16 {
+		return fmt.Errorf("cannot make a network of %v: it needs a sequencer, a gateway, and 1 to %d groups of at least one host", s, math.MaxUint16)
+	}
+	return nil
+}
+
+func (s Shape) String() string {
+	count := func(n int, thing string) string {
+		if n != 1 {
+			thing += "s"
+		}
+		return fmt.Sprint(n, " ", thing)
+	}
+	text := count(s.Sequencers, "sequencer")
+	if s.Relays != 0 {
+		text += ", " + count(s.Relays, "relay")
+	}
+	return fmt.Sprintf("%s, %s of %s and %s", text, count(s.Groups, "group"), count(s.Replicas, "host"), count(s.Gateways, "gateway"))
+}

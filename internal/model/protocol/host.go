@@ -1,0 +1,206 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+//msgp:tuple Want WitnessRequest WitnessReply ReadRequest ReadReply AwaitRequest
+
+// Hosts answer these. One that lacks a position waits for it, about a second at
+// most, and then says wire.NotReady. What is older than its retention is wire.Pruned.
+// A key that the group does not host at the position in question is wire.Moved.
+var (
+	// Witness returns a recent version of each key: unless told otherwise, the newest finished.
+	Witness = rpc.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)
+	// Read returns keys exactly as of a position.
+	Read = rpc.Define[ReadRequest, ReadReply](61, "Read", gateway, operator)
+	// Await returns an entry's outcome.
+	Await = rpc.Define[AwaitRequest, entry.Outcome](62, "Await", host, gateway, operator)
+	// Logs returns events of the group's own contracts.
+	Logs = rpc.Define[LogsRequest, LogsReply](63, "Logs", gateway, operator)
+	// Outcomes returns stored outcomes in log order.
+	Outcomes = rpc.Define[OutcomesRequest, OutcomesReply](64, "Outcomes", host, gateway, operator)
+	// Scan pages through the group's state as of a position.
+	Scan = rpc.Define[ScanRequest, ScanReply](65, "Scan", sequencer, host, operator)
+	// Digest sums up the group's state as of a position.
+	Digest = rpc.Define[DigestRequest, DigestReply](66, "Digest", sequencer, host, gateway, operator)
+	// Stock describes a host's store at once, also while the host is not ready.
+	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
+)
+
+// A Want asks for a version of a key that is no older than After. If Near is not 0
+// it asks for the version at that position, or for the newest of a quiet group
+// that has not heard of it yet.
+type Want struct {
+	Key   entry.Key
+	After entry.Position
+	Near  entry.Position
+}
+
+// A WitnessRequest names keys of one group.
+type WitnessRequest struct {
+	Wants []Want
+}
+
+// A WitnessReply has a witness for each key, in order.
+type WitnessReply struct {
+	Witnesses []entry.Witness
+}
+
+// A ReadRequest names keys of one group and a saved position.
+type ReadRequest struct {
+	At   entry.Position
+	Keys []entry.Key
+}
+
+// A ReadReply has a value for each key, in order.
+type ReadReply struct {
+	Values []common.Hash
+}
+
+// A Part is what a caller wants of an outcome, besides its verdict, gas and digest.
+type Part uint8
+
+const (
+	ReceiptPart Part = iota // Logs, Output, Inputs and Outputs, and the Changes of a void outcome
+	StatePart               // Changes and Code
+	InputsPart
+)
+
+// Of returns that part of an outcome.
+func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
+	o := &entry.Outcome{Position: whole.Position, Verdict: whole.Verdict, GasUsed: whole.GasUsed, Digest: whole.Digest}
+	switch p {
+	case StatePart:
+		o.Changes, o.Code = whole.Changes, whole.Code
+	case InputsPart:
+		o.Inputs = whole.Inputs
+	default:
+		if o.Logs, o.Output, o.Inputs, o.Outputs = whole.Logs, whole.Output, whole.Inputs, whole.Outputs; whole.Verdict == entry.Void {
+			o.Changes = whole.Changes
+		}
+	}
+	return o
+}
+
+// An AwaitRequest names a saved position.
+type AwaitRequest struct {
+	Position entry.Position
+	Part     Part
+	// Recompute asks a host that is no participant to run the entry from the log.
+	Recompute bool
+	// Silent are participants that the caller has given up on.
+	Silent []entry.Group
+}
+
+// A Filter selects events as eth_getLogs does.
+type Filter struct {
+	Addresses []common.Address
+	Topics    [][]common.Hash
+}
+
+// A LogsRequest covers the positions from First to Last. More than Limit events is wire.Invalid.
+type LogsRequest struct {
+	First, Last entry.Position
+	Filter      Filter
+	Limit       int
+}
+
+// A LogsReply holds events in log order.
+type LogsReply struct {
+	Events []Event
+}
+
+// An Event is a log with its origin.
+type Event struct {
+	Record Record
+	Index  uint32 // among the transaction's logs
+	Log    entry.Log
+}
+
+// A Record says which transaction an outcome belongs to, and where.
+type Record struct {
+	Position entry.Position
+	Block    uint64
+	Time     uint64
+	Index    uint32
+	Hash     common.Hash
+}
+
+// A Result is an outcome as a host stores it.
+type Result struct {
+	Record  Record
+	Outcome *entry.Outcome
+	// Moved holds what a move did to keys that the group did not host, whatever the verdict.
+	Moved []entry.Change `msg:",omitempty"`
+}
+
+// ResultOf returns what group g stores of an entry's whole outcome.
+func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
+	kept, moved := e.Keep(o, g)
+	return Result{Record{Position: e.Position, Block: e.Block, Time: e.Time, Index: e.Index, Hash: e.Hash}, kept, moved}
+}
+
+// An OutcomesRequest asks for what follows After. If Last is not 0, the host
+// first waits until it has run everything up to there, and stops there.
+type OutcomesRequest struct {
+	After, Last entry.Position
+	// Limit, if not 0, stops a request without Last there. It does not wait.
+	Limit entry.Position
+}
+
+// An OutcomesReply holds all the group's results after the request's After, up to Through.
+type OutcomesReply struct {
+	Results []Result
+	Through entry.Position
+	Stored  entry.Position // the end of the host's executed prefix
+}
+
+// A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.
+type ScanRequest struct {
+	At    entry.Position
+	Start entry.Key
+}
+
+// A ScanReply holds a page of the keys that are not zero.
+type ScanReply struct {
+	Keys   []entry.Key
+	Values []common.Hash
+	Next   *entry.Key // nil at the end
+}
+
+// A DigestRequest names a saved position.
+type DigestRequest struct {
+	At entry.Position
+}
+
+// A DigestReply is equal on hosts whose states are.
+type DigestReply struct {
+	Digest uint64
+}
+
+// A StockRequest asks for the tally at a position, or at the store's end if that is earlier.
+type StockRequest struct {
+	At entry.Position
+}
+
+// A StockReply says what a replica could give to another.
+type StockReply struct {
+	Oldest, Stored entry.Position
+	Results        uint64 // up to Stored
+	DiskBytes      uint64
+	Disputed       bool // its replicas disagree, and none has a majority
+
+	At    entry.Position // as asked, but within Oldest and Stored
+	Tally Tally
+}
+
+// A Tally sums up a group's history to a position. Replicas that ever differed have different tallies.
+type Tally struct {
+	Results  uint64 // how many
+	State    uint64 // the state's digest
+	Outcomes uint64 // the sum of their digests
+}

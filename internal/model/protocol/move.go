@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// The leading sequencer answers these.
+var (
+	// Move puts a step of a move in the log. Sending it again is safe.
+	Move = rpc.Define[MoveRequest, MoveReply](20, "Move", sequencer, operator)
+	// Moves returns the placement and the moves under way, as of the call or later.
+	Moves = rpc.Define[MovesRequest, MovesReply](21, "Moves", sequencer, relay, host, gateway, operator)
+)
+
+// A MoveRequest begins a move, cancels it, or takes it one page further.
+type MoveRequest struct {
+	Range  entry.Range
+	To     entry.Group
+	Cancel bool
+	// Page is nil to begin or to cancel.
+	Page *MovePage
+}
+
+// A MovePage holds the keys that a scan found at a move's cursor.
+type MovePage struct {
+	// The move's Last, Scanned and Next when the scan began. If they have changed, the page is refused.
+	After   entry.Position
+	Scanned int
+	Start   entry.Key
+
+	Claims entry.Claims // witnessed at After or later
+	Code   [][]byte     // behind them
+	Next   *entry.Key   // nil if the group has no more of the range
+}
+
+// A MoveReply says why the request had no effect, if it had none.
+type MoveReply struct {
+	Refusal string
+}
+
+// A MoveState is a move under way.
+type MoveState struct {
+	Range entry.Range
+	To    entry.Group
+	Phase MovePhase
+	Last  entry.Position // of its latest step
+	// The phase scans these groups in turn. It has finished Scanned of them, and is at Next.
+	Groups  []entry.Group
+	Scanned int
+	Next    entry.Key
+	Keys    uint64 // how many the phase has dealt with
+}
+
+// A MovePhase is what a move is busy with.
+type MovePhase uint8
+
+const (
+	Copying    MovePhase = iota + 1 // from the old groups, which still host the range
+	Dropping                        // from the old groups, after the switch
+	Cancelling                      // dropping from the new group, which never hosted it
+)
+
+// A MovesRequest says how many placements the caller has.
+type MovesRequest struct {
+	Placements int
+}
+
+// A MovesReply holds the placements after those.
+type MovesReply struct {
+	Placements []entry.Placement
+	Moves      []MoveState
+}

@@ -1,0 +1,27 @@
+// Package protocol is the schema of every call between nodes: one file for each
+// role that answers. Encodings are generated from these definitions.
+package protocol
+
+import (
+	"weft.dev/weft/internal/model/cluster"
+)
+
+//go:generate go tool msgp -io=false -tests=false -file . -o protocol_gen.go
+//msgp:replace common.Address with:[20]byte
+//msgp:replace common.Hash with:[32]byte
+//msgp:replace entry.Position with:uint64
+//msgp:replace entry.Group with:uint16
+//msgp:limit arrays:4194304 maps:65536
+//msgp:tuple None
+
+// None is an empty request or reply.
+type None struct{}
+
+// Method ids: 1-29 sequencers, 30-59 relays, 60-89 hosts, 90-109 gateways, 110 and up any node.
+const (
+	sequencer = cluster.Sequencer
+	relay     = cluster.Relay
+	host      = cluster.Host
+	gateway   = cluster.Gateway
+	operator  = cluster.Operator
+)

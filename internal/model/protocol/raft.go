@@ -1,0 +1,62 @@
+package protocol
+
+import "weft.dev/weft/internal/platform/rpc"
+
+//msgp:tuple RaftRequest LogEnd Survey Report Membership RaftSnapshotRequest RaftSnapshotReply
+
+// Sequencers call these on each other.
+var (
+	// Raft delivers one message. If it offers a snapshot, the reply comes when that has been fetched.
+	Raft = rpc.Define[RaftRequest, None](10, "Raft", sequencer).Trunk()
+	// RaftSnapshot returns a piece of a snapshot's file; an empty one at its end.
+	RaftSnapshot = rpc.Define[RaftSnapshotRequest, RaftSnapshotReply](11, "RaftSnapshot", sequencer)
+)
+
+// A RaftRequest holds one of Raft, Survey and Report.
+type RaftRequest struct {
+	From   uint64
+	Raft   []byte // a raftpb.Message
+	Survey *Survey
+	Report *Report
+}
+
+// A LogEnd names the last record of a Raft log.
+type LogEnd struct {
+	Term  uint64
+	Index uint64
+}
+
+// A Survey asks a peer what the sender may have forgotten.
+type Survey struct {
+	Life uint64 // drawn anew at each start
+}
+
+// A Report answers a Survey.
+type Report struct {
+	Life     uint64 // the survey's
+	Term     uint64
+	Leads    bool
+	Last     LogEnd
+	Commit   uint64 // the highest index that the sender knows, or was told, to be committed
+	Surveyed bool   // the sender has finished its own survey
+	Floor    LogEnd // what that found
+	Members  Membership
+}
+
+// A Membership is Raft's configuration.
+type Membership struct {
+	Index    uint64 // it holds as of this record; 0 if it is only a guess
+	Voters   []uint64
+	Learners []uint64
+}
+
+// A RaftSnapshotRequest names a snapshot by its last record.
+type RaftSnapshotRequest struct {
+	Index  uint64
+	Offset int64
+}
+
+// A RaftSnapshotReply holds a bounded number of bytes.
+type RaftSnapshotReply struct {
+	Data []byte
+}

@@ -1,0 +1,169 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+//msgp:tuple FollowRequest FollowReply TailRequest TailReply
+
+// Relays, and the relay inside each sequencer, answer these. A request with a
+// Seq is answered only from a log at least that long: the relay waits a moment,
+// then says wire.NotReady. What is older than its retention is wire.Pruned.
+var (
+	// Follow returns a group's next entries.
+	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
+	// Tail returns the next batches, waiting up to a second for the first.
+	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, operator).Trunk()
+	// Entries returns the entries at the given positions, in that order.
+	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, operator)
+	// Find returns a transaction's attempts, oldest first; none if it is unknown.
+	Find = rpc.Define[FindRequest, EntriesReply](33, "Find", gateway, operator)
+	// Holds says for each of many transactions whether Find would return any attempt.
+	Holds = rpc.Define[HoldsRequest, HoldsReply](38, "Holds", gateway)
+	// Block describes a block, waiting until it is sealed.
+	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", gateway, operator)
+	// Sender counts a sender's transactions.
+	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
+	// Code returns code by its hash, or NotReady. Relays have all that an entry
+	// has witnessed, for ever; hosts answer too, for their own contracts.
+	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, operator)
+	// Restarts tells what the relay's own followers have said of their disks.
+	Restarts = rpc.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
+)
+
+// A FollowRequest is answered as soon as the group has an entry after After, or
+// Need is not 0 and the log reaches it, or a moment after one of Unsettled is settled, or else in about a second.
+type FollowRequest struct {
+	Group entry.Group
+	After entry.Position
+	Need  entry.Position
+	// Durable is where the host would start again after a power loss. Relays keep
+	// what a group needs from there on, even beyond their retention.
+	Durable entry.Position
+	// Placements is how many of the log's the caller has.
+	Placements int
+	// Unsettled are entries that the host has, and whose settlements it wants.
+	Unsettled []entry.Position
+}
+
+// A FollowReply holds all the group's entries after the request's After, up to Mark.
+type FollowReply struct {
+	Entries    []*entry.Entry
+	Mark       entry.Position     // never below After; below Last if the reply was full
+	Last       entry.Position     // the end of the relay's log
+	Placements []entry.Placement  // those that the caller lacks, up to Last at least
+	Settled    []entry.Settlement // of Unsettled, and of Entries that are not exact
+	// Known has parts of other groups' outcomes that the group needs for the Entries which it leads.
+	Known []*entry.Outcome
+}
+
+// A TailRequest asks for the batches after a Seq.
+type TailRequest struct {
+	After uint64
+}
+
+// A TailReply holds consecutive batches of a bounded size.
+type TailReply struct {
+	Batches []*entry.Batch
+	End     uint64 // the relay's newest Seq
+}
+
+// An EntriesRequest names saved positions.
+type EntriesRequest struct {
+	Positions []entry.Position
+	// Sources asks also for the recent entries that those take inputs from, back to settled ones.
+	Sources bool
+}
+
+// A FindRequest names a transaction.
+type FindRequest struct {
+	Seq  uint64
+	Hash common.Hash
+}
+
+// A HoldsRequest names transactions.
+type HoldsRequest struct {
+	Seq    uint64
+	Hashes []common.Hash
+}
+
+// A HoldsReply answers for each of them.
+type HoldsReply struct {
+	Held []bool
+}
+
+// An EntriesReply holds entries.
+type EntriesReply struct {
+	Entries []*entry.Entry
+	Settled []entry.Settlement // with Sources
+}
+
+// A BlockRequest names a block by its Number or, if At is not 0, by a position in it.
+type BlockRequest struct {
+	Seq    uint64
+	Number uint64
+	At     entry.Position
+	Open   bool // do not wait for the seal: describe the block so far
+	List   bool // fill in Entries
+	Raw    bool // with their signed bytes
+}
+
+// A BlockReply covers the positions from First to Last; Last is First-1 if there are none.
+type BlockReply struct {
+	Number  uint64
+	Time    uint64
+	First   entry.Position
+	Last    entry.Position
+	Entries []Summary
+}
+
+// A Summary is an entry without its claims.
+type Summary struct {
+	Place   entry.Place
+	Hash    common.Hash
+	Sender  common.Address
+	Nonce   uint64
+	Raw     []byte
+	Verdict entry.Verdict // 0 if not yet settled: ask a participant
+	GasUsed uint64
+}
+
+// A SenderRequest asks about the log up to At.
+type SenderRequest struct {
+	Seq     uint64
+	Address common.Address
+	At      entry.Position
+}
+
+// A SenderReply gives the nonce at a position: the larger of Nonce and one more
+// than the nonce of any of Unsettled that turns out not to be void.
+type SenderReply struct {
+	Nonce     uint64
+	Unsettled []Summary
+	Pending   uint64 // the first nonce that has no attempt at all in the relay's log
+}
+
+// A CodeRequest names code.
+type CodeRequest struct {
+	Hash common.Hash
+}
+
+// A CodeReply holds code.
+type CodeReply struct {
+	Code []byte
+}
+
+// A RestartsReply has an element for each group whose hosts the relay has heard.
+type RestartsReply struct {
+	Restarts []Restart
+}
+
+// A Restart is the lowest Durable that a group's hosts gave in their last seconds with a relay.
+type Restart struct {
+	Group   entry.Group
+	Durable entry.Position
+	Time    uint64 // the log's, when one was last heard
+}

@@ -1,0 +1,31 @@
+package protocol
+
+import (
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+var (
+	// ChangeNodes is answered by the leader, once the change is in the log. A
+	// refusal is wire.Invalid. A change that is in effect already succeeds.
+	ChangeNodes = rpc.Define[ChangeRequest, Roster](15, "ChangeNodes", operator)
+	// WatchRoster returns what a node knows: at once if that is news to the
+	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
+	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, operator)
+)
+
+// A Roster is the list of nodes, as the log has it.
+type Roster struct {
+	Log     uint64 // drawn at random when the log began; 0 if not yet known
+	Version uint64 // counts the changes; see cluster.File
+	Nodes   []cluster.Node
+	Retired []string // former sequencers, whose names may not be used again
+}
+
+// A ChangeRequest removes a node, adds some, or does both to give a node other addresses.
+// An empty one only reads the roster.
+type ChangeRequest struct {
+	Remove string
+	Add    []cluster.Node
+	Force  bool // remove a host even though no other of its group is ready
+}

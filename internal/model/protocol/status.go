@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// These calls only describe the network to people. No transaction depends on their answers.
+var (
+	// Health is answered by every node, at once, ready or not.
+	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, gateway, operator)
+	// Activity has a relay sum up the last second of its log.
+	Activity = rpc.Define[ActivityRequest, ActivityReply](111, "Activity", gateway, operator)
+	// Timeline asks a gateway where the time went for a transaction that it handled lately.
+	Timeline = rpc.Define[FindRequest, TimelineReply](112, "Timeline", gateway, operator)
+)
+
+// A HealthReply is a node's own account of itself. Each role fills in what it has.
+type HealthReply struct {
+	NotReady    string  // why, or empty
+	Progress    float64 // of a rebuild, from 0 to 1
+	UptimeMs    int64
+	MemoryBytes uint64
+
+	Position entry.Position // the end of the log; for a host, of its executed prefix
+	Block    uint64         // sequencers and relays: the open block
+	Leads    bool
+
+	// Gateways only.
+	Waits    []Bucket // of all its receipts so far, shortest first
+	InFlight int
+	AtGate   int          // senders that wait for a congested key
+	Waiting  []GroupCount // transactions that a group holds up
+}
+
+// A Bucket counts the waits that took up to a bound, and longer than the bucket before.
+type Bucket struct {
+	UpToMs float64
+	Count  uint64
+}
+
+// A GroupCount is a number that belongs to a group.
+type GroupCount struct {
+	Group entry.Group
+	Count int
+}
+
+// An ActivityRequest says how far each of some hosts has come.
+type ActivityRequest struct {
+	Hosts []HostProgress
+}
+
+// A HostProgress is the end of a host's executed prefix.
+type HostProgress struct {
+	Group    entry.Group
+	Position entry.Position
+}
+
+// An ActivityReply describes the last whole blocks. Rates are for a second.
+type ActivityReply struct {
+	// NextBlocks has, for each host, the block of its group's first entry after
+	// its position, or 0 if there is none. The relay looks only in its memory.
+	NextBlocks []uint64
+	Rate       float64
+	VoidRate   float64
+	GroupRates []float64 // by group's number
+	Contracts  []Heat    // those that the most entries claim
+	Keys       []Heat    // those that the most entries claim to write
+	Latest     []Sighting
+}
+
+// A Heat is how often a key, or any key of an address, is claimed.
+type Heat struct {
+	Key   entry.Key
+	Group entry.Group
+	Rate  float64
+}
+
+// A Sighting is an entry in brief.
+type Sighting struct {
+	Position entry.Position
+	Hash     common.Hash
+	Groups   []entry.Group
+}
+
+// A TimelineReply has no steps if the gateway does not remember the transaction.
+type TimelineReply struct {
+	Steps []Step
+}
+
+// A Step is a stretch of a transaction's wait.
+type Step struct {
+	Name   string
+	Micros int64
+}

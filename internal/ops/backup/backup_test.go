@@ -1,0 +1,231 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+const retentionSeconds = 2
+
+var (
+	replicas = []string{"host-0-0", "host-0-1", "host-0-2"}
+	once     = backup.Schedule{Groups: []entry.Group{0, 1}}
+)
+
+func newBackup(t *testing.T, r *hosttest.Rig) *backup.Backup {
+	return &backup.Backup{FS: vfs.NewCrashableMem(), Dir: "/backup", Cluster: r.File, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+}
+
+// keep runs a backup until the test ends, and waits for its first snapshots.
+func keep(t *testing.T, r *hosttest.Rig, b *backup.Backup, series string, every time.Duration) {
+	ctx, stop := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- b.Keep(ctx, r.Operator, backup.Schedule{Groups: once.Groups, Every: every}) }()
+	t.Cleanup(func() {
+		stop()
+		if err := <-done; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	r.Until("there are snapshots", func() bool {
+		names, _ := b.FS.List(b.Dir + "/" + series)
+		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-1-") })
+	})
+}
+
+func hostsOf(r *hosttest.Rig, g entry.Group) (names []string) {
+	for _, m := range r.Operator.Hosts(g) {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// loseGroup takes all of a group's disks, lets the retention pass, and starts its hosts again.
+func loseGroup(r *hosttest.Rig, g entry.Group) {
+	for _, name := range hostsOf(r, g) {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewCrashableMem())
+	}
+	r.Outlast()
+	for _, name := range hostsOf(r, g) {
+		r.StartHost(name)
+	}
+	for _, name := range hostsOf(r, g) {
+		r.Until(name+" says that it is down", func() bool { return strings.HasPrefix(r.Env(name).NotReady(), "down") })
+	}
+}
+
+func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup, g entry.Group) {
+	t.Helper()
+	first := hostsOf(r, g)[0]
+	r.Stop(first)
+	if _, err := b.Restore(t.Context(), g, r.FS(first), nodetest.Dir); err != nil {
+		t.Fatal(err)
+	}
+	r.SetFS(first, r.CopyDisk(first))
+	r.StartHost(first)
+	r.Run(100)
+	r.Check()
+}
+
+func TestAGroupComesBackWithNothingLost(t *testing.T) {
+	for name, every := range map[string]time.Duration{"from an old snapshot": time.Hour, "while snapshots go on": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 2, retentionSeconds)
+			b := newBackup(t, r)
+			r.Run(100)
+			r.Pruned(0, 0)
+			keep(t, r, b, "series-1", every)
+			r.Pruned(0, r.Last()+100) // so only the archive has what followed the first snapshot
+			loseGroup(r, 0)
+			restore(t, r, b, 0)
+		})
+	}
+}
+
+func TestAGroupComesBackAcrossMoves(t *testing.T) {
+	type move struct {
+		counter int
+		to      entry.Group
+	}
+	for name, c := range map[string]struct {
+		moves []move
+		lost  entry.Group
+	}{
+		"in":                          {[]move{{1, 0}}, 0},
+		"out":                         {[]move{{0, 1}}, 0},
+		"out and back":                {[]move{{0, 1}, {0, 0}}, 0},
+		"to a group with no snapshot": {[]move{{0, 2}}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.NewWithEmpty(t, 2, 1, retentionSeconds)
+			b := newBackup(t, r)
+			r.Run(100)
+			keep(t, r, b, "series-1", time.Hour)
+			before := r.Last()
+			for _, m := range c.moves {
+				r.Move(m.counter, m.to)
+				r.Run(100)
+			}
+			r.Outlast() // so only the archive has the moves
+			r.Pruned(c.lost, before)
+			loseGroup(r, c.lost)
+			restore(t, r, b, c.lost)
+			if c.moves[len(c.moves)-1].to == c.lost {
+				return
+			}
+			scan, err := protocol.Scan.Call(t.Context(), r.Operator.Hosts(c.lost)[0].Peer, &protocol.ScanRequest{At: r.Last()})
+			if err != nil || slices.ContainsFunc(scan.Keys, func(k entry.Key) bool { return k.Address == r.Counters[0].Address }) {
+				t.Errorf("what was moved out is back: %v, %v", scan, err)
+			}
+		})
+	}
+}
+
+func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
+	r := hosttest.NewWithEmpty(t, 2, 1, 600)
+	r.Move(0, 2)
+	old := r.Dial(certs.Operator)
+	old.SetNodes(slices.DeleteFunc(slices.Clone(r.File.Nodes), func(n cluster.Node) bool { return n.Group == 2 }))
+	b := newBackup(t, r)
+	if err := b.Keep(t.Context(), old, backup.Schedule{}); err != nil {
+		t.Fatal(err)
+	}
+	names, _ := b.FS.List(b.Dir + "/series-1")
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-2-") }) {
+		t.Errorf("the backup has only %v", names)
+	}
+}
+
+func TestAGapStartsANewSeries(t *testing.T) {
+	r := hosttest.New(t, 2, retentionSeconds)
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
+		t.Fatal(err)
+	}
+	r.Pruned(0, r.Last()+100)
+	r.Outlast()
+	keep(t, r, b, "series-2", time.Second)
+	r.Until("the old series is gone", func() bool {
+		_, err := b.FS.Stat(b.Dir + "/series-1")
+		return err != nil
+	})
+	loseGroup(r, 0)
+	restore(t, r, b, 0)
+}
+
+// damageChunks makes a node's snapshots look as if its disk had flipped a bit in every table.
+func damageChunks(r *hosttest.Rig, name string) {
+	env := r.Env(name)
+	protocol.ReadSnapshot.Handle(env.Server, func(_ context.Context, request *protocol.ChunkRequest) (*protocol.Chunk, error) {
+		file, err := env.FS.Open(fmt.Sprintf("%s/snapshots/%016x/%s", env.Dir, request.ID, request.Name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, request.Bytes)
+		_, err = file.ReadAt(data, request.Offset)
+		if strings.HasSuffix(request.Name, ".blob") || strings.HasSuffix(request.Name, ".sst") && env.Self.Role == cluster.Host {
+			data[0] ^= 1
+		}
+		return &protocol.Chunk{Data: data, Sum: xxhash.Sum64(data)}, err
+	})
+}
+
+func TestDamageThatASourceHasNotNoticedStaysOut(t *testing.T) {
+	r := hosttest.New(t, 2, 600)
+	r.Run(100)
+	damageChunks(r, replicas[0])
+	damageChunks(r, replicas[1])
+	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err != nil {
+		t.Errorf("with one whole replica: %v", err)
+	}
+	damageChunks(r, "sequencer-0")
+	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err == nil || !strings.Contains(err.Error(), "copying a relay's archive") {
+		t.Errorf("with only a damaged archive: %v", err)
+	}
+}
+
+func TestRestoreRefusesToDoHarm(t *testing.T) {
+	r := hosttest.New(t, 2, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{0}}); err != nil {
+		t.Fatal(err)
+	}
+	r.Run(200)
+	refused := func(b *backup.Backup, g entry.Group, why string) {
+		t.Helper()
+		if _, err := b.Restore(t.Context(), g, r.FS(replicas[0]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("got %v, want %q", err, why)
+		}
+	}
+	refused(b, 0, "stop the host")
+	r.Stop(replicas[0])
+	refused(b, 0, "already has position")
+	refused(b, 1, "no snapshot of group 1")
+	foreign, file := *b, *r.File
+	file.ChainID++
+	foreign.Cluster = &file
+	refused(&foreign, 0, "another network")
+	r.StartHost(replicas[0])
+	r.Check()
+}

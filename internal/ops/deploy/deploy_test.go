@@ -1,0 +1,106 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
+)
+
+func place(list string, shape cluster.Shape) (*cluster.File, error) {
+	machines, err := ParseMachines(list)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := Place(machines, shape, Ports{Base: 7100, RPC: 8545})
+	return &cluster.File{ChainID: 1, Groups: shape.Groups, RetentionSeconds: 1, Nodes: nodes}, err
+}
+
+func TestReplicasSpreadOverZonesAndLoadFollowsWeight(t *testing.T) {
+	list := ""
+	for _, zone := range []string{"a", "b", "c"} {
+		list += fmt.Sprintf("%[1]s1 zone=%[1]s host\n%[1]s2 zone=%[1]s host=3\n%[1]s3 zone=%[1]s sequencer gateway # no hosts\n", zone)
+	}
+	file, err := place(list, cluster.Shape{Sequencers: 3, Gateways: 6, Groups: 400, Replicas: 3})
+	if err != nil || file.Validate() != nil {
+		t.Fatal(err, file.Validate())
+	}
+	seen := map[string]bool{}
+	for _, n := range file.Nodes {
+		team := fmt.Sprint(n.Role, n.Group, n.Zone)
+		if seen[team] && n.Role != cluster.Gateway {
+			t.Errorf("%s shares zone %s with its replica", n.Name, n.Zone)
+		}
+		seen[team] = true
+	}
+	for machine, nodes := range ByMachine(file.Nodes) {
+		if want := map[byte]int{'1': 100, '2': 300, '3': 3}[machine[1]]; len(nodes) != want {
+			t.Errorf("%s has %d nodes, want %d", machine, len(nodes), want)
+		}
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	for list, want := range map[string]string{
+		"a\nb host=100":   "no machine is left for host-0-2",
+		"a host\nb host":  "no machine is left for sequencer-0",
+		"a\na":            "line 2: a is listed twice",
+		"a eu":            "neither zone=ZONE nor",
+		"a host=0":        "above 0",
+		"../a\nb\nc\nd\n": "neither a host name",
+	} {
+		if _, err := place(list, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 3}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", list, err, want)
+		}
+	}
+}
+
+func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
+	file, err := place("a\nb\nc", cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 2, Replicas: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := Write(dir, file); err != nil {
+		t.Fatal(err)
+	}
+	for machine, nodes := range ByMachine(file.Nodes) {
+		home := filepath.Join(dir, "machines", machine)
+		if keys, _ := filepath.Glob(filepath.Join(home, "certs", "*.key")); len(keys) != len(nodes) {
+			t.Errorf("%s has %d nodes and the keys %v", machine, len(nodes), keys)
+		}
+		target, _ := os.ReadFile(filepath.Join(home, "systemd", "weft.target"))
+		for _, n := range nodes {
+			if _, err := certs.Load(filepath.Join(home, "certs"), n.Name, n.Role); err != nil || !strings.Contains(string(target), n.Name) {
+				t.Errorf("%s could not start: %v\n%s", n.Name, err, target)
+			}
+		}
+	}
+	if Write(dir, file) == nil {
+		t.Error("a network's files were overwritten")
+	}
+}
+
+func TestFirstHostsAreSpreadEvenly(t *testing.T) {
+	var machines []Machine
+	for i := range 9 {
+		machines = append(machines, Machine{Address: fmt.Sprint("m", i), Weights: map[cluster.Role]float64{cluster.Host: 1}})
+	}
+	machines = append(machines, Machine{Address: "rest", Weights: map[cluster.Role]float64{cluster.Sequencer: 1, cluster.Gateway: 1}})
+	nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 36, Replicas: 3}, Ports{Base: 7100, RPC: 8545})
+	if err != nil {
+		t.Fatal(err)
+	}
+	firsts := map[string]int{}
+	for _, n := range nodes {
+		if n.Role == cluster.Host && strings.HasSuffix(n.Name, "-0") {
+			if firsts[n.Machine()]++; firsts[n.Machine()] > 4 {
+				t.Fatalf("%s has more than its share of first hosts", n.Machine())
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package deploy
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// Ports says where each machine's port numbers start.
+type Ports struct {
+	Base int // each node takes two: one for other nodes, one for metrics
+	RPC  int // each gateway takes one
+}
+
+// A site is a machine with what has been placed on it.
+type site struct {
+	Machine
+	nodes    map[cluster.Role]int
+	total    int
+	firsts   int // nodes that are the first of their team
+	nextPort int
+}
+
+// A team is the nodes that stand in for one another: one group's hosts, or all of another role.
+type team struct {
+	role  cluster.Role
+	group entry.Group
+}
+
+// Place gives each node of a shape its machine and ports. Sequencers never share
+// a machine, nor do a group's hosts, and both are spread over as many zones as
+// there are. Within that, each machine gets its weight's share.
+func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node, error) {
+	if err := shape.Validate(); err != nil {
+		return nil, err
+	}
+	sites := make([]*site, len(machines))
+	for i, m := range machines {
+		sites[i] = &site{Machine: m, nodes: map[cluster.Role]int{}, nextPort: ports.Base}
+	}
+	nodes, teams := shape.Nodes(), map[team][]*site{}
+	for i := range nodes {
+		n := &nodes[i]
+		t := team{n.Role, n.Group}
+		s := choose(sites, n.Role, teams[t])
+		if s == nil {
+			return nil, fmt.Errorf("no machine is left for %s: only %d may run a %s, and replicas never share one", n.Name, len(teams[t]), n.Role)
+		}
+		n.Zone, n.Addr, n.Ops = s.Zone, s.address(s.nextPort), s.address(s.nextPort+1)
+		if n.Role == cluster.Gateway {
+			n.RPC = s.address(ports.RPC + s.nodes[n.Role])
+		}
+		if teams[t] = append(teams[t], s); len(teams[t]) == 1 {
+			s.firsts++
+		}
+		s.nodes[n.Role]++
+		s.total++
+		s.nextPort += 2
+	}
+	return nodes, nil
+}
+
+// choose returns the best site for one more node of a team, or nil.
+func choose(sites []*site, role cluster.Role, team []*site) *site {
+	replica := role == cluster.Sequencer || role == cluster.Host
+	var best *site
+	var bestCost []float64
+	for _, s := range sites {
+		if s.Weights[role] == 0 || replica && slices.Contains(team, s) {
+			continue
+		}
+		inZone := 0.0
+		for _, other := range team {
+			if other.Zone == s.Zone {
+				inZone++
+			}
+		}
+		load := float64(s.nodes[role]+1) / s.Weights[role]
+		// A group's first host does most of its work, so those must not all land on every third machine.
+		firsts := float64(s.firsts)
+		if len(team) > 0 {
+			firsts = -firsts
+		}
+		cost := []float64{load, inZone, float64(s.total), firsts}
+		if replica {
+			cost[0], cost[1] = inZone, load
+		}
+		if best == nil || slices.Compare(cost, bestCost) < 0 {
+			best, bestCost = s, cost
+		}
+	}
+	return best
+}
+
+func (s *site) address(port int) string { return net.JoinHostPort(s.Address, strconv.Itoa(port)) }

@@ -1,0 +1,110 @@
+package deploy
+
+import (
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
+)
+
+//go:embed weft@.service
+var serviceUnit []byte
+
+// Write fills a folder with a new network's files:
+//
+//	cluster.json, certs/   the operator's copy, with every key
+//	prometheus.json        every node, for Prometheus's file_sd_configs
+//	machines/ADDRESS/      one machine's /etc/weft: only its own keys, and its systemd units
+func Write(dir string, file *cluster.File) error {
+	path := filepath.Join(dir, cluster.FileName)
+	if _, err := os.Stat(path); err == nil {
+		return fmt.Errorf("%s exists, and may be a live network's: choose another folder", path)
+	}
+	if err := errors.Join(file.Validate(), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	if err := file.Save(path); err != nil {
+		return err
+	}
+	return Refresh(path)
+}
+
+// Refresh brings the files beside a cluster file up to date with it.
+func Refresh(path string) error {
+	file, err := cluster.Load(path)
+	if err != nil {
+		return err
+	}
+	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
+		return err
+	}
+	dir := filepath.Dir(path)
+	for machine, nodes := range ByMachine(file.Nodes) {
+		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
+			return err
+		}
+	}
+	return writeTargets(filepath.Join(dir, "prometheus.json"), file.Nodes)
+}
+
+// ByMachine sorts nodes by the machine that they run on.
+func ByMachine(nodes []cluster.Node) map[string][]cluster.Node {
+	machines := map[string][]cluster.Node{}
+	for _, n := range nodes {
+		machines[n.Machine()] = append(machines[n.Machine()], n)
+	}
+	return machines
+}
+
+func writeMachine(from, to string, nodes []cluster.Node) error {
+	target := "[Unit]\nDescription=This machine's Weft nodes\n"
+	copies := []string{cluster.FileName}
+	for _, n := range nodes {
+		target += "Wants=weft@" + n.Name + ".service\n"
+		for _, name := range certs.Files(n.Name) {
+			copies = append(copies, filepath.Join("certs", name))
+		}
+	}
+	target += "\n[Install]\nWantedBy=multi-user.target\n"
+	err := errors.Join(
+		os.MkdirAll(filepath.Join(to, "certs"), 0o700),
+		os.MkdirAll(filepath.Join(to, "systemd"), 0o755),
+		os.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
+		os.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
+	)
+	for _, name := range copies {
+		if err != nil {
+			break
+		}
+		var data []byte
+		if data, err = os.ReadFile(filepath.Join(from, name)); err == nil {
+			err = os.WriteFile(filepath.Join(to, name), data, 0o600)
+		}
+	}
+	return err
+}
+
+func writeTargets(path string, nodes []cluster.Node) error {
+	type target struct {
+		Targets []string          `json:"targets"`
+		Labels  map[string]string `json:"labels"`
+	}
+	targets := make([]target, len(nodes))
+	for i, n := range nodes {
+		targets[i] = target{[]string{n.Ops}, map[string]string{"node": n.Name, "role": string(n.Role), "zone": n.Zone}}
+		if n.Role == cluster.Host {
+			targets[i].Labels["group"] = strconv.Itoa(int(n.Group))
+		}
+	}
+	data, err := json.MarshalIndent(targets, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}

@@ -1,0 +1,196 @@
+// Package devnet runs a whole network on loopback, each node a process of its own.
+//
+//	n, err := devnet.Start(ctx, devnet.Config{Dir: dir, Shape: cluster.Shape{Groups: 8}})
+//	defer n.Stop()
+//	n.Do(ctx, launch.Pause, launch.Group(2))
+//	n.Do(ctx, launch.Kill, launch.Leader)
+//
+// Starting in a folder that holds a network resumes it.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/ports"
+)
+
+// DefaultShape is what a new network is like where its Config is silent.
+var DefaultShape = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 4, Replicas: 3}
+
+// A Config describes a network. A zero means "as before", or else the default.
+type Config struct {
+	Dir       string
+	Binary    string // weft; by default, this process's executable
+	Shape     cluster.Shape
+	Port      int // the first gateway's, and the others follow; by default, any that are free
+	Retention time.Duration
+	Genesis   map[common.Address]cluster.Account // added to a new network's dev genesis
+	Env       []string                           // added to each node's environment
+	OnCrash   func(launch.Process)
+}
+
+// A Network is a running network, and the means to break it.
+type Network struct {
+	*launch.Control
+	File *cluster.File
+
+	stop func()
+}
+
+// ClusterFile returns the path of the cluster file in a network's folder.
+func ClusterFile(dir string) string { return filepath.Join(dir, cluster.FileName) }
+
+// Start launches a network and waits until every node is ready. The context
+// bounds only that wait: the network runs until Stop, or until this process ends.
+func Start(ctx context.Context, config Config) (*Network, error) {
+	n, err := Launch(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.WaitReady(ctx, launch.All); err != nil {
+		n.Stop()
+		return nil, err
+	}
+	return n, nil
+}
+
+// Launch is Start without the wait.
+func Launch(config Config) (*Network, error) {
+	path := ClusterFile(config.Dir)
+	launcher, err := launch.Lock(launch.Config{Binary: config.Binary, ClusterFile: path, Dir: config.Dir, Env: config.Env, OnCrash: config.OnCrash})
+	if err != nil {
+		return nil, err
+	}
+	var reserved ports.Reservation
+	n := &Network{stop: func() { launcher.Stop(); reserved.Release() }}
+	if n.File, err = prepare(path, config, &reserved); err == nil {
+		n.Control, err = launcher.Start()
+	}
+	if err != nil {
+		n.Stop()
+		return nil, err
+	}
+	return n, nil
+}
+
+// Attach finds a network that another process started. Its Stop does nothing.
+func Attach(dir string) (*Network, error) {
+	control, err := launch.Attach(dir)
+	if err != nil {
+		return nil, err
+	}
+	file, err := cluster.Load(control.ClusterFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Network{Control: control, File: file, stop: func() {}}, nil
+}
+
+// Stop ends every process, and leaves the folder to be resumed.
+func (n *Network) Stop() { n.stop() }
+
+// URLs returns each gateway's JSON-RPC endpoint.
+func (n *Network) URLs() []string { return n.File.URLs() }
+
+// prepare writes the cluster file and the certificates, or brings them up to date.
+func prepare(path string, config Config, reserved *ports.Reservation) (*cluster.File, error) {
+	file, err := cluster.Load(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		shape := orElse(config.Shape, DefaultShape)
+		file = &cluster.File{ChainID: cluster.DevChainID, Instance: rand.Text(), Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
+		maps.Copy(file.Genesis, config.Genesis)
+	case err != nil:
+		return nil, err
+	default:
+		if err := reshape(file, config.Shape); err != nil {
+			return nil, fmt.Errorf("the network in %s %w: delete that folder, or choose another --dir", config.Dir, err)
+		}
+		awaitPorts(file.Nodes)
+	}
+	file.RetentionSeconds = cmp.Or(int(config.Retention.Seconds()), file.RetentionSeconds, cluster.DefaultRetentionSeconds)
+	if err := assignPorts(file.Nodes, config.Port, reserved); err != nil {
+		return nil, err
+	}
+	if err := file.Save(path); err != nil {
+		return nil, err
+	}
+	return file, certs.Make(certs.Beside(path), file.Nodes)
+}
+
+func orElse(s, other cluster.Shape) cluster.Shape {
+	return cluster.Shape{
+		Sequencers: cmp.Or(s.Sequencers, other.Sequencers),
+		Relays:     cmp.Or(s.Relays, other.Relays),
+		Gateways:   cmp.Or(s.Gateways, other.Gateways),
+		Groups:     cmp.Or(s.Groups, other.Groups),
+		Replicas:   cmp.Or(s.Replicas, other.Replicas),
+	}
+}
+
+// reshape changes the numbers of gateways and relays, which hold nothing of their own.
+func reshape(file *cluster.File, want cluster.Shape) error {
+	have := file.Shape()
+	switch want = orElse(want, have); {
+	case want == have:
+		return nil
+	case want.Groups != have.Groups:
+		return fmt.Errorf("has %d groups, not %d", have.Groups, want.Groups)
+	case want.Sequencers != have.Sequencers:
+		return fmt.Errorf("has %d sequencers, not %d", have.Sequencers, want.Sequencers)
+	case want.Replicas != have.Replicas:
+		return fmt.Errorf("has %d hosts in a group, not %d", have.Replicas, want.Replicas)
+	}
+	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways}.Nodes()
+	for i, n := range nodes {
+		if old, err := file.Node(n.Name); err == nil {
+			nodes[i] = old
+		}
+	}
+	file.Nodes = slices.Concat(file.WithRole(cluster.Sequencer), nodes, file.WithRole(cluster.Host))
+	return nil
+}
+
+// awaitPorts gives the nodes of a launcher that has just been killed time to die.
+func awaitPorts(nodes []cluster.Node) {
+	deadline := time.Now().Add(3 * time.Second)
+	for _, n := range nodes {
+		for n.Addr != "" && !ports.Free(n.Addr) && time.Now().Before(deadline) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+func assignPorts(nodes []cluster.Node, port int, reserved *ports.Reservation) error {
+	asked := map[int]string{}
+	for i := range nodes {
+		if nodes[i].Role == cluster.Gateway && port != 0 {
+			nodes[i].RPC = ports.Loopback(port + len(asked))
+			asked[i] = nodes[i].RPC
+		}
+	}
+	if err := reserved.Assign(nodes); err != nil {
+		return err
+	}
+	for i, addr := range asked {
+		if nodes[i].RPC != addr && !ports.Free(addr) {
+			return fmt.Errorf("cannot listen on %s: choose another --port, or 0 for any", addr)
+		}
+		nodes[i].RPC = addr
+	}
+	return nil
+}

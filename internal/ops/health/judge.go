@@ -1,0 +1,147 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// report judges a survey.
+func (s *survey) report() *Report {
+	r := &Report{Rate: max(0, s.activity.Rate-s.activity.VoidRate), VoidRate: s.activity.VoidRate}
+	for name, reply := range s.replies {
+		r.Position, r.Block = max(r.Position, reply.Position), max(r.Block, reply.Block)
+		r.InFlight += reply.InFlight
+		r.AtGate += reply.AtGate
+		if reply.Leads {
+			r.Leader = name
+		}
+	}
+	for _, member := range s.members {
+		n := s.node(member, r.Block)
+		if member.Role == cluster.Host {
+			g := r.group(member.Group)
+			g.Hosts = append(g.Hosts, n)
+		} else {
+			r.Nodes = append(r.Nodes, n)
+		}
+	}
+	for _, reply := range s.replies {
+		for _, waiting := range reply.Waiting {
+			r.group(waiting.Group).Waiting += waiting.Count
+		}
+	}
+	for g, rate := range s.activity.GroupRates {
+		r.group(entry.Group(g)).Rate = rate
+	}
+	for i := range r.Groups {
+		r.Groups[i].judge()
+	}
+	for _, heat := range s.activity.Contracts {
+		r.Contracts = append(r.Contracts, Heat{Address: heat.Key.Address, Group: heat.Group, Rate: heat.Rate})
+	}
+	for _, heat := range s.activity.Keys {
+		r.Keys = append(r.Keys, Heat{Address: heat.Key.Address, Key: keyName(heat.Key), Group: heat.Group, Rate: heat.Rate})
+	}
+	for _, sighting := range s.activity.Latest {
+		r.Latest = append(r.Latest, Sighting(sighting))
+	}
+	r.findProblems()
+	return r
+}
+
+func (r *Report) group(number entry.Group) *Group {
+	for len(r.Groups) <= int(number) {
+		r.Groups = append(r.Groups, Group{Number: entry.Group(len(r.Groups))})
+	}
+	return &r.Groups[number]
+}
+
+// node judges a node, given the block that was open when it was asked.
+func (s *survey) node(member *peers.Member, block uint64) Node {
+	n := Node{Name: member.Name, Role: member.Role, Zone: member.Zone, State: Down, Why: "no answer"}
+	reply := s.replies[member.Name]
+	if reply == nil {
+		return n
+	}
+	n.Why, n.Progress, n.Position = reply.NotReady, reply.Progress, reply.Position
+	n.MemoryMiB, n.UptimeS = reply.MemoryBytes>>20, reply.UptimeMs/1000
+	if next := s.next[member.Name]; next != 0 && next < block {
+		n.LagMs = int(block-next-1) * int(entry.BlockInterval.Milliseconds())
+	}
+	switch {
+	case n.Progress > 0:
+		n.State = Rebuilding
+	case n.Why != "":
+		n.State = NotReady
+	case n.LagMs > LagLimitMs:
+		n.State, n.Why = Lagging, fmt.Sprintf("at least %d ms behind", n.LagMs)
+	default:
+		n.State = OK
+	}
+	return n
+}
+
+func (g *Group) judge() {
+	var lags []int
+	for _, host := range g.Hosts {
+		if host.State == OK || host.State == Lagging {
+			lags = append(lags, host.LagMs)
+		}
+	}
+	if len(lags) == 0 {
+		g.State = Down
+		return
+	}
+	switch g.LagMs = slices.Min(lags); {
+	case g.LagMs > LagLimitMs:
+		g.State = Lagging
+	case slices.ContainsFunc(g.Hosts, func(n Node) bool { return n.State != OK }):
+		g.State = Degraded
+	default:
+		g.State = OK
+	}
+}
+
+func (r *Report) findProblems() {
+	var mild []Problem
+	severe := func(format string, args ...any) {
+		r.Problems = append(r.Problems, Problem{true, fmt.Sprintf(format, args...)})
+	}
+	note := func(nodes []Node) {
+		for _, n := range nodes {
+			if n.State != OK {
+				mild = append(mild, Problem{Text: fmt.Sprintf("%s is %s: %s", n.Name, n.State, n.Why)})
+			}
+		}
+	}
+	if r.Leader == "" {
+		severe("No sequencer leads, so nothing can be saved")
+	}
+	if !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role == cluster.Gateway && n.State == OK }) {
+		severe("No gateway is ready")
+	}
+	note(r.Nodes)
+	for _, g := range r.Groups {
+		switch g.State {
+		case Down:
+			severe("Group %d is down: %d transactions wait for it", g.Number, g.Waiting)
+		case Lagging:
+			severe("Group %d is at least %d ms behind: %d transactions wait for it", g.Number, g.LagMs, g.Waiting)
+			continue
+		}
+		// Of a group that is down, only a host that has something to say is news.
+		note(slices.DeleteFunc(slices.Clone(g.Hosts), func(n Node) bool { return g.State == Down && n.State == Down }))
+	}
+	r.Problems = append(r.Problems, mild...)
+}
+
+func keyName(k entry.Key) string {
+	if k.Kind == entry.Storage {
+		return fmt.Sprintf("%#x", k.Slot.Big())
+	}
+	return map[entry.Kind]string{entry.Balance: "balance", entry.Nonce: "nonce", entry.Code: "code"}[k.Kind]
+}

@@ -1,0 +1,61 @@
+package health
+
+import (
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+func TestAGroupIsAsGoodAsItsBestHost(t *testing.T) {
+	s := &survey{
+		activity: &protocol.ActivityReply{Rate: 100, VoidRate: 10},
+		replies: map[string]*protocol.HealthReply{
+			"sequencer-0": {Leads: true, Block: 100},
+			"gateway-0":   {Waiting: []protocol.GroupCount{{Group: 3, Count: 5}}},
+			"gateway-1":   {Waiting: []protocol.GroupCount{{Group: 3, Count: 2}}},
+			"host-0-0":    {}, "host-0-1": {},
+			"host-1-0": {}, "host-1-1": {},
+			"host-2-0": {},
+			"host-3-1": {NotReady: "copying", Progress: 0.5},
+		},
+		next: map[string]uint64{"host-0-0": 99, "host-0-1": 101, "host-1-1": 80, "host-2-0": 90},
+	}
+	for _, n := range (cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 4, Replicas: 2}).Nodes() {
+		s.members = append(s.members, &peers.Member{Node: n})
+	}
+	r := s.report()
+	for g, want := range []State{OK, Degraded, Lagging, Down} {
+		if r.Groups[g].State != want {
+			t.Errorf("group %d is %s, want %s", g, r.Groups[g].State, want)
+		}
+	}
+	var text strings.Builder
+	r.Print(&text, 4)
+	want := `90 tx/s, 10 void/s, 0 in flight (0 for hot keys)
+
+!! Group 2 is at least 900 ms behind: 0 transactions wait for it
+!! Group 3 is down: 7 transactions wait for it
+ ! host-1-1 is lagging: at least 1900 ms behind
+ ! host-3-1 is rebuilding: copying
+`
+	if !strings.Contains(text.String(), want) {
+		t.Errorf("got\n%s\nwant\n%s", &text, want)
+	}
+}
+
+func TestLatencyMergesGatewaysAndSkipsOneThatRestarted(t *testing.T) {
+	waits := func(uptimeMs int64, fast, slow uint64) *protocol.HealthReply {
+		return &protocol.HealthReply{UptimeMs: uptimeMs, Waits: []protocol.Bucket{{UpToMs: 10, Count: fast}, {UpToMs: 20, Count: slow}}}
+	}
+	before := &survey{replies: map[string]*protocol.HealthReply{"a": waits(1, 7, 1000), "b": waits(1, 0, 0), "c": waits(9, 0, 0)}}
+	after := &survey{replies: map[string]*protocol.HealthReply{"a": waits(2, 57, 1000), "b": waits(2, 0, 50), "c": waits(2, 0, 999)}}
+	if got := latency(before, after); got == nil || *got != (Latency{P50Ms: 10, P99Ms: 19.8}) {
+		t.Errorf("got %+v", got)
+	}
+	if got := latency(after, after); got != nil {
+		t.Errorf("with no receipts, got %+v", got)
+	}
+}

@@ -1,0 +1,107 @@
+// Package health asks every node how it is, and sums the answers up for people:
+// the console and "weft status" show the same Report. It does nothing unless asked.
+package health
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A State is the health of a node or a group, in a word.
+type State string
+
+const (
+	OK         State = "ok"
+	Degraded   State = "degraded"   // a group: it works, but one of its hosts does not
+	Lagging    State = "lagging"    // a host, or a group's best host, is over LagLimitMs behind
+	Rebuilding State = "rebuilding" // a node: it is copying a snapshot
+	NotReady   State = "not ready"  // a node: it answers, and says why it does not work
+	Down       State = "down"       // a node does not answer; a group has no host that is ready
+)
+
+// LagLimitMs is how long an entry may wait for a host before that is worth telling.
+const LagLimitMs = 800
+
+// A Report is the network at one moment. Rates are for a second.
+type Report struct {
+	UnixMs   int64          `json:"unixMs"`
+	Position entry.Position `json:"position"`
+	Block    uint64         `json:"block"`
+	Leader   string         `json:"leader"`
+
+	Rate     float64  `json:"rate"` // transactions, without void attempts
+	VoidRate float64  `json:"voidRate"`
+	Latency  *Latency `json:"latency"` // nil if no receipt has left since the last look
+	InFlight int      `json:"inFlight"`
+	AtGate   int      `json:"atGate"` // senders that wait outside the log for a congested key
+
+	Problems  []Problem  `json:"problems"` // the worst first
+	Nodes     []Node     `json:"nodes"`    // all but the hosts
+	Groups    []Group    `json:"groups"`
+	Moves     []Move     `json:"moves"` // under way
+	Contracts []Heat     `json:"contracts"`
+	Keys      []Heat     `json:"keys"`
+	Latest    []Sighting `json:"latest"`
+}
+
+// A Move is a range of addresses on its way to another group.
+type Move struct {
+	Range string      `json:"range"`
+	To    entry.Group `json:"to"`
+	Doing string      `json:"doing"`
+}
+
+// A Latency is the time from a send to its receipt, as the gateways see it.
+type Latency struct {
+	P50Ms float64 `json:"p50Ms"`
+	P99Ms float64 `json:"p99Ms"`
+}
+
+// A Problem is something that an operator should know.
+type Problem struct {
+	Severe bool   `json:"severe"` // transactions are held up
+	Text   string `json:"text"`
+}
+
+// A Node is one node's health.
+type Node struct {
+	Name     string         `json:"name"`
+	Role     cluster.Role   `json:"role"`
+	Zone     string         `json:"zone,omitempty"`
+	State    State          `json:"state"`
+	Why      string         `json:"why,omitempty"`
+	Progress float64        `json:"progress,omitempty"`
+	Position entry.Position `json:"position,omitempty"`
+	// LagMs is the age of the oldest entry that a host has yet to run, in steps of
+	// one block. Beyond a relay's memory it is too low.
+	LagMs     int    `json:"lagMs,omitempty"`
+	MemoryMiB uint64 `json:"memoryMiB,omitempty"`
+	UptimeS   int64  `json:"uptimeS,omitempty"`
+}
+
+// A Group is one group's health.
+type Group struct {
+	Number  entry.Group `json:"number"`
+	State   State       `json:"state"`
+	Rate    float64     `json:"rate"`    // entries that it takes part in
+	LagMs   int         `json:"lagMs"`   // of its best host
+	Waiting int         `json:"waiting"` // transactions that it holds up, at all gateways
+	Hosts   []Node      `json:"hosts"`
+}
+
+// A Heat is how often a contract is called, or a key written.
+type Heat struct {
+	Address common.Address `json:"address"`
+	Key     string         `json:"key,omitempty"` // a slot, "balance", "nonce" or "code"
+	Group   entry.Group    `json:"group"`
+	Rate    float64        `json:"rate"`
+}
+
+// A Sighting is one of the log's last entries.
+type Sighting struct {
+	Position entry.Position `json:"position"`
+	Hash     common.Hash    `json:"hash"`
+	Groups   []entry.Group  `json:"groups"`
+}

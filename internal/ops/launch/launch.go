@@ -1,0 +1,178 @@
+// Package launch runs some of a cluster file's nodes as child processes, and lets
+// other processes on the machine kill, pause, wipe and start them.
+//
+// A launcher owns a folder: nodes/NAME is a node's disk and logs/NAME.log its
+// output. A node that was killed, or that crashed, stays down until it is
+// started, so that a crash cannot go unnoticed. No node outlives the launcher.
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// A Config says what to launch.
+type Config struct {
+	Binary      string // weft; by default, this process's executable
+	ClusterFile string
+	Machine     string // only the nodes with this host in their address; by default, all
+	Dir         string
+	Env         []string // added to each node's environment
+	// OnCrash, if set, is told of each node that ends without being asked to.
+	OnCrash func(Process)
+}
+
+// A Launcher is the parent of the nodes' processes.
+type Launcher struct {
+	config  Config
+	lock    *flock.Flock
+	control *http.Server
+	spawner spawner
+
+	mu       sync.Mutex // held for the whole of an action
+	children map[string]*child
+	stopped  bool
+}
+
+// Lock claims a launcher's folder, so that its files can be prepared in peace.
+// Nothing runs until Start. The caller must call Stop.
+func Lock(config Config) (*Launcher, error) {
+	var errs [3]error
+	if config.Binary == "" {
+		config.Binary, errs[0] = os.Executable()
+	}
+	config.Dir, errs[1] = filepath.Abs(config.Dir)
+	config.ClusterFile, errs[2] = filepath.Abs(config.ClusterFile)
+	if err := errors.Join(append(errs[:], os.MkdirAll(filepath.Join(config.Dir, "logs"), 0o755))...); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(config.Dir, "launcher.lock"))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("a network is already running in %s: stop it, or choose another --dir", config.Dir)
+	}
+	return &Launcher{config: config, lock: lock, spawner: newSpawner(), children: map[string]*child{}}, nil
+}
+
+// Start starts every node, and returns the means to control them.
+func (l *Launcher) Start() (*Control, error) {
+	if _, err := l.do(Start, All); err != nil {
+		return nil, err
+	}
+	if err := l.serveControl(); err != nil {
+		return nil, err
+	}
+	return Attach(l.config.Dir)
+}
+
+// Stop ends every node, gently at first, and gives up the folder.
+func (l *Launcher) Stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return
+	}
+	l.stopped = true
+	if l.control != nil {
+		l.control.Close()
+		os.Remove(filepath.Join(l.config.Dir, contactFile))
+	}
+	var stopping sync.WaitGroup
+	for _, c := range l.children {
+		stopping.Go(c.terminate)
+	}
+	stopping.Wait()
+	close(l.spawner)
+	l.lock.Close()
+}
+
+// do applies an action to a target's nodes, and returns what they are like afterwards.
+func (l *Launcher) do(action Action, target string) ([]Process, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return nil, errors.New("the network is stopping")
+	}
+	nodes, err := l.nodes()
+	if err != nil {
+		return nil, err
+	}
+	if nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !matches(target, n) }); len(nodes) == 0 {
+		return nil, fmt.Errorf("no node here matches %q: give a node's name, group:N, role:ROLE, leader or all", target)
+	}
+	if action == Kill || action == Wipe {
+		for _, n := range nodes { // they all die before the wait for any
+			l.children[n.Name].kill()
+		}
+	}
+	processes := make([]Process, len(nodes))
+	for i, n := range nodes {
+		if err := l.apply(action, n); err != nil {
+			return nil, fmt.Errorf("%s %s: %w", action, n.Name, err)
+		}
+		processes[i] = l.describe(n, l.children[n.Name])
+	}
+	return processes, nil
+}
+
+func (l *Launcher) apply(action Action, n cluster.Node) error {
+	c := l.children[n.Name]
+	switch action {
+	case Status:
+	case Kill:
+		c.wait()
+	case Wipe:
+		c.wait()
+		return os.RemoveAll(l.describe(n, c).Dir)
+	case Pause, Resume:
+		c.setPaused(action == Pause)
+	case Start:
+		if !c.alive() {
+			return l.spawn(n)
+		}
+	default:
+		return errors.New("no such action")
+	}
+	return nil
+}
+
+// nodes reads the file anew each time, so that a node added to it can be started.
+func (l *Launcher) nodes() ([]cluster.Node, error) {
+	file, err := cluster.Load(l.config.ClusterFile)
+	if err != nil {
+		return nil, err
+	}
+	machine := l.config.Machine
+	nodes := slices.DeleteFunc(file.Nodes, func(n cluster.Node) bool { return machine != "" && n.Machine() != machine })
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("%s has no node on the machine %q", l.config.ClusterFile, machine)
+	}
+	return nodes, nil
+}
+
+// All is the target that matches every node.
+const All = "all"
+
+// Group returns the target that matches a group's hosts.
+func Group[G ~uint16 | ~int](g G) string { return fmt.Sprint("group:", g) }
+
+func matches(target string, n cluster.Node) bool {
+	if first, rest, several := strings.Cut(target, ","); several {
+		return matches(first, n) || matches(rest, n)
+	}
+	if role, ok := strings.CutPrefix(target, "role:"); ok {
+		return role == string(n.Role)
+	}
+	return target == All || target == n.Name || n.Role == cluster.Host && target == Group(n.Group)
+}

@@ -1,0 +1,271 @@
+// Package membership is the operator's side of changing a live network's nodes.
+//
+// The log decides; the cluster file and the files beside it are then brought up
+// to date. Each step may be repeated, so an interrupted command is simply run again.
+package membership
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	changeTimeout = 30 * time.Second
+	pollInterval  = 100 * time.Millisecond
+)
+
+// An Editor changes one network.
+type Editor struct {
+	// File is the cluster file, with the log's list of nodes.
+	File *cluster.File
+
+	path     string
+	out      io.Writer
+	network  *peers.Network
+	dev      *launch.Control // nil unless a launcher here runs every node
+	reserved ports.Reservation
+}
+
+// Open connects to the network of a cluster file, and tells out what happens.
+func Open(ctx context.Context, path string, out io.Writer) (*Editor, error) {
+	file, err := cluster.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	n, err := node.Dial(path)
+	if err != nil {
+		return nil, err
+	}
+	e := &Editor{File: file, path: path, out: out, network: n}
+	e.dev, _ = launch.Attach(filepath.Dir(path)) // most networks have no launcher
+	if err := e.change(ctx, &protocol.ChangeRequest{}); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+// Close releases the connections.
+func (e *Editor) Close() {
+	e.network.Close()
+	e.reserved.Release()
+}
+
+// Add puts nodes on the list. Addresses that they lack are chosen on the machine,
+// which on a dev network may be empty. It returns once all are ready, if asked to wait.
+func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, wait bool) error {
+	return e.add(ctx, &protocol.ChangeRequest{Add: nodes}, machine, wait)
+}
+
+// Remove takes a node off the list, unless the network needs it.
+func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
+	if _, err := e.File.Node(name); err != nil {
+		return err
+	}
+	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
+		return err
+	}
+	fmt.Fprintf(e.out, "Removed %s. Its folder is no longer needed.\n", name)
+	return nil
+}
+
+// Replace adds a node with an old one's role and group, waits until it is ready,
+// and removes the old one. With the same name, it gives the node other addresses.
+func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, machine string, force bool) error {
+	old, err := e.File.Node(name)
+	if err != nil {
+		return err
+	}
+	heir.Role, heir.Group = old.Role, old.Group
+	if heir.Zone == "" {
+		heir.Zone = old.Zone
+	}
+	request := &protocol.ChangeRequest{Add: []cluster.Node{heir}}
+	if heir.Name == name {
+		request.Remove, request.Force = name, force
+		return e.add(ctx, request, machine, true)
+	}
+	if err := e.add(ctx, request, machine, true); err != nil {
+		return err
+	}
+	return e.Remove(ctx, name, force)
+}
+
+func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, machine string, wait bool) error {
+	for i := range request.Add {
+		if err := e.locate(&request.Add[i], machine, request); err != nil {
+			return err
+		}
+	}
+	// A node that is on the list but can't be given a certificate would be of no use.
+	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil {
+		return fmt.Errorf("adding a node needs the authority's key: %w", err)
+	}
+	if err := e.change(ctx, request); err != nil {
+		return err
+	}
+	for _, n := range request.Add {
+		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
+		if e.dev == nil {
+			fmt.Fprintf(e.out, "  Give %s its new files from %s, and start it there.\n", n.Machine(), filepath.Dir(e.path))
+		} else if _, err := e.dev.Do(ctx, launch.Start, n.Name); err != nil {
+			return err
+		}
+	}
+	for _, n := range request.Add {
+		if wait {
+			if err := e.awaitReady(ctx, n.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// locate fills in the addresses that a node lacks.
+func (e *Editor) locate(n *cluster.Node, machine string, request *protocol.ChangeRequest) (err error) {
+	listed, _ := e.File.Node(n.Name)
+	if request.Remove == n.Name {
+		listed = cluster.Node{}
+	}
+	if machine == "" {
+		machine = n.Machine()
+	}
+	addrs := []*string{&n.Addr, &n.Ops}
+	if n.Role == cluster.Gateway {
+		addrs = append(addrs, &n.RPC)
+	}
+	for i, addr := range addrs {
+		switch {
+		case *addr != "":
+		case listed.Role == n.Role && (machine == "" || machine == listed.Machine()): // the command is being repeated
+			*addr = listed.Addrs()[i]
+		case e.dev != nil && machine == "":
+			if *addr, err = e.reserved.Next(); err != nil {
+				return err
+			}
+		case machine == "":
+			return fmt.Errorf("say where %s will run, with --machine or --addr", n.Name)
+		default:
+			*addr = nextPort(slices.Concat(e.File.Nodes, request.Add), machine, addr == &n.RPC)
+		}
+	}
+	return n.Validate()
+}
+
+// nextPort returns the first address on a machine that no node has, counting from where the network's others begin.
+func nextPort(nodes []cluster.Node, machine string, rpc bool) string {
+	taken, port := map[string]bool{}, 1<<16
+	for _, n := range nodes {
+		for _, addr := range n.Addrs() {
+			taken[addr] = true
+			_, text, _ := net.SplitHostPort(addr)
+			if number, err := strconv.Atoi(text); err == nil && rpc == (addr == n.RPC) {
+				port = min(port, number)
+			}
+		}
+	}
+	for ; ; port++ {
+		if addr := net.JoinHostPort(machine, strconv.Itoa(port)); !taken[addr] {
+			return addr
+		}
+	}
+}
+
+// change asks the leader, and then updates the files.
+func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) error {
+	roster, err := e.ask(ctx, request)
+	if err != nil || roster.Version <= e.File.Version {
+		return err
+	}
+	if e.dev != nil {
+		for _, n := range e.File.Nodes { // while the launcher still knows them
+			if !slices.ContainsFunc(roster.Nodes, func(m cluster.Node) bool { return m.Name == n.Name && m.Addr == n.Addr }) {
+				if _, err := e.dev.Do(ctx, launch.Kill, n.Name); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
+	e.network.SetNodes(roster.Nodes)
+	if err := e.File.Save(e.path); err != nil {
+		return err
+	}
+	if e.dev != nil {
+		return certs.Make(certs.Beside(e.path), e.File.Nodes)
+	}
+	return deploy.Refresh(e.path)
+}
+
+func (e *Editor) ask(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for {
+		if _, err := e.network.Latest(ctx); err != nil { // which finds the leader
+			if ctx.Err() != nil {
+				return nil, fmt.Errorf("no sequencer has confirmed the list of nodes; it is safe to try again: %w", err)
+			}
+			continue
+		}
+		roster, err := protocol.ChangeNodes.Call(ctx, e.network.Leader().Peer, request)
+		switch rpc.CodeOf(err) {
+		case 0:
+			return roster, nil
+		case rpc.Invalid, rpc.Denied:
+			return nil, fmt.Errorf("refused: %w", err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+func (e *Editor) awaitReady(ctx context.Context, name string) error {
+	for said := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
+		call, cancel := context.WithTimeout(ctx, time.Second)
+		why := e.notReady(call, name)
+		cancel()
+		if why == "" {
+			fmt.Fprintf(e.out, "%s is ready.\n", name)
+			return nil
+		}
+		if time.Since(said) > 5*time.Second {
+			said = time.Now()
+			fmt.Fprintf(e.out, "Waiting for %s: %s\n", name, why)
+		}
+	}
+	return fmt.Errorf("%s is on the list, but not yet ready: %w", name, ctx.Err())
+}
+
+func (e *Editor) notReady(ctx context.Context, name string) string {
+	head, err := e.network.Latest(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	time.Sleep(pollInterval)
+	m := e.network.Member(name)
+	health, err := protocol.Health.Call(ctx, m.Peer, &protocol.None{})
+	switch {
+	case err != nil:
+		return err.Error()
+	case health.NotReady == "" && m.Role == cluster.Sequencer && health.Block < head.Block:
+		return fmt.Sprintf("its relay is at block %d of %d", health.Block, head.Block)
+	}
+	return health.NotReady
+}

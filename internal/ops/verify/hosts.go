@@ -1,0 +1,268 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// A host that was rebuilt from a snapshot lacks older outcomes. Its cursor skips this far and asks again.
+const prunedStride = 4096
+
+// cursor reads one host's outcomes in log order, a page ahead.
+type cursor struct {
+	host  *peers.Member
+	pages chan outcomePage
+	page  outcomePage
+}
+
+type outcomePage struct {
+	results []protocol.Result
+	through entry.Position
+	pruned  bool
+	err     error // the last page
+}
+
+func openCursor(ctx context.Context, host *peers.Member, last entry.Position) *cursor {
+	c := &cursor{host: host, pages: make(chan outcomePage)}
+	go func() {
+		defer close(c.pages)
+		for page := (outcomePage{}); page.through < last && page.err == nil; {
+			after := page.through
+			switch reply, err := ask(ctx, []*peers.Member{host}, protocol.Outcomes, &protocol.OutcomesRequest{After: after, Last: last}); {
+			case rpc.CodeOf(err) == rpc.Pruned:
+				page = outcomePage{through: after + prunedStride, pruned: true}
+			case err != nil:
+				page = outcomePage{through: last, err: err}
+			default:
+				page = outcomePage{results: reply.Results, through: reply.Through}
+			}
+			select {
+			case c.pages <- page:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return c
+}
+
+// take returns the outcome at a position, or nil if the host cannot say. Positions must be
+// asked for in order, and be all that the host's group takes part in.
+func (c *cursor) take(position entry.Position, found *Mismatches) *entry.Outcome {
+	for {
+		for ; len(c.page.results) > 0 && c.page.results[0].Record.Position < position; c.page.results = c.page.results[1:] {
+			found.Addf("%s has an outcome of position %d, in which it has no part", c.host.Name, c.page.results[0].Record.Position)
+		}
+		if c.page.through >= position {
+			break
+		}
+		var open bool
+		if c.page, open = <-c.pages; !open {
+			c.page = outcomePage{through: entry.Forever, err: context.Canceled}
+		}
+	}
+	if len(c.page.results) > 0 && c.page.results[0].Record.Position == position {
+		outcome := c.page.results[0].Outcome
+		c.page.results = c.page.results[1:]
+		return outcome
+	}
+	if !c.page.pruned && c.page.err == nil {
+		found.Addf("%s has no outcome of position %d", c.host.Name, position)
+	}
+	return nil
+}
+
+type hostOutcome struct {
+	host string
+	*entry.Outcome
+}
+
+func (a *auditor) outcomesOf(e *entry.Entry) (outcomes []hostOutcome) {
+	for _, g := range e.Groups {
+		for _, c := range a.cursors[g] {
+			if outcome := c.take(e.Position, &a.Mismatches); outcome != nil {
+				outcomes = append(outcomes, hostOutcome{c.host.Name, outcome})
+			}
+		}
+	}
+	return outcomes
+}
+
+// silence says why the groups' hosts have no outcome to give.
+func (a *auditor) silence(groups []entry.Group) error {
+	for _, g := range groups {
+		for _, c := range a.cursors[g] {
+			if !c.page.pruned {
+				return fmt.Errorf("%s: %w", c.host.Name, cmp.Or(c.page.err, errors.New("it skipped the position")))
+			}
+		}
+	}
+	return ErrPruned
+}
+
+// fact is a key that is not zero.
+type fact struct {
+	key   entry.Key
+	value common.Hash
+}
+
+func compareKeys(a, b entry.Key) int {
+	return cmp.Or(a.Address.Cmp(b.Address), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Slot[:], b.Slot[:]))
+}
+
+// State yields every key that is not zero, in the form in which hosts keep it, and in no order.
+// Of the senders, a host knows only whether they have sent.
+func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key, common.Hash)) {
+	o.flush()
+	add := func(key entry.Key, value common.Hash) {
+		if value != (common.Hash{}) {
+			yield(key, value)
+		}
+	}
+	for address, account := range o.world.accounts.all() {
+		if _, sends := senders[address]; sends {
+			account.nonce = min(account.nonce, 1)
+		}
+		add(entry.Key{Address: address, Kind: entry.Nonce}, uint256.NewInt(account.nonce).Bytes32())
+		add(entry.Key{Address: address, Kind: entry.Balance}, account.balance.Bytes32())
+		if account.codeHash != types.EmptyCodeHash {
+			add(entry.Key{Address: address, Kind: entry.Code}, account.codeHash)
+		}
+	}
+	for key, value := range o.world.slots.all() {
+		add(entry.Key{Address: key.address, Kind: entry.Storage, Slot: key.slot}, value)
+	}
+}
+
+// value returns one key as State would.
+func (o *Oracle) value(key entry.Key, sends bool) (value common.Hash) {
+	switch db := o.StateDB(); key.Kind {
+	case entry.Storage:
+		return o.Slot(key.Address, key.Slot)
+	case entry.Balance:
+		return db.GetBalance(key.Address).Bytes32()
+	case entry.Nonce:
+		nonce := db.GetNonce(key.Address)
+		if sends {
+			nonce = min(nonce, 1)
+		}
+		return uint256.NewInt(nonce).Bytes32()
+	case entry.Code:
+		if hash := db.GetCodeHash(key.Address); hash != types.EmptyCodeHash {
+			return hash
+		}
+	}
+	return value
+}
+
+// facts divides the oracle's state among the groups.
+func (a *auditor) facts() map[entry.Group][]fact {
+	facts := map[entry.Group][]fact{}
+	a.oracle.State(a.senders, func(key entry.Key, value common.Hash) {
+		g, _ := a.net.Placement().At(key.Address, a.Position)
+		facts[g] = append(facts[g], fact{key, value})
+	})
+	return facts
+}
+
+// inTransit reports whether a group that does not host an address may have some of its state.
+func (a *auditor) inTransit(g entry.Group, address common.Address) bool {
+	for r := range a.moving {
+		if host, _ := a.net.Placement().At(address, a.Position); r.Contains(address) && host != g {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *auditor) compareState(ctx context.Context) {
+	facts := a.facts()
+	var mu sync.Mutex
+	var groups errgroup.Group
+	groups.SetLimit(16)
+	for g, cursors := range a.cursors {
+		groups.Go(func() error {
+			want := facts[g]
+			slices.SortFunc(want, func(a, b fact) int { return compareKeys(a.key, b.key) })
+			for _, c := range cursors {
+				differs := func(format string, args ...any) {
+					mu.Lock()
+					defer mu.Unlock()
+					a.Mismatches.Addf(c.host.Name+" "+format, args...)
+				}
+				err := c.page.err
+				if err == nil {
+					err = a.compareHost(ctx, c.host, want, differs)
+				}
+				mu.Lock()
+				if err != nil {
+					a.Unchecked = append(a.Unchecked, fmt.Sprintf("%s: %v", c.host.Name, err))
+				} else {
+					a.Hosts, a.Values = a.Hosts+1, a.Values+len(want)
+				}
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	groups.Wait()
+}
+
+// compareHost checks that a host has exactly the sorted facts, and the code that they name.
+func (a *auditor) compareHost(ctx context.Context, host *peers.Member, want []fact, differs func(string, ...any)) error {
+	only := []*peers.Member{host}
+	code := map[common.Hash]bool{}
+	for next := new(entry.Key); next != nil; {
+		page, err := ask(ctx, only, protocol.Scan, &protocol.ScanRequest{At: a.Position, Start: *next})
+		if err != nil {
+			return err
+		}
+		next = page.Next
+		for i, key := range page.Keys {
+			if a.inTransit(host.Group, key.Address) {
+				continue
+			}
+			for ; len(want) > 0 && compareKeys(want[0].key, key) < 0; want = want[1:] {
+				differs("lacks %v", want[0].key)
+			}
+			var value common.Hash
+			if len(want) > 0 && want[0].key == key {
+				value, want = want[0].value, want[1:]
+			}
+			if page.Values[i] != value {
+				differs("has %v at %v; the replay has %v in its group", page.Values[i], key, value)
+			} else if key.Kind == entry.Code {
+				code[value] = true
+			}
+		}
+	}
+	for _, f := range want {
+		differs("lacks %v", f.key)
+	}
+	for hash := range code {
+		reply, err := ask(ctx, only, protocol.Code, &protocol.CodeRequest{Hash: hash})
+		if err != nil {
+			return fmt.Errorf("code %v: %w", hash, err)
+		}
+		if crypto.Keccak256Hash(reply.Code) != hash {
+			differs("has other code than %v under that hash", hash)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package verify_test
+
+import (
+	"context"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/gateway"
+	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/lab/bench"
+)
+
+func TestNetwork(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: 3, Replicas: 2})
+	idle := common.Address{1, 2, 3}
+	c.File.Genesis[idle] = cluster.Account{Nonce: 1, Code: []byte{0}, Storage: map[common.Hash]common.Hash{{1}: {1}}}
+	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Host, host.Run)
+	front := c.StartAll(cluster.Gateway, gateway.Run)[0]
+	for front.NotReady() != "" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for _, workload := range []string{"hot-pool", "dynamic"} {
+		config := bench.Defaults()
+		config.RPC, config.Calls = []string{"http://" + front.Self.RPC}, 50
+		config.Load.Workload, config.Load.Senders, config.Load.Contracts, config.Load.Duration = workload, 100, 100, 300*time.Millisecond
+		if report, err := bench.Run(t.Context(), config); err != nil || report.Mismatches.Count > 0 {
+			t.Fatalf("%+v, %v", report, err)
+		}
+	}
+
+	// An oracle that starts from another genesis sees the same as one whose network has a wrong value.
+	funder := crypto.PubkeyToAddress(cluster.DevKeys()[9].PublicKey)
+	withStorage := func(storage map[common.Hash]common.Hash) cluster.Account {
+		return cluster.Account{Nonce: 1, Code: []byte{0}, Storage: storage}
+	}
+	for name, test := range map[string]struct {
+		address common.Address
+		account cluster.Account
+		want    string
+	}{
+		"nothing wrong":   {idle, c.File.Genesis[idle], ""},
+		"a wrong slot":    {idle, withStorage(map[common.Hash]common.Hash{{1}: {2}}), "the replay has 0x02"},
+		"an extra slot":   {idle, withStorage(nil), "the replay has 0x00"},
+		"a missing slot":  {idle, withStorage(map[common.Hash]common.Hash{{1}: {1}, {2}: {1}}), "lacks"},
+		"a wrong outcome": {funder, cluster.Account{}, "says committed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := *c.File
+			file.Genesis = maps.Clone(file.Genesis)
+			file.Genesis[test.address] = test.account
+			audit, err := verify.Network(t.Context(), &file, c.Dial(certs.Operator))
+			if err != nil || audit.Hosts != 6 || audit.Replayed < 600 || audit.Inputs == 0 {
+				t.Fatal(audit, err)
+			}
+			if err := audit.Err(); (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
+				t.Errorf("got %v, want %q", err, test.want)
+			}
+			if test.address == idle && test.want != "" && audit.Mismatches.Count != 2 {
+				t.Errorf("it should show once on each replica: %q", audit.Mismatches.First)
+			}
+		})
+	}
+
+	t.Run("a wrong input in the log", func(t *testing.T) {
+		// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement's inputs.
+		honest := c.Dial(certs.Operator).WithRole(cluster.Sequencer)[0].Peer
+		liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
+		protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+			reply, err := protocol.Tail.Call(ctx, honest, request)
+			for i := 0; err == nil && i < len(reply.Batches); i++ {
+				for _, s := range reply.Batches[i].Settled {
+					if len(s.Inputs) > 0 {
+						s.Inputs[len(s.Inputs)-1] ^= 1
+					}
+				}
+			}
+			return reply, err
+		})
+		audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator))
+		if err != nil || audit.Mismatches.Count == 0 || !strings.Contains(audit.Err().Error(), "the log notes the inputs") {
+			t.Error(audit, err)
+		}
+	})
+}

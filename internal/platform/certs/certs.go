@@ -1,0 +1,143 @@
+// Package certs makes and loads the certificates by which nodes know each other.
+//
+// One authority signs them all. A certificate's DNS name is its node's name, and
+// its organizational unit is the role. They live in the folder "certs" beside the
+// cluster file, as NAME.crt and NAME.key. A node needs its own two and ca.crt;
+// ca.key is needed only to make more.
+package certs
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+const (
+	authority = "ca"
+	// Operator is the name on the operator's certificate.
+	Operator = string(cluster.Operator)
+	// Certificates are valid this long on both sides of their making, so that a
+	// wrong clock cannot cut a node off.
+	validYears = 20
+)
+
+// Beside returns the folder of certificates that belongs to a cluster file.
+func Beside(clusterFile string) string { return filepath.Join(filepath.Dir(clusterFile), "certs") }
+
+// Files returns the names of the files that the named node needs.
+func Files(name string) []string { return []string{authority + ".crt", name + ".crt", name + ".key"} }
+
+// Make fills dir with whatever it lacks of the authority's, the operator's and
+// the nodes' certificates. It replaces none.
+func Make(dir string, nodes []cluster.Node) (err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if !exists(dir, authority) {
+		ca := template(pkix.Name{CommonName: "Weft " + rand.Text()})
+		ca.IsCA, ca.BasicConstraintsValid, ca.KeyUsage = true, true, x509.KeyUsageCertSign
+		if err := issue(dir, authority, ca, nil); err != nil {
+			return err
+		}
+	}
+	var ca tls.Certificate
+	for _, n := range append([]cluster.Node{{Name: Operator, Role: cluster.Operator}}, nodes...) {
+		if exists(dir, n.Name) {
+			continue
+		}
+		if ca.Leaf == nil {
+			if ca, err = loadPair(dir, authority); err != nil {
+				return fmt.Errorf("signing for %s needs the authority's key: %w", n.Name, err)
+			}
+		}
+		leaf := template(pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{string(n.Role)}})
+		leaf.DNSNames, leaf.KeyUsage = []string{n.Name}, x509.KeyUsageDigitalSignature
+		leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+		if err := issue(dir, n.Name, leaf, &ca); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Load returns the named node's configuration, for serving and for calling alike.
+func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
+	own, err := loadPair(dir, name)
+	if err != nil {
+		return nil, fmt.Errorf("certificate of %s: %w (\"weft certs\" makes it)", name, err)
+	}
+	ca, err := os.ReadFile(filepath.Join(dir, authority+".crt"))
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM(ca)
+	if _, err := own.Leaf.Verify(x509.VerifyOptions{DNSName: name, Roots: pool}); err != nil {
+		return nil, fmt.Errorf("certificate of %s in %s: %w", name, dir, err)
+	}
+	if units := own.Leaf.Subject.OrganizationalUnit; len(units) != 1 || units[0] != string(role) {
+		return nil, fmt.Errorf("certificate of %s in %s is for the role %v, not %s", name, dir, units, role)
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{own},
+		RootCAs:      pool,
+		ClientCAs:    pool,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:   tls.VersionTLS13,
+		// Hosts connect on demand, so a transaction may wait for a handshake: keep it short.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+func template(subject pkix.Name) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{Subject: subject, NotBefore: now.AddDate(-validYears, 0, 0), NotAfter: now.AddDate(validYears, 0, 0)}
+}
+
+// issue writes a new key and its certificate, signed by ca or else by itself.
+func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate) error {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	if ca == nil {
+		ca = &tls.Certificate{Leaf: certificate, PrivateKey: private}
+	}
+	signed, err := x509.CreateCertificate(rand.Reader, certificate, ca.Leaf, public, ca.PrivateKey)
+	if err != nil {
+		return err
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	if err != nil {
+		return err
+	}
+	// The certificate comes last: it is what says that the pair exists.
+	base := filepath.Join(dir, name)
+	if err := os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644)
+}
+
+func loadPair(dir, name string) (tls.Certificate, error) {
+	base := filepath.Join(dir, name)
+	return tls.LoadX509KeyPair(base+".crt", base+".key")
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name+".crt"))
+	return !errors.Is(err, fs.ErrNotExist)
+}

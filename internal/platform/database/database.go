@@ -1,0 +1,155 @@
+// Package database holds what the users of Pebble share: one that has no
+// write-ahead log, and that reports damage instead of ending the process.
+package database
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/cores"
+)
+
+// Options returns options to be tuned further. damaged may be called from any goroutine.
+func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
+	slow := &brake{FS: disk}
+	o := &pebble.Options{
+		FS:                 blobGuard{slow, damaged},
+		Logger:             logger{log},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// The network's log is the write-ahead log.
+		DisableWAL:                  true,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       200,
+		MaxManifestFileSize:         4 << 20,
+		MaxOpenFiles:                4096,
+		EventListener: &pebble.EventListener{
+			FlushBegin:      func(pebble.FlushInfo) { cores.Spare() },
+			FlushEnd:        func(pebble.FlushInfo) { cores.Done() },
+			CompactionBegin: func(pebble.CompactionInfo) { cores.Spare() },
+			CompactionEnd:   func(pebble.CompactionInfo) { cores.Done() },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					damaged(err)
+				}
+				slow.on.Store(true)
+				log.Error("the database can't flush or compact", "error", err)
+			},
+		},
+	}
+	// The usual scheduler wakes ten times a second, in case the allowed number of
+	// compactions has changed. Here it is always one.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return o
+}
+
+// DiskBytes is the size of a database's files. Pebble 2.1's own sum leaves out the blob files that it found on opening.
+func DiskBytes(db *pebble.DB) uint64 {
+	m := db.Metrics()
+	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize
+	return m.DiskSpaceUsage()
+}
+
+// A brake delays the next file after a failure: on a full disk, Pebble would try again thousands of times a second.
+type brake struct {
+	vfs.FS
+	on atomic.Bool
+}
+
+func (b *brake) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if b.on.Swap(false) {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return b.FS.Create(name, category)
+}
+
+var errBlob = errors.New("the blob file is damaged")
+
+// IsCorruption reports whether a read failed because of damage.
+func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) }
+
+// IsDamage tells damage to a folder that would not open from the troubles of a
+// machine, which pass. Pebble marks only some of the former.
+func IsDamage(err error) bool {
+	_, system := errors.AsType[syscall.Errno](err)
+	return err != nil && (!system || errors.Is(err, fs.ErrNotExist))
+}
+
+// CheckTables verifies every block of a closed database's tables. Reading all keys does
+// not: it skips filters, and whatever is deleted but not yet compacted away.
+func CheckTables(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".sst") {
+			err = checkTable(disk, disk.PathJoin(dir, name))
+		}
+	}
+	return err
+}
+
+func checkTable(disk vfs.FS, path string) error {
+	file, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := new(pebble.Options)
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+// A blobGuard finds a missing blob file or a damaged footer before Pebble does,
+// because version 2.1 panics on those instead of reporting them.
+type blobGuard struct {
+	vfs.FS
+	damaged func(error)
+}
+
+func (g blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, ".blob") {
+		if err := g.readFooter(name); pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+			g.damaged(err)
+			return nil, fmt.Errorf("%s: %w", name, errBlob) // not Pebble's own error, on which it would panic
+		}
+	}
+	return g.FS.Open(name, options...)
+}
+
+func (g blobGuard) readFooter(name string) error {
+	file, err := g.FS.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
+
+type logger struct{ log *slog.Logger }
+
+func (l logger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

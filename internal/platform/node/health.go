@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"runtime/metrics"
+	"time"
+
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// OnHealth adds to the node's answers to protocol.Health, from now on. The
+// function is called only while somebody looks, and must not wait.
+func (e *Env) OnHealth(describe func(*protocol.HealthReply)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.describers = append(e.describers, describe)
+}
+
+// SetProgress says how much of a rebuild is done, from 0 to 1. Set 0 when it ends.
+func (e *Env) SetProgress(done float64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.progress = done
+}
+
+func serveHealth(env *Env) {
+	started := time.Now()
+	protocol.Health.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.HealthReply, error) {
+		memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+		metrics.Read(memory)
+		reply := &protocol.HealthReply{
+			NotReady:    env.NotReady(),
+			UptimeMs:    time.Since(started).Milliseconds(),
+			MemoryBytes: memory[0].Value.Uint64() - memory[1].Value.Uint64(),
+		}
+		env.mu.Lock()
+		describers := env.describers
+		reply.Progress = env.progress
+		env.mu.Unlock()
+		for _, describe := range describers {
+			describe(reply)
+		}
+		return reply, nil
+	})
+}

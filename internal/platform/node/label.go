@@ -1,0 +1,96 @@
+package node
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// labelFile holds a label as one line of JSON, and then that line's checksum.
+const labelFile = "label"
+
+// A label says whose a folder is, and what the node last knew of the others.
+type label struct {
+	Genesis string // a hash of the settings that never change
+	Role    cluster.Role
+	Group   entry.Group
+	Roster  protocol.Roster
+}
+
+func (e *Env) label(r protocol.Roster) label {
+	settings, _ := json.Marshal([]any{e.Cluster.ChainID, e.Cluster.Groups, e.Cluster.Genesis}) // they came from JSON
+	return label{fmt.Sprintf("%x", sha256.Sum256(settings)), e.Self.Role, e.Self.Group, r}
+}
+
+func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
+
+// openLabel makes sure that the folder is this node's, and returns the newer of its roster and the cluster file's.
+func (e *Env) openLabel() (protocol.Roster, error) {
+	roster := protocol.Roster{Version: e.Cluster.Version, Nodes: e.Cluster.Nodes}
+	found, err := e.readLabel()
+	switch want := e.label(roster); {
+	case err != nil || found == nil:
+		return roster, err
+	case found.Genesis != want.Genesis:
+		return roster, fmt.Errorf("%s belongs to a network with another chain id, genesis or number of groups than the cluster file's", e.Dir)
+	case found.Role != want.Role:
+		return roster, fmt.Errorf("%s is the folder of a %s, not of a %s", e.Dir, found.Role, want.Role)
+	case found.Group != want.Group:
+		return roster, fmt.Errorf("%s holds group %d, not %d", e.Dir, found.Group, want.Group)
+	case found.Roster.Version > roster.Version:
+		return found.Roster, nil
+	}
+	roster.Log = found.Roster.Log
+	return roster, nil
+}
+
+func (e *Env) readLabel() (*label, error) {
+	f, err := e.FS.Open(e.FS.PathJoin(e.Dir, labelFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		return nil, err
+	}
+	found := new(label)
+	if line, sum, _ := bytes.Cut(data, []byte("\n")); !bytes.Equal(sum, checksum(line)) || json.Unmarshal(line, found) != nil {
+		e.Log.Warn("the folder's label is damaged; taking the folder for this node's own")
+		return nil, nil
+	}
+	return found, nil
+}
+
+func (e *Env) saveLabel(r protocol.Roster) error {
+	line, err := json.Marshal(e.label(r))
+	if err != nil {
+		return err
+	}
+	path := e.FS.PathJoin(e.Dir, labelFile)
+	f, err := e.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = fmt.Fprintf(f, "%s\n%s", line, checksum(line))
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	if err == nil {
+		err = errors.Join(e.FS.Rename(path+".new", path), syncFolder(e.FS, e.Dir))
+	}
+	if err != nil {
+		return fmt.Errorf("remember the list of nodes: %w", err)
+	}
+	return nil
+}

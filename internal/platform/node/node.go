@@ -1,0 +1,67 @@
+// Package node is what every role's process has in common: its identity, its
+// sockets, its logs and its metrics.
+package node
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// An Env is a role's surroundings. A role is a function
+//
+//	func Run(ctx context.Context, env *node.Env) error
+//
+// that adds its handlers to Server and returns when the context ends or it cannot go on.
+type Env struct {
+	Self    cluster.Node
+	Cluster *cluster.File // as at the start: Network has the current list of nodes
+	FS      vfs.FS        // the one seam for the disk
+	Dir     string        // the node's own folder, in FS
+	Server  *rpc.Server
+	Network *peers.Network
+	Log     *slog.Logger
+	Metrics promauto.Factory // names start with weft_
+
+	clockError func() time.Duration
+	roster     rosterKeeper
+	trouble    atomic.Pointer[error] // overrides state
+	state      atomic.Pointer[string]
+	mu         sync.Mutex
+	progress   float64
+	describers []func(*protocol.HealthReply)
+}
+
+// WallMs returns what the node's wall clock shows at a moment. Durations never depend on it.
+func (e *Env) WallMs(now time.Time) int64 {
+	if e.clockError != nil {
+		now = now.Add(e.clockError())
+	}
+	return now.UnixMilli()
+}
+
+// SetReady says that the node does its job.
+func (e *Env) SetReady() { e.SetNotReady("") }
+
+// SetNotReady says why the node does not, in words for an operator.
+func (e *Env) SetNotReady(why string) { e.state.Store(&why) }
+
+// NotReady returns the reason given last, or nothing if the node is ready.
+func (e *Env) NotReady() string {
+	if err := e.trouble.Load(); err != nil {
+		return (*err).Error()
+	}
+	if why := e.state.Load(); why != nil {
+		return *why
+	}
+	return "starting"
+}

@@ -1,0 +1,160 @@
+// Package nodetest runs a network inside a test's process, with real sockets
+// and certificates, and with disks in memory.
+//
+//	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 3})
+//	c.StartAll(cluster.Sequencer, sequencer.Run)
+//	env := c.Start("host-0-0", host.Run)
+//	c.Stop("host-0-0")
+//	c.SetFS("host-0-0", vfs.NewMem()) // it will come back with an empty disk
+package nodetest
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
+)
+
+// Dir is every node's folder on its own disk.
+const Dir = "/node"
+
+// A Cluster is a network whose nodes the test starts. They stop with the test.
+type Cluster struct {
+	// File has the dev genesis. The test may change it before it starts a node.
+	File *cluster.File
+	// Path is where the file was saved as New made it, with certificates beside it.
+	Path string
+
+	t       testing.TB
+	mu      sync.Mutex
+	disks   map[string]vfs.FS
+	running map[string]func()
+}
+
+// New prepares a network on free ports, and starts nothing. A count of 0 is taken
+// as 1 where a network needs one.
+func New(t testing.TB, shape cluster.Shape) *Cluster {
+	t.Helper()
+	shape.Sequencers, shape.Groups, shape.Replicas = max(shape.Sequencers, 1), max(shape.Groups, 1), max(shape.Replicas, 1)
+	c := &Cluster{
+		File: &cluster.File{
+			ChainID: cluster.DevChainID, Groups: shape.Groups, RetentionSeconds: cluster.DefaultRetentionSeconds,
+			Nodes: shape.Nodes(), Genesis: cluster.DevGenesis(),
+		},
+		Path: filepath.Join(t.TempDir(), cluster.FileName),
+		t:    t, disks: map[string]vfs.FS{}, running: map[string]func(){},
+	}
+	var reserved ports.Reservation
+	t.Cleanup(func() {
+		for _, n := range c.File.Nodes {
+			c.Stop(n.Name)
+		}
+		reserved.Release()
+	})
+	c.must(reserved.Assign(c.File.Nodes))
+	c.must(c.File.Save(c.Path))
+	c.must(certs.Make(certs.Beside(c.Path), c.File.Nodes))
+	return c
+}
+
+// FS returns a node's disk: a crashable vfs.MemFS, unless SetFS gave another.
+func (c *Cluster) FS(name string) vfs.FS {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.disks[name] == nil {
+		c.disks[name] = vfs.NewCrashableMem()
+	}
+	return c.disks[name]
+}
+
+// SetFS gives a node another disk for its next start.
+func (c *Cluster) SetFS(name string, fs vfs.FS) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.disks[name] = fs
+}
+
+// Start runs the role as the named node. If the role fails, so does the test.
+func (c *Cluster) Start(name string, role node.Role) *node.Env {
+	c.t.Helper()
+	self, err := c.File.Node(name)
+	c.must(err)
+	config := node.Config{
+		Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: c.FS(name), Dir: Dir,
+		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	envs, done := make(chan *node.Env, 1), make(chan struct{})
+	c.mu.Lock()
+	c.running[name] = func() { cancel(); <-done }
+	c.mu.Unlock()
+	go func() {
+		defer close(done)
+		defer close(envs)
+		err := node.Serve(ctx, config, func(ctx context.Context, env *node.Env) error {
+			envs <- env
+			return role(ctx, env)
+		})
+		if err != nil {
+			c.t.Errorf("node failed: %v", err)
+		}
+	}()
+	env := <-envs
+	if env == nil {
+		c.t.FailNow()
+	}
+	return env
+}
+
+// StartAll starts every node of a kind.
+func (c *Cluster) StartAll(kind cluster.Role, role node.Role) []*node.Env {
+	c.t.Helper()
+	var envs []*node.Env
+	for _, n := range c.File.WithRole(kind) {
+		envs = append(envs, c.Start(n.Name, role))
+	}
+	return envs
+}
+
+// Stop ends a node, if it runs, and waits for its role to return.
+func (c *Cluster) Stop(name string) {
+	c.mu.Lock()
+	stop := c.running[name]
+	delete(c.running, name)
+	c.mu.Unlock()
+	if stop != nil {
+		stop()
+	}
+}
+
+// Dial returns the view of the named node, or of certs.Operator, without starting it.
+func (c *Cluster) Dial(name string) *peers.Network {
+	c.t.Helper()
+	role := cluster.Operator
+	if name != certs.Operator {
+		self, err := c.File.Node(name)
+		c.must(err)
+		role = self.Role
+	}
+	identity, err := certs.Load(certs.Beside(c.Path), name, role)
+	c.must(err)
+	n := peers.New(c.File, name, identity)
+	c.t.Cleanup(n.Close)
+	return n
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}

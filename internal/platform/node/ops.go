@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// registerMetrics adds what every node reports, whatever its role.
+func registerMetrics(env *Env, registry *prometheus.Registry) {
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job."},
+		func() float64 {
+			if env.NotReady() != "" {
+				return 0
+			}
+			return 1
+		})
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_wire_connections", Help: "Connections from other nodes."},
+		func() float64 { return float64(env.Server.Connections()) })
+	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_sent_bytes_total", Help: "Bytes sent to other nodes."},
+		func() float64 { return float64(rpc.Traffic.Sent.Load()) })
+	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_received_bytes_total", Help: "Bytes received from other nodes."},
+		func() float64 { return float64(rpc.Traffic.Received.Load()) })
+
+	calls := prometheus.NewDesc("weft_wire_calls_total", "Calls made to other nodes.", []string{"method"}, nil)
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		for method, n := range rpc.Calls {
+			metrics <- prometheus.MustNewConstMetric(calls, prometheus.CounterValue, float64(n), method)
+		}
+	}))
+
+	count := func(name, help string, n *atomic.Uint64) {
+		env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
+	}
+	count("weft_program_hits_total", "Calls that a straight-line program finished.", &evm.Programs.Hits)
+	count("weft_program_misses_total", "Calls that took a path without a program.", &evm.Programs.Misses)
+	count("weft_program_recorded_total", "Paths recorded as programs.", &evm.Programs.Recorded)
+	count("weft_program_checked_total", "Hits that were checked against the interpreter.", &evm.Programs.Checked)
+	count("weft_program_faults_total", "Checks that failed. The first turns programs off.", &evm.Programs.Faults)
+}
+
+// serveOps serves metrics, profiles and health until the context ends.
+func serveOps(ctx context.Context, listener net.Listener, env *Env, registry *prometheus.Registry) {
+	mux := http.NewServeMux()
+	// A compressor would be one of the largest things in an idle host's memory.
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if why := env.NotReady(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); ctx.Err() == nil {
+		env.Log.Error("the ops port has stopped", "err", err)
+	}
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// A watch with no news is answered after this long, so an idle node costs next to nothing.
+	watchTime  = 5 * time.Second
+	watchPause = 50 * time.Millisecond
+)
+
+var (
+	// ErrOtherLog means that the node's folder and its source do not stem from the same log.
+	ErrOtherLog = errors.New("this node's folder belongs to another log than the sequencers': " +
+		"it is from another network, or all the sequencers lost their disks and began anew")
+	errRemoved = errors.New("this node was removed from the network, or given other addresses: stop it")
+)
+
+// A rosterKeeper holds the newest roster that a node has heard of.
+type rosterKeeper struct {
+	mu      sync.Mutex
+	current protocol.Roster
+	changed chan struct{} // closed, and replaced, at each change
+	stop    context.CancelCauseFunc
+}
+
+// Roster returns the newest roster that the node knows, and a channel that closes when there is a newer.
+func (e *Env) Roster() (protocol.Roster, <-chan struct{}) {
+	e.roster.mu.Lock()
+	defer e.roster.mu.Unlock()
+	return e.roster.current, e.roster.changed
+}
+
+// Learn takes what is new in a roster, and remembers it across restarts. From
+// then on the node exchanges no calls with one that follows another log.
+func (e *Env) Learn(r *protocol.Roster) error {
+	k := &e.roster
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	next := k.current
+	if next.Log == 0 {
+		next.Log = r.Log
+	} else if r.Log != 0 && r.Log != next.Log {
+		return ErrOtherLog
+	}
+	if r.Version > next.Version {
+		next.Version, next.Nodes = r.Version, r.Nodes
+		e.Log.Info("the list of nodes has changed", "version", r.Version, "nodes", len(r.Nodes))
+	} else if next.Log == k.current.Log {
+		return nil
+	}
+	if err := e.saveLabel(next); err != nil {
+		return err
+	}
+	e.useRoster(next)
+	return nil
+}
+
+func (e *Env) useRoster(r protocol.Roster) {
+	k := &e.roster
+	if k.changed != nil {
+		close(k.changed)
+	}
+	if r.Version != k.current.Version {
+		e.Network.SetNodes(r.Nodes)
+	}
+	k.current, k.changed = r, make(chan struct{})
+	e.Server.Log.Store(r.Log)
+	e.Network.SetLog(r.Log)
+	if r.Version > e.Cluster.Version && !slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Name == e.Self.Name && n.Addr == e.Self.Addr }) {
+		k.stop(errRemoved)
+	}
+}
+
+// AwaitLog waits until the node knows which log it follows. Only then may it take
+// anything from others, or it could not tell later where its data came from.
+func (e *Env) AwaitLog(ctx context.Context) error {
+	for {
+		r, changed := e.Roster()
+		if r.Log != 0 {
+			return nil
+		}
+		e.SetNotReady("waiting for the sequencers to name their log")
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func serveRoster(e *Env) {
+	protocol.WatchRoster.Handle(e.Server, func(ctx context.Context, known *protocol.Roster) (*protocol.Roster, error) {
+		r, changed := e.Roster()
+		if r.Version <= known.Version && (r.Log == 0 || known.Log != 0) {
+			select {
+			case <-changed:
+			case <-time.After(watchTime):
+			case <-ctx.Done():
+			}
+			r, _ = e.Roster()
+		}
+		if r.Version <= known.Version {
+			r.Nodes = nil
+		}
+		return &r, nil
+	})
+}
+
+// watchRoster keeps one question open at a relay, over the connection that a host has anyway.
+func (e *Env) watchRoster(ctx context.Context) {
+	for turn, failures, foreign := 0, 0, false; ctx.Err() == nil; {
+		sources := e.rosterSources()
+		var err error = rpc.Errorf(rpc.NotReady, "there is nobody to ask")
+		if len(sources) > 0 {
+			err = e.askRoster(ctx, sources[turn%len(sources)])
+		}
+		if err == nil {
+			failures, foreign = 0, false
+			e.trouble.Store(nil)
+			if e.Self.Role == cluster.Sequencer || e.Self.Role == cluster.Relay {
+				turn++ // these pass the news on, so they must not depend on one source
+			} else {
+				turn = 0
+			}
+			continue
+		}
+		turn, failures, foreign = turn+1, failures+1, foreign || rpc.CodeOf(err) == rpc.OtherLog
+		if failures >= len(sources) {
+			if foreign && e.trouble.Swap(&ErrOtherLog) == nil {
+				e.Log.Error(ErrOtherLog.Error())
+			}
+			select {
+			case <-time.After(watchPause * time.Duration(min(1+failures/20, 10))):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (e *Env) rosterSources() []*peers.Member {
+	if e.Self.Role == cluster.Sequencer || e.Self.Role == cluster.Relay {
+		return e.Network.Others(e.Network.WithRole(cluster.Sequencer))
+	}
+	return e.Network.Relays()
+}
+
+func (e *Env) askRoster(ctx context.Context, source *peers.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*watchTime)
+	defer cancel()
+	known, _ := e.Roster()
+	question := &protocol.Roster{Log: known.Log, Version: known.Version}
+	sequencer := e.Self.Role == cluster.Sequencer
+	if sequencer {
+		question.Log = 1 // it takes that from its own log alone
+	}
+	r, err := protocol.WatchRoster.Call(ctx, source.Peer, question)
+	if err != nil {
+		return err
+	}
+	if sequencer {
+		r.Log = 0
+	}
+	if err := e.Learn(r); err != nil {
+		e.roster.stop(err)
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/fault"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// LockName is the file in a node's folder that its user locks.
+const LockName = "node.lock"
+
+// A Role is the work of one kind of node. See Env.
+type Role func(context.Context, *Env) error
+
+// Run makes this process the named node, until the context ends or the role fails.
+// WEFT_LOG sets the level of its log: debug, info, warn or error.
+// WEFT_PROGRAMS=off leaves every run to go-ethereum's interpreter.
+func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
+	file, err := cluster.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	self, err := file.Node(name)
+	if err != nil {
+		return err
+	}
+	var level slog.Level
+	if text := os.Getenv("WEFT_LOG"); text != "" {
+		if err := level.UnmarshalText([]byte(text)); err != nil {
+			return fmt.Errorf("WEFT_LOG: %w", err)
+		}
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	slog.SetDefault(log)
+	switch text := os.Getenv("WEFT_PROGRAMS"); text {
+	case "", "on":
+	case "off":
+		evm.Programs.TurnOff()
+	default:
+		return fmt.Errorf("WEFT_PROGRAMS is %q, and must be on or off", text)
+	}
+	shareCores(ctx, self, file)
+	paceCollector(self.Role)
+	go shrinkWhenQuiet(ctx)
+	go evm.Record(ctx.Done())
+	config := Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}
+	if switchboard := os.Getenv(fault.Variable); switchboard != "" {
+		if err := config.submitTo(switchboard); err != nil {
+			return fmt.Errorf("%s: %w", fault.Variable, err)
+		}
+	}
+	return Serve(ctx, config, role)
+}
+
+// submitTo puts the node's links, disk and clock in the hands of a fault test.
+func (c *Config) submitTo(switchboard string) error {
+	if c.Cluster.ChainID != cluster.DevChainID {
+		return errors.New("only a dev network takes faults")
+	}
+	machine, err := fault.Connect(switchboard, c.Self.Name, c.Dir)
+	if err == nil {
+		c.FS, c.ClockError, rpc.Dial = machine.FS(), machine.ClockError, machine.Dial
+	}
+	return err
+}
+
+// A Config is what Serve makes an Env from.
+type Config struct {
+	Self    cluster.Node
+	Cluster *cluster.File
+	Certs   string // the folder of certificates, on the real disk
+	FS      vfs.FS
+	Dir     string
+	Log     *slog.Logger
+	// ClockError, if set, is added to the wall clock.
+	ClockError func() time.Duration
+}
+
+// Serve runs a node without touching anything that belongs to the whole process.
+// When it returns, the node's ports and folder are free again.
+func Serve(ctx context.Context, c Config, role Role) error {
+	identity, err := certs.Load(c.Certs, c.Self.Name, c.Self.Role)
+	if err != nil {
+		return err
+	}
+	if err := makeFolder(c.FS, c.Dir); err != nil {
+		return err
+	}
+	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, LockName))
+	if err != nil {
+		return fmt.Errorf("is another node using %s? %w", c.Dir, err)
+	}
+	defer lock.Close()
+	listener, err := Listen(c.Self.Addr)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	ops, err := Listen(c.Self.Ops)
+	if err != nil {
+		return err
+	}
+
+	registry := prometheus.NewRegistry()
+	env := &Env{
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log, clockError: c.ClockError,
+		Server:  new(rpc.Server),
+		Network: peers.New(c.Cluster, c.Self.Name, identity),
+		Metrics: promauto.With(registry),
+	}
+	defer env.Network.Close()
+	registerMetrics(env, registry)
+	serveHealth(env)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer cancel()
+	serving.Go(func() { serveOps(ctx, ops, env, registry) })
+
+	c.Log.Info("starting", "name", c.Self.Name, "addr", c.Self.Addr, "ops", c.Self.Ops, "dir", c.Dir)
+	err = env.play(ctx, role, func(ctx context.Context) { env.Server.Serve(ctx, listener, identity) })
+	if errors.Is(err, errRemoved) {
+		// To exit would look like a crash, and have the node started again.
+		c.Log.Warn(err.Error())
+		env.trouble.Store(&errRemoved)
+		<-ctx.Done()
+	} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return fmt.Errorf("%s: %w", c.Self.Name, err)
+	}
+	c.Log.Info("stopped")
+	return nil
+}
+
+// play runs the role and its server for as long as the node is on the roster.
+func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) error {
+	roster, err := e.openLabel()
+	if err != nil {
+		return err
+	}
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	member, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	e.roster.stop, e.roster.current.Version = stop, e.Cluster.Version
+	e.useRoster(roster)
+	serveRoster(e)
+	servers.Go(func() { serve(member) })
+	servers.Go(func() { e.watchRoster(member) })
+	if member.Err() == nil {
+		err = role(member, e)
+	}
+	if member.Err() != nil && ctx.Err() == nil {
+		return context.Cause(member)
+	}
+	return err
+}
+
+// makeFolder makes a folder that outlasts a loss of power.
+func makeFolder(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := errors.Join(makeFolder(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	return syncFolder(fs, parent)
+}
+
+func syncFolder(fs vfs.FS, dir string) error {
+	folder, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Listen listens for those who were told the address: on loopback if that is
+// what it names, and otherwise on every interface.
+func Listen(addr string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		addr = ":" + port
+	}
+	return net.Listen("tcp", addr)
+}
+
+// Dial returns the operator's view of the network that a cluster file describes.
+func Dial(clusterFile string) (*peers.Network, error) {
+	file, err := cluster.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := certs.Load(certs.Beside(clusterFile), certs.Operator, cluster.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return peers.New(file, certs.Operator, identity), nil
+}

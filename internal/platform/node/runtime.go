@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/cores"
+	"weft.dev/weft/internal/platform/workers"
+)
+
+const (
+	// collectEvery is the wanted time between garbage collections.
+	collectEvery = 2 * time.Second
+	// The runtime treats a smaller heap as this large.
+	leastHeapBytes = 4 << 20
+
+	// A node is quiet if it allocates less than quietBytes in quietAfter.
+	quietAfter = 5 * time.Second
+	quietBytes = 1 << 20
+)
+
+// mostGarbageBytes bounds the memory that a role spends on collecting less often.
+var mostGarbageBytes = map[cluster.Role]float64{
+	cluster.Sequencer: 512 << 20,
+	cluster.Relay:     256 << 20,
+	cluster.Host:      256 << 20,
+	cluster.Gateway:   768 << 20,
+}
+
+// paceCollector lets garbage grow with the rate at which it is made. No fixed
+// GOGC suits both a busy node with a small heap, which would collect every few
+// milliseconds, and a thousand idle hosts. Setting GOGC turns this off.
+func paceCollector(role cluster.Role) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	var garbage, allocated float64
+	last := time.Now()
+	afterEachCollection(func() {
+		metrics.Read(samples)
+		total, live := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
+		wanted := (total - allocated) * float64(collectEvery) / float64(time.Since(last))
+		// Growing by steps keeps a burst, such as the node's start, from passing for a rate.
+		garbage = min(wanted, 4*garbage+leastHeapBytes/2, mostGarbageBytes[role])
+		allocated, last = total, time.Now()
+		// A heap that is large for a moment, as during a snapshot, must not be allowed to double.
+		live = max(live, leastHeapBytes)
+		least := max(live/2, min(live, mostGarbageBytes[role]))
+		debug.SetGCPercent(int(100 * max(garbage, least) / live))
+	})
+}
+
+// shrinkWhenQuiet returns a busy time's memory to the system. With nothing being allocated, the runtime
+// would collect only after minutes. It does so a few times, as caches empty and unused connections close.
+func shrinkWhenQuiet(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var allocated uint64
+	for quietRounds, ticks := 0, time.Tick(quietAfter); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		metrics.Read(samples)
+		total := samples[0].Value.Uint64()
+		if quietRounds++; total-allocated > quietBytes {
+			quietRounds = 0
+		}
+		if allocated = total; slices.Contains([]int{2, 4, 8, 16}, quietRounds) {
+			workers.Dismiss()
+			debug.FreeOSMemory()
+		}
+		if quietRounds >= 2 { // a scrub fills the store's cache, and hardly touches Go's heap
+			trimCHeap()
+		}
+	}
+}
+
+func afterEachCollection(f func()) {
+	runtime.AddCleanup(new([64]byte), func(f func()) { f(); afterEachCollection(f) }, f)
+}
+
+// shareCores limits a host, which may share its machine with many others. Every core that
+// it may use costs memory and wakes to look for work, so only a busy host gets more than a small share.
+func shareCores(ctx context.Context, self cluster.Node, file *cluster.File) {
+	if self.Role != cluster.Host {
+		return
+	}
+	hosts := 0
+	for _, n := range file.WithRole(cluster.Host) {
+		if n.Machine() == self.Machine() {
+			hosts++
+		}
+	}
+	cores.Govern(ctx, max(2, 4*runtime.GOMAXPROCS(0)/hosts))
+	afterEachCollection(cores.Review)
+}

@@ -1,0 +1,173 @@
+package peers
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// Patience is the usual wait for one node before the next is asked as well.
+const Patience = 15 * time.Millisecond
+
+// maxDelays is how often a member that is alive but slow gets its patience renewed.
+const maxDelays = 3
+
+// longestPause bounds the wait between rounds when every member fails.
+const longestPause = 100 * time.Millisecond
+
+// Ask calls the members until one answers or the context ends. It starts with
+// the first healthy one, and turns to the next on an error or after patience.
+// The call must be safe to repeat. An Invalid, Denied or Moved answer is final, and so
+// is Pruned once every member has been heard or has failed.
+func Ask[Request, Reply any](ctx context.Context, members []*Member, method *rpc.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
+	return rpc.Wait(ctx, func(done func(*Reply, error)) { Go(ctx, members, method, request, patience, done) })
+}
+
+// Go is Ask with a callback, which must not block. It notices the end of the
+// context only when it would ask again. The request must not change.
+func Go[Request, Reply any](ctx context.Context, members []*Member, method *rpc.Method[Request, Reply], request *Request, patience time.Duration, done func(*Reply, error)) {
+	if len(members) == 0 {
+		done(nil, rpc.Errorf(rpc.NotReady, "there is no node to ask"))
+		return
+	}
+	q := &question[Request, Reply]{ctx: ctx, members: members, method: method, request: request, patience: patience, done: done}
+	q.members = members[:min(len(members), 64)]
+	races.earn()
+	q.advance()
+}
+
+// A question is one Go in progress. Its sets of members are bit masks.
+type question[Request, Reply any] struct {
+	ctx      context.Context
+	members  []*Member
+	method   *rpc.Method[Request, Reply]
+	request  *Request
+	patience time.Duration
+
+	mu      sync.Mutex
+	done    func(*Reply, error) // nil once called
+	timer   *time.Timer
+	open    uint64 // asked, with no answer yet
+	failed  uint64 // in this round
+	last    int    // who was asked last
+	delays  int    // how often its patience has been renewed
+	pause   time.Duration
+	pruned  error
+	failure error
+}
+
+// advance asks one more member, or arranges to be called again.
+func (q *question[Request, Reply]) advance() {
+	q.mu.Lock()
+	if q.done == nil {
+		q.mu.Unlock()
+		return
+	}
+	if err := q.ctx.Err(); err != nil {
+		if q.failure != nil {
+			err = fmt.Errorf("%w (%v)", err, q.failure)
+		}
+		q.finish(nil, err)
+		return
+	}
+	if q.open&(1<<q.last) != 0 && !q.mayOvertake(q.members[q.last]) {
+		q.delays++
+		q.wakeAfter(q.patience)
+		q.mu.Unlock()
+		return
+	}
+	i := q.pick()
+	if i < 0 {
+		if q.pruned != nil && (q.open == 0 || q.pause >= longestPause) {
+			q.finish(nil, q.pruned)
+			return
+		}
+		q.failed, q.pause = 0, min(2*q.pause+2*time.Millisecond, longestPause)
+		q.wakeAfter(q.pause)
+		q.mu.Unlock()
+		return
+	}
+	earlier, sent := q.open, now()
+	q.open, q.last, q.delays = q.open|1<<i, i, 0
+	q.wakeAfter(q.patience)
+	q.mu.Unlock()
+	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, sent, reply, err) })
+}
+
+// mayOvertake reports whether to ask another member as well as one that has used up its patience.
+func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
+	switch lost := slack.stretch(lost); {
+	case m.Peer.HeardWithin(q.patience): // it is probably waiting, as the next would, for the same entry
+		return q.delays >= maxDelays && (m.Suspect() || races.spend())
+	case m.Suspect() || !m.Peer.HeardWithin(lost) && time.Duration(q.delays+1)*q.patience >= lost:
+		return true
+	}
+	return races.spend()
+}
+
+func (q *question[Request, Reply]) pick() int {
+	suspect := -1
+	for i, m := range q.members {
+		switch {
+		case (q.open|q.failed)&(1<<i) != 0:
+		case !m.Suspect():
+			return i
+		case suspect < 0:
+			suspect = i
+		}
+	}
+	return suspect
+}
+
+func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, reply *Reply, err error) {
+	q.mu.Lock()
+	if q.done == nil {
+		q.mu.Unlock()
+		return
+	}
+	q.open &^= 1 << i
+	switch rpc.CodeOf(err) {
+	case 0:
+		q.members[i].failing.Store(false)
+		for j, m := range q.members {
+			if earlier&q.open&(1<<j) != 0 {
+				m.blame() // it had a head start and still lost
+			}
+		}
+		fallthrough
+	case rpc.Invalid, rpc.Denied, rpc.Moved:
+		q.finish(reply, err)
+		return
+	case rpc.Pruned:
+		q.pruned = err
+	default:
+		q.members[i].blame()
+		// One that took long to say so has been waiting for something, as any other would.
+		q.members[i].failing.Store(rpc.CodeOf(err) != rpc.NotReady || now()-sent < int64(suspicion/2))
+	}
+	q.failed, q.failure = q.failed|1<<i, err
+	q.mu.Unlock()
+	q.advance()
+}
+
+func (q *question[Request, Reply]) wakeAfter(d time.Duration) {
+	if q.timer == nil {
+		q.timer = time.AfterFunc(d, q.advance)
+	} else {
+		q.timer.Reset(d)
+	}
+}
+
+// finish is called with the lock held, and releases it.
+func (q *question[Request, Reply]) finish(reply *Reply, err error) {
+	done := q.done
+	q.done = nil
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	q.mu.Unlock()
+	done(reply, err)
+}

@@ -1,0 +1,173 @@
+package peers
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// Once a sequencer has been silent this long, the others are asked whether one of them leads.
+	leaderPatience = 100 * time.Millisecond
+	seekInterval   = 15 * time.Millisecond
+	leaderPause    = 5 * time.Millisecond
+)
+
+// AskLeader calls sequencers in turn until the leader answers or the context
+// ends. The call must be safe to repeat. doubt reports that an unanswered copy
+// of the request may have run, or may yet.
+func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, doubt bool, err error) {
+	for {
+		sequencers, guess := n.WithRole(cluster.Sequencer), n.leader.Load()
+		if len(sequencers) == 0 {
+			return nil, doubt, rpc.Errorf(rpc.NotReady, "there is no sequencer")
+		}
+		i := max(slices.Index(sequencers, guess), 0)
+		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request)
+		switch rpc.CodeOf(err) {
+		case 0, rpc.Invalid, rpc.Denied:
+			return reply, doubt, err
+		case rpc.NotLeader:
+		default:
+			doubt = true
+		}
+		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
+		select {
+		case <-time.After(leaderPause):
+		case <-ctx.Done():
+			return nil, doubt, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
+		}
+	}
+}
+
+// askWhileLeader waits for m's answer until another seems to lead. A time-out
+// would send a slow leader the request again, and wait twice for a frozen one.
+func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Member, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	answers := make(chan func() (*Reply, error), 1)
+	method.Go(m.Peer, request, func(reply *Reply, err error) { answers <- func() (*Reply, error) { return reply, err } })
+	timer := time.NewTimer(leaderPatience)
+	defer timer.Stop()
+	for {
+		select {
+		case answer := <-answers:
+			return answer()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+		}
+		if n.Leader() != m {
+			return nil, rpc.Errorf(rpc.Unreachable, "%s is silent", m.Name)
+		}
+		n.seekLeader(m)
+		timer.Reset(seekInterval)
+	}
+}
+
+// seekLeader asks each sequencer but the silent one, and makes the one that answers the guess.
+func (n *Network) seekLeader(silent *Member) {
+	for _, m := range n.WithRole(cluster.Sequencer) {
+		if m != silent && !m.sought.Swap(true) {
+			protocol.Latest.Go(m.Peer, &protocol.None{}, func(_ *protocol.Head, err error) {
+				if err == nil {
+					n.leader.Store(m)
+				}
+				m.sought.Store(false)
+			})
+		}
+	}
+}
+
+// Leader returns the sequencer that AskLeader would try first, or nil. It is only a guess.
+func (n *Network) Leader() *Member {
+	sequencers := n.WithRole(cluster.Sequencer)
+	if len(sequencers) == 0 {
+		return nil
+	}
+	return sequencers[max(slices.Index(sequencers, n.leader.Load()), 0)]
+}
+
+// heads lets all who wait for the head share one call. Nobody joins a call that
+// has already left, because its answer could be older than their question.
+type heads struct {
+	mu      sync.Mutex
+	waiting []func(*protocol.Head, error)
+	asking  bool
+	known   []protocol.Head // the last heard of in each recent block
+}
+
+const knownBlocks = 16
+
+func (h *heads) remember(head protocol.Head) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n := len(h.known); n > 0 {
+		switch last := &h.known[n-1]; {
+		case head.Seq <= last.Seq:
+			return
+		case head.Block == last.Block:
+			h.known = h.known[:n-1]
+		case head.Block == last.Block+1:
+			last.Seq, last.Position = head.Seq, head.Sealed
+		}
+	}
+	h.known = append(h.known[max(len(h.known)-knownBlocks, 0):], head)
+}
+
+// HeadAround returns, without asking anyone, a head whose open block holds a recent
+// position, if this node has heard of one. Its Seq may be that of a later batch.
+func (n *Network) HeadAround(p entry.Position) (protocol.Head, bool) {
+	n.heads.mu.Lock()
+	defer n.heads.mu.Unlock()
+	for _, head := range slices.Backward(n.heads.known) {
+		if head.Sealed < p && p <= head.Position {
+			return head, true
+		}
+	}
+	return protocol.Head{}, false
+}
+
+// Latest returns the end of the log: it covers everything saved before the call.
+func (n *Network) Latest(ctx context.Context) (*protocol.Head, error) {
+	return rpc.Wait(ctx, n.latest)
+}
+
+func (n *Network) latest(done func(*protocol.Head, error)) {
+	n.heads.mu.Lock()
+	defer n.heads.mu.Unlock()
+	n.heads.waiting = append(n.heads.waiting, done)
+	if !n.heads.asking {
+		n.heads.asking = true
+		go n.askHeads()
+	}
+}
+
+func (n *Network) askHeads() {
+	for {
+		n.heads.mu.Lock()
+		waiting := n.heads.waiting
+		n.heads.waiting, n.heads.asking = nil, len(waiting) > 0
+		n.heads.mu.Unlock()
+		if len(waiting) == 0 {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		head, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{})
+		if err == nil && n.lacksPlacements(head) {
+			_, err = n.Moves(ctx)
+		}
+		if err == nil {
+			n.heads.remember(*head)
+		}
+		cancel()
+		for _, done := range waiting {
+			done(head, err)
+		}
+	}
+}

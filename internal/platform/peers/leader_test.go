@@ -1,0 +1,39 @@
+package peers_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+func TestSilentLeaderIsAskedOnceAndLeftForTheNext(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	envs := c.StartAll(cluster.Sequencer, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	var silentCalls, refusals atomic.Int32
+	for i, env := range envs {
+		protocol.Latest.HandleInline(env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.Head, error)) {
+			switch {
+			case i == 0:
+				silentCalls.Add(1)
+			case i == 2 && refusals.Add(1) > 30: // an election takes a while
+				reply(&protocol.Head{Seq: 7}, nil)
+			default:
+				reply(nil, rpc.Errorf(rpc.NotLeader, "not me"))
+			}
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	head, doubt, err := peers.AskLeader(ctx, c.Dial("gateway-0"), protocol.Latest, &protocol.None{})
+	if err != nil || head.Seq != 7 || !doubt || silentCalls.Load() != 1 {
+		t.Errorf("got %v, %v, doubt %v, after %d calls to the silent one", head, err, doubt, silentCalls.Load())
+	}
+}

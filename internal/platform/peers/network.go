@@ -1,0 +1,173 @@
+// Package peers finds a node that will answer: any host of a group, any relay,
+// the leading sequencer. It hides slow and dead nodes by asking another.
+package peers
+
+import (
+	"context"
+	"crypto/tls"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// suspicion is how long a node that failed or was overtaken is asked last.
+const suspicion = time.Second
+
+// A Member is another node, with what this one has learned of its health.
+type Member struct {
+	cluster.Node
+	Peer         *rpc.Peer
+	sought       atomic.Bool  // it is being asked whether it leads
+	suspectUntil atomic.Int64 // on the clock of now
+	failing      atomic.Bool  // its last answer was an error
+}
+
+var started = time.Now().Add(-time.Hour)
+
+// now is monotonic, so that a jump of the wall clock changes nothing.
+func now() int64 { return int64(time.Since(started)) }
+
+// Suspect reports whether the member has lately failed or been slow.
+func (m *Member) Suspect() bool { return now() < m.suspectUntil.Load() }
+
+func (m *Member) blame() { m.suspectUntil.Store(now() + int64(suspicion)) }
+
+// A Network is one node's view of the others. Lists of members come in this
+// node's order of preference and must not be changed.
+type Network struct {
+	self string
+	tls  *tls.Config
+
+	update    sync.Mutex
+	directory atomic.Pointer[directory]
+	placement atomic.Pointer[placement.Map]
+	leader    atomic.Pointer[Member]
+	heads     heads
+	verdicts  verdicts
+	log       atomic.Uint64
+}
+
+type directory struct {
+	all    []*Member
+	byName map[string]*Member
+	roles  map[cluster.Role][]*Member
+	groups map[entry.Group][]*Member
+	relays []*Member
+}
+
+// New returns the view of the node or operator named self. It connects to nobody yet.
+func New(file *cluster.File, self string, config *tls.Config) *Network {
+	n := &Network{self: self, tls: config, verdicts: verdicts{groups: map[entry.Group]*verdict{}}}
+	n.directory.Store(&directory{})
+	n.placement.Store(placement.New(file.Groups))
+	n.SetNodes(file.Nodes)
+	return n
+}
+
+// SetNodes replaces the list of nodes, keeping the connections to those that are unchanged.
+func (n *Network) SetNodes(nodes []cluster.Node) {
+	n.update.Lock()
+	defer n.update.Unlock()
+	old := n.directory.Load()
+	d := &directory{byName: map[string]*Member{}, roles: map[cluster.Role][]*Member{}, groups: map[entry.Group][]*Member{}}
+	for _, node := range nodes {
+		m := old.byName[node.Name]
+		if m == nil || m.Node != node {
+			m = &Member{Node: node, Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
+			m.Peer.Log = &n.log
+		}
+		d.all, d.byName[node.Name] = append(d.all, m), m
+		d.roles[node.Role] = append(d.roles[node.Role], m)
+		if node.Role == cluster.Host {
+			d.groups[node.Group] = append(d.groups[node.Group], m)
+		}
+	}
+	var zone string
+	if self := d.byName[n.self]; self != nil {
+		zone = self.Zone
+	}
+	// Everyone in a zone asks the same host of a group, so that the others can stand by.
+	for g, hosts := range d.groups {
+		d.groups[g] = prefer(hosts, 0, zone)
+	}
+	spread := int(xxhash.Sum64String(n.self) >> 33)
+	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
+	n.directory.Store(d)
+	for name, m := range old.byName {
+		if d.byName[name] != m {
+			m.Peer.Close()
+		}
+	}
+}
+
+// SetLog names the log that this node follows, so that those who follow another refuse its calls.
+func (n *Network) SetLog(log uint64) { n.log.Store(log) }
+
+// prefer puts the members of a zone first, and starts each part at a different
+// member for each rank, so that callers spread out but each stays with one.
+func prefer(members []*Member, rank int, zone string) []*Member {
+	var near, far []*Member
+	for _, m := range members {
+		if m.Zone == zone {
+			near = append(near, m)
+		} else {
+			far = append(far, m)
+		}
+	}
+	rotate := func(ms []*Member) []*Member {
+		if len(ms) == 0 {
+			return nil
+		}
+		return slices.Concat(ms[rank%len(ms):], ms[:rank%len(ms)])
+	}
+	return slices.Concat(rotate(near), rotate(far))
+}
+
+// Members returns every node, this one included.
+func (n *Network) Members() []*Member { return n.directory.Load().all }
+
+// Member returns the named node, or nil.
+func (n *Network) Member(name string) *Member { return n.directory.Load().byName[name] }
+
+// WithRole returns the nodes of a role, in the cluster file's order.
+func (n *Network) WithRole(role cluster.Role) []*Member { return n.directory.Load().roles[role] }
+
+// Hosts returns a group's hosts.
+func (n *Network) Hosts(g entry.Group) []*Member { return n.directory.Load().groups[g] }
+
+// Groups is one more than the highest group's number.
+func (n *Network) Groups() int { return len(n.directory.Load().groups) }
+
+// Relays returns the relays and then the sequencers, each of which is one too.
+func (n *Network) Relays() []*Member { return n.directory.Load().relays }
+
+// Others returns members without this node.
+func (n *Network) Others(members []*Member) []*Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Name == n.self })
+}
+
+// KeepWarm stays connected to the host of each group that is asked first, until the
+// context ends, so that a burst of traffic does not begin with hundreds of handshakes.
+func (n *Network) KeepWarm(ctx context.Context) {
+	for rest := time.Second; ctx.Err() == nil; rest = min(2*rest, 30*time.Second) {
+		for _, hosts := range n.directory.Load().groups {
+			hosts[0].Peer.Ping(func(error) {})
+			time.Sleep(2 * time.Millisecond)
+		}
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Close ends all connections.
+func (n *Network) Close() { n.SetNodes(nil) }

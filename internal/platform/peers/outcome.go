@@ -1,0 +1,126 @@
+package peers
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
+// if the lead is silent the other participants are asked, and if they are, another host recomputes it.
+func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
+	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
+}
+
+// GoOutcome is Outcome with a callback, which must not block.
+func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*entry.Outcome, error)) {
+	s := &search{network: n, place: place, done: done}
+	s.ctx = &flagged{Context: ctx, over: &s.over}
+	s.request.Position = place.Position
+	doubt := time.AfterFunc(silence/2, s.doubt)
+	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
+		doubt.Stop()
+		if err != nil && len(place.Groups) > 1 && !s.widened.Swap(true) {
+			s.askOthers(true, nil)
+		} else {
+			s.end(outcome, err)
+		}
+	})
+}
+
+// A search is one GoOutcome in progress.
+type search struct {
+	network       *Network
+	ctx           context.Context
+	place         *entry.Place
+	request       protocol.AwaitRequest
+	done          func(*entry.Outcome, error)
+	widened, over atomic.Bool
+}
+
+// flagged is a context whose Err also reports a flag. That is all that Go looks at, and much cheaper than a cancellation.
+type flagged struct {
+	context.Context
+	over *atomic.Bool
+}
+
+func (f *flagged) Err() error {
+	if f.over.Load() {
+		return context.Canceled
+	}
+	return f.Context.Err()
+}
+
+func (s *search) end(outcome *entry.Outcome, err error) {
+	if !s.over.Swap(true) {
+		s.done(outcome, err)
+	}
+}
+
+func (s *search) askOthers(final bool, silent []entry.Group) {
+	request := &protocol.AwaitRequest{Position: s.place.Position, Silent: silent}
+	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, request, Patience, func(outcome *entry.Outcome, err error) {
+		if err == nil || final {
+			s.end(outcome, err)
+		}
+	})
+}
+
+// doubt widens the search as groups prove silent. Those that are only busy would gain nothing but work.
+func (s *search) doubt() {
+	n, groups := s.network, s.place.Groups
+	alive := func(g entry.Group) bool { return !n.GroupSilent(g) }
+	switch {
+	case s.ctx.Err() != nil:
+		return
+	case alive(groups[0]):
+	case len(groups) > 1 && !s.widened.Swap(true):
+		s.askOthers(false, groups[:1])
+	case !slices.ContainsFunc(groups[1:min(len(groups), 1+maxGroupsAsked)], alive):
+		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Silent: groups[:min(len(groups), 1+maxGroupsAsked)]}
+		Go(s.ctx, n.bystanders(s.place), protocol.Await, request, 10*silence, func(outcome *entry.Outcome, err error) {
+			if err == nil {
+				s.end(outcome, nil)
+			}
+		})
+		return
+	}
+	time.AfterFunc(silence, s.doubt)
+}
+
+const maxGroupsAsked = 4
+
+// Participants returns the hosts of the groups, each group's favourite first.
+func (n *Network) Participants(groups []entry.Group) []*Member {
+	if len(groups) == 1 {
+		return n.Hosts(groups[0])
+	}
+	groups = groups[:min(len(groups), maxGroupsAsked)]
+	members := make([]*Member, 0, 3*len(groups))
+	for rank, more := 0, true; more; rank++ {
+		more = false
+		for _, g := range groups {
+			if hosts := n.Hosts(g); rank < len(hosts) {
+				members, more = append(members, hosts[rank]), true
+			}
+		}
+	}
+	return members
+}
+
+// bystanders returns the hosts of the few groups after the entry's first, so
+// that a silent group's entries meet at one host and share their inputs.
+func (n *Network) bystanders(place *entry.Place) []*Member {
+	var groups []entry.Group
+	for i := 1; i < n.Groups() && len(groups) < maxGroupsAsked; i++ {
+		if g := entry.Group((int(place.Groups[0]) + i) % n.Groups()); !place.Involves(g) {
+			groups = append(groups, g)
+		}
+	}
+	return n.Participants(groups)
+}

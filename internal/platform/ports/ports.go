@@ -1,0 +1,118 @@
+// Package ports reserves loopback ports for networks that share a machine.
+//
+// A port from the kernel will not do: while its node is down, an outgoing
+// connection may take it. So ports come from below the ephemeral range, in
+// blocks, and a block is held by binding its first number for UDP. That leaves
+// the TCP ports free for the nodes, and ends by itself with the holder's process.
+package ports
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+const (
+	first     = 10240
+	blockSize = 32
+	blocks    = (32768 - first) / blockSize
+	// A search starts at random in the lower blocks, so that a stopped network
+	// is likely to find its ports unused.
+	lowerBlocks = 256
+)
+
+// A Reservation holds ports until it is released. The zero value holds none.
+type Reservation struct {
+	held  map[int]net.PacketConn // by block
+	spare []string
+}
+
+// Loopback returns the address of a port.
+func Loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// Free reports whether nobody listens on the address.
+func Free(addr string) bool {
+	listener, err := net.Listen("tcp", addr)
+	return err == nil && listener.Close() == nil
+}
+
+// Assign reserves the nodes' addresses. It fills in those that are empty, and
+// replaces those that somebody else now has.
+func (r *Reservation) Assign(nodes []cluster.Node) error {
+	var lacking []*string
+	for i := range nodes {
+		n := &nodes[i]
+		addrs := []*string{&n.Addr, &n.Ops}
+		if n.Role == cluster.Gateway {
+			addrs = append(addrs, &n.RPC)
+		}
+		for _, addr := range addrs {
+			if !r.keep(*addr) {
+				lacking = append(lacking, addr)
+			}
+		}
+	}
+	for _, addr := range lacking {
+		var err error
+		if *addr, err = r.Next(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Next reserves one more address.
+func (r *Reservation) Next() (string, error) {
+	start := rand.IntN(lowerBlocks)
+	for i := 0; len(r.spare) == 0; i++ {
+		if i == blocks {
+			return "", errors.New("no free ports are left on this machine")
+		}
+		block := (start + i) % blocks
+		if r.held[block] != nil || !r.hold(block) {
+			continue
+		}
+		for offset := range blockSize {
+			if addr := Loopback(first + block*blockSize + offset); Free(addr) {
+				r.spare = append(r.spare, addr)
+			}
+		}
+	}
+	addr := r.spare[0]
+	r.spare = r.spare[1:]
+	return addr, nil
+}
+
+// Release gives up every port.
+func (r *Reservation) Release() {
+	for _, conn := range r.held {
+		conn.Close()
+	}
+	*r = Reservation{}
+}
+
+// keep tries to reserve a given address.
+func (r *Reservation) keep(addr string) bool {
+	var port int
+	if _, err := fmt.Sscanf(addr, "127.0.0.1:%d", &port); err != nil {
+		return false
+	}
+	block := (port - first) / blockSize
+	return (port < first || block >= blocks || r.held[block] != nil || r.hold(block)) && Free(addr)
+}
+
+func (r *Reservation) hold(block int) bool {
+	conn, err := net.ListenPacket("udp", Loopback(first+block*blockSize))
+	if err != nil {
+		return false
+	}
+	if r.held == nil {
+		r.held = map[int]net.PacketConn{}
+	}
+	r.held[block] = conn
+	return true
+}

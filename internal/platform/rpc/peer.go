@@ -1,0 +1,246 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	redialAfter = 50 * time.Millisecond
+	// connectGrace keeps a handshake from passing for silence, which would only cause more handshakes.
+	connectGrace = 60 * time.Millisecond
+	// A connection with open calls is pinged when quiet for one interval and
+	// dropped after several: TCP alone takes minutes to get over a partition.
+	pingInterval   = time.Second
+	quietIntervals = 3
+	// An unused connection is closed, so that their number follows the traffic.
+	idleIntervals = 60
+	maxOpenCalls  = 1 << 18
+)
+
+// A Peer is another node. It connects when first called, and again after a failure.
+type Peer struct {
+	Name string
+	Log  *atomic.Uint64 // the caller's, if it has one: see Server.Log. Set it before the first call
+	addr string
+	tls  *tls.Config
+
+	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
+
+	mu       sync.Mutex
+	link     *link
+	failedAt time.Time
+	failure  error
+	closed   bool
+}
+
+// A link is one connection and its open calls. The peer's mutex guards it.
+type link struct {
+	out    *outbox
+	nextID uint64
+	log    uint64 // as last told to the peer
+	open   map[uint64]func([]byte, error)
+	cancel context.CancelFunc
+	heard  atomic.Bool
+}
+
+// NewPeer returns the node at addr. Its certificate must be for the name.
+func NewPeer(name, addr string, config *tls.Config) *Peer {
+	return &Peer{Name: name, addr: addr, tls: config}
+}
+
+// Apart returns the same node with a connection of its own, for bulk that must
+// not hold up other calls. The caller closes it.
+func (p *Peer) Apart() *Peer { return NewPeer(p.Name, p.addr, p.tls) }
+
+// Close fails all calls, open and future.
+func (p *Peer) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed, p.failure = true, net.ErrClosed
+	if p.link != nil {
+		p.link.cancel()
+	}
+}
+
+var started = time.Now().Add(-time.Hour)
+
+func uptime() time.Duration { return time.Since(started) }
+
+// AnsweredWithin reports whether the peer has answered anything lately.
+func (p *Peer) AnsweredWithin(d time.Duration) bool {
+	return uptime()-time.Duration(p.heardAt.Load()) < d
+}
+
+// DialedWithin reports whether the connection is that new.
+func (p *Peer) DialedWithin(d time.Duration) bool {
+	return uptime()-time.Duration(p.dialedAt.Load()) < d
+}
+
+// HeardWithin reports whether the peer has answered anything lately, or has hardly had the chance.
+func (p *Peer) HeardWithin(d time.Duration) bool {
+	return p.AnsweredWithin(d) || p.heardAt.Load() == 0 && p.DialedWithin(d+connectGrace)
+}
+
+// Ping calls done when the peer has answered a call that costs it nothing.
+func (p *Peer) Ping(done func(error)) {
+	p.call(pingMethod, text(""), func(_ []byte, err error) { done(err) })
+}
+
+func (p *Peer) call(method byte, request msgp.Marshaler, done func([]byte, error)) {
+	if err := p.send(method, request, done); err != nil {
+		done(nil, Errorf(Unreachable, "%s: %v", p.Name, err))
+	}
+}
+
+func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error)) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed || p.link == nil && time.Since(p.failedAt) < redialAfter {
+		return p.failure
+	}
+	if p.link == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		p.link = &link{out: newOutbox(), open: map[uint64]func([]byte, error){}, cancel: cancel}
+		p.dialedAt.Store(int64(uptime()))
+		go p.run(ctx, p.link)
+	}
+	calls[method].Add(1)
+	l := p.link
+	if trunks[method] {
+		l.out.trunk.Store(true)
+	}
+	if p.Log != nil && p.Log.Load() != l.log {
+		log := p.Log.Load()
+		if err := l.out.put(noReply, logMethod, text(binary.BigEndian.AppendUint64(nil, log))); err != nil {
+			return err
+		}
+		l.log = log
+	}
+	if done == nil {
+		return l.out.put(noReply, method, request)
+	}
+	if len(l.open) >= maxOpenCalls {
+		return errors.New("too many open calls")
+	}
+	l.nextID++
+	if err := l.out.put(l.nextID, method, request); err != nil {
+		return err
+	}
+	l.open[l.nextID] = done
+	return nil
+}
+
+// run owns a link from its dial to the failure of its last open call.
+func (p *Peer) run(ctx context.Context, l *link) {
+	err := p.converse(ctx, l)
+	p.heardAt.Store(0)
+	p.dialedAt.Store(0)
+	l.cancel()
+	p.mu.Lock()
+	if p.link == l {
+		p.link, p.failedAt, p.failure = nil, time.Now(), err
+	}
+	open := l.open
+	l.open = nil
+	p.mu.Unlock()
+	err = Errorf(Unreachable, "%s: %v", p.Name, err)
+	for _, done := range open {
+		done(nil, err)
+	}
+}
+
+// Dial opens the process's connections to other nodes. A fault test replaces it before the first.
+var Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := Dial(ctx, p.addr)
+	if err != nil {
+		return nil, err
+	}
+	config := p.tls.Clone() // only now: a node knows a thousand peers, and calls few
+	config.ServerName = p.Name
+	conn := tls.Client(plain(raw), config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (p *Peer) converse(ctx context.Context, l *link) error {
+	conn, err := p.connect(ctx)
+	if err != nil {
+		return err
+	}
+	// Closing the TLS layer would first try to write to a peer that may be frozen.
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	go l.out.drain(conn, ctx.Done())
+	go p.watch(ctx, l)
+	return readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {
+		p.heardAt.Store(int64(uptime()))
+		p.mu.Lock()
+		done := l.open[id]
+		delete(l.open, id)
+		p.mu.Unlock()
+		switch {
+		case done == nil: // a ping's answer
+		case tag == 0:
+			done(body, nil)
+		default:
+			done(nil, &Error{Code(tag), string(body)})
+		}
+	})
+}
+
+// watch ends a link that has gone quiet or is no longer used.
+func (p *Peer) watch(ctx context.Context, l *link) {
+	defer l.cancel()
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for quiet, idle := 0, 0; quiet < quietIntervals; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		p.mu.Lock()
+		switch {
+		case l.heard.Swap(false):
+			quiet, idle = 0, 0
+		case len(l.open) > 0:
+			quiet++
+			_ = l.out.put(0, pingMethod, text("")) // a full outbox is silence too
+		default:
+			if idle++; idle >= idleIntervals && p.link == l {
+				p.link, quiet = nil, quietIntervals
+			}
+		}
+		p.mu.Unlock()
+	}
+}
+
+// noting records that bytes arrived, even if they are only part of a long frame.
+type noting struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (n noting) Read(b []byte) (int, error) {
+	size, err := n.Conn.Read(b)
+	n.heard.Store(true)
+	return size, err
+}

@@ -1,0 +1,165 @@
+package rpc_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/rpc/rpctest"
+)
+
+type blob []byte
+
+func (b *blob) MarshalMsg(to []byte) ([]byte, error) { return msgp.AppendBytes(to, *b), nil }
+
+func (b *blob) UnmarshalMsg(from []byte) (rest []byte, err error) {
+	*b, rest, err = msgp.ReadBytesBytes(from, nil)
+	return rest, err
+}
+
+var (
+	echo     = rpc.Define[blob, blob](250, "Echo", cluster.Gateway)
+	hang     = rpc.Define[blob, blob](251, "Hang", cluster.Gateway)
+	unserved = rpc.Define[blob, blob](252, "Unserved", cluster.Gateway)
+	garbled  = rpc.Define[msgp.Raw, blob](253, "Garbled", cluster.Gateway)
+)
+
+type fixture struct {
+	*rpctest.Authority
+	t       *testing.T
+	addr    string
+	stop    func()
+	hanging chan struct{}
+}
+
+func start(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{Authority: rpctest.NewAuthority(t), t: t, hanging: make(chan struct{}, 1)}
+	server := new(rpc.Server)
+	echo.Handle(server, func(_ context.Context, b *blob) (*blob, error) {
+		switch string(*b) {
+		case "pruned":
+			return nil, rpc.Errorf(rpc.Pruned, "long gone")
+		case "huge":
+			return new(make(blob, 65<<20)), nil
+		}
+		return b, nil
+	})
+	hang.Handle(server, func(ctx context.Context, _ *blob) (*blob, error) {
+		f.hanging <- struct{}{}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	garbled.Handle(server, func(context.Context, *msgp.Raw) (*blob, error) { return new(blob), nil })
+	f.addr, f.stop = f.Serve(server, "host", cluster.Host)
+	return f
+}
+
+func (f *fixture) peer(addr string) *rpc.Peer {
+	p := rpc.NewPeer("host", addr, f.Config("gateway", cluster.Gateway))
+	f.t.Cleanup(p.Close)
+	return p
+}
+
+func (f *fixture) expect(want rpc.Code, method *rpc.Method[blob, blob], p *rpc.Peer, request string) {
+	f.t.Helper()
+	if _, err := method.Call(f.t.Context(), p, new(blob(request))); rpc.CodeOf(err) != want {
+		f.t.Errorf("got code %d (%v), want %d", rpc.CodeOf(err), err, want)
+	}
+}
+
+func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	f := start(t)
+	p := f.peer(f.addr)
+	var calls sync.WaitGroup
+	for i := range 250 {
+		calls.Go(func() {
+			sent := blob(bytes.Repeat([]byte{byte(i)}, i*i*5))
+			if got, err := echo.Call(t.Context(), p, &sent); err != nil || !bytes.Equal(*got, sent) {
+				t.Errorf("call %d got another's reply, or %v", i, err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestErrorsKeepTheirCodeAndTheConnection(t *testing.T) {
+	f := start(t)
+	p := f.peer(f.addr)
+	f.expect(rpc.Pruned, echo, p, "pruned")
+	f.expect(rpc.Failed, echo, p, "huge")
+	f.expect(rpc.NotReady, unserved, p, "")
+	if _, err := garbled.Call(t.Context(), p, &msgp.Raw{0xdd, 0xff}); rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("a malformed request got %v", err)
+	}
+	f.expect(0, echo, p, "fine")
+}
+
+func TestOnlyTheRightNodesGetIn(t *testing.T) {
+	f := start(t)
+	stranger := rpctest.NewAuthority(t).Config("gateway", cluster.Gateway)
+	stranger.InsecureSkipVerify = true
+	anonymous := f.Config("gateway", cluster.Gateway)
+	anonymous.Certificates = nil
+
+	f.expect(rpc.Denied, echo, rpc.NewPeer("host", f.addr, f.Config("relay", cluster.Relay)), "")
+	f.expect(rpc.Unreachable, echo, rpc.NewPeer("host", f.addr, stranger), "")
+	f.expect(rpc.Unreachable, echo, rpc.NewPeer("host", f.addr, anonymous), "")
+	f.expect(rpc.Unreachable, echo, rpc.NewPeer("another", f.addr, f.Config("gateway", cluster.Gateway)), "")
+}
+
+func TestOpenCallsFailWhenEitherEndGoes(t *testing.T) {
+	f := start(t)
+	first, second := f.peer(f.addr), f.peer(f.addr)
+	go func() { <-f.hanging; first.Close(); <-f.hanging; f.stop() }()
+	f.expect(rpc.Unreachable, hang, first, "")
+	f.expect(rpc.Unreachable, echo, first, "")
+	f.expect(rpc.Unreachable, hang, second, "")
+}
+
+// cuttable drops what is written while cut is set, as a partition would.
+type cuttable struct {
+	io.Writer
+	cut *atomic.Bool
+}
+
+func (c cuttable) Write(b []byte) (int, error) {
+	if c.cut.Load() {
+		return len(b), nil
+	}
+	return c.Writer.Write(b)
+}
+
+func TestPartitionIsNoticedAndHeals(t *testing.T) {
+	f := start(t)
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer proxy.Close()
+	var cut atomic.Bool
+	go func() {
+		for near, err := proxy.Accept(); err == nil; near, err = proxy.Accept() {
+			if far, err := net.Dial("tcp", f.addr); err == nil {
+				go io.Copy(cuttable{far, &cut}, near)
+				go io.Copy(near, far)
+			}
+		}
+	}()
+	p := f.peer(proxy.Addr().String())
+	f.expect(0, echo, p, "before")
+	cut.Store(true)
+	f.expect(rpc.Unreachable, echo, p, "during")
+	cut.Store(false)
+	time.Sleep(100 * time.Millisecond) // longer than the pause before a redial
+	f.expect(0, echo, p, "after")
+}

@@ -1,0 +1,125 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// maxWorking bounds the calls that hold a goroutine.
+	maxWorking = 16384
+)
+
+var errOverloaded = Errorf(NotReady, "the node has too many calls open")
+
+type handler func(c *caller, id uint64, body []byte)
+
+// A Server answers calls. Handlers may be added while it runs; until then their
+// methods are NotReady. The zero value is ready for use.
+type Server struct {
+	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
+	Log atomic.Uint64
+
+	handlers    [256]atomic.Pointer[handler]
+	connections atomic.Int64
+	working     atomic.Int64
+}
+
+// Connections is how many callers are connected.
+func (s *Server) Connections() int { return int(s.connections.Load()) }
+
+// Serve accepts connections until the context ends. The configuration must
+// demand a client certificate, whose organizational unit is the caller's role.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.Config) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of descriptors, most likely
+			time.Sleep(10 * time.Millisecond)
+			continue
+		}
+		go s.serve(ctx, tls.Server(plain(conn), config))
+	}
+}
+
+func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	role, ok := handshake(ctx, conn)
+	if !ok {
+		return
+	}
+	s.connections.Add(1)
+	defer s.connections.Add(-1)
+	c := &caller{ctx: ctx, role: role, out: newOutbox(), hangUp: cancel}
+	go c.out.drain(conn, ctx.Done())
+	_ = readFrames(conn, func(id uint64, method byte, body []byte) { // callers come and go
+		if method == pingMethod {
+			c.reply(id, text(""), nil)
+		} else if method == logMethod && len(body) == 8 {
+			c.log.Store(binary.BigEndian.Uint64(body))
+		} else if h := s.handlers[method].Load(); h != nil {
+			if trunks[method] {
+				c.out.trunk.Store(true)
+			}
+			(*h)(c, id, body)
+		} else {
+			c.reply(id, nil, Errorf(NotReady, "method %d (%s) is not served here yet", method, methodNames[method]))
+		}
+	})
+}
+
+func handshake(ctx context.Context, conn *tls.Conn) (cluster.Role, bool) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if conn.HandshakeContext(ctx) != nil {
+		return "", false
+	}
+	chains := conn.ConnectionState().VerifiedChains
+	if len(chains) == 0 || len(chains[0][0].Subject.OrganizationalUnit) != 1 {
+		return "", false
+	}
+	return cluster.Role(chains[0][0].Subject.OrganizationalUnit[0]), true
+}
+
+// A caller is the far end of one connection.
+type caller struct {
+	ctx    context.Context
+	role   cluster.Role
+	out    *outbox
+	hangUp context.CancelFunc
+	log    atomic.Uint64
+}
+
+func (c *caller) checkLog(s *Server) error {
+	if theirs, ours := c.log.Load(), s.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
+		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)
+	}
+	return nil
+}
+
+func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {
+	if failure != nil {
+		body = text(failure.Error())
+	}
+	switch err := c.out.put(id, byte(CodeOf(failure)), body); {
+	case errors.Is(err, errBacklog):
+		c.hangUp()
+	case err != nil:
+		c.reply(id, nil, err)
+	}
+}

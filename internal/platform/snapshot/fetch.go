@@ -1,0 +1,242 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// Each stream has one chunk under way. Together that fills a fast link, yet
+	// is only about 10 ms of one, so other calls do not queue long behind it.
+	// Each has a connection of its own, because one would be encrypted on one core.
+	chunkBytes = 192 << 10
+	streams    = 12
+
+	takeTimeout = 20 * time.Second
+	retryPause  = 100 * time.Millisecond
+	// A lost source is awaited for as long as copying its part again would take, at this rate.
+	assumedBytesPerSecond = 50 << 20
+
+	planName   = "plan.json"
+	partSuffix = ".part"
+)
+
+// ErrNoSource means that no source would give a whole snapshot just now.
+var ErrNoSource = errors.New("no node gives a snapshot")
+
+// Progress describes a copy under way.
+type Progress struct {
+	Source      string
+	Done, Total int64         // bytes
+	Left        time.Duration // at the rate so far
+}
+
+func (p Progress) String() string {
+	return fmt.Sprintf("copying from %s: %d of %d MiB, about %v left", p.Source, p.Done>>20, p.Total>>20, p.Left.Round(time.Second))
+}
+
+// A plan is what a receiver must remember in order to resume.
+type plan struct {
+	Source string
+	protocol.Snapshot
+}
+
+// A sourceError is a failure that another source might not have.
+type sourceError struct{ error }
+
+// Fetch copies the snapshot of the first willing source to dir, which must not
+// exist. It needs only env's FS. progress, if any, is called often, by one
+// goroutine at a time. Whatever the error, calling again goes on where it stopped.
+func Fetch(ctx context.Context, env *node.Env, sources []*peers.Member, dir string, progress func(Progress)) error {
+	defer env.SetProgress(0)
+	r := &receiver{fs: env.FS, dir: dir + partSuffix, report: func(p Progress) {
+		env.SetProgress(float64(p.Done) / float64(max(p.Total, 1)))
+		if progress != nil {
+			progress(p)
+		}
+	}}
+	unfinished := r.loadPlan()
+	var refusals []string
+	attempt := func(source *peers.Member, resumed *plan) (final bool, err error) {
+		err = r.fetch(ctx, source, resumed, dir)
+		if _, ok := errors.AsType[sourceError](err); !ok || ctx.Err() != nil {
+			return true, err
+		}
+		refusals = append(refusals, err.Error())
+		return false, nil
+	}
+	if i := slices.IndexFunc(sources, func(m *peers.Member) bool { return m.Name == unfinished.Source }); i >= 0 {
+		if final, err := attempt(sources[i], &unfinished); final {
+			return err
+		}
+	}
+	for _, source := range sources {
+		if final, err := attempt(source, nil); final {
+			return err
+		}
+	}
+	return fmt.Errorf("%w (%s)", ErrNoSource, strings.Join(refusals, "; "))
+}
+
+// Abandon removes an unfinished copy to dir.
+func Abandon(env *node.Env, dir string) error { return env.FS.RemoveAll(dir + partSuffix) }
+
+type receiver struct {
+	fs     vfs.FS
+	dir    string
+	report func(Progress)
+
+	mu       sync.Mutex
+	progress Progress
+	began    time.Time
+	moved    int64 // since began
+}
+
+func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir string) error {
+	peer := source.Peer.Apart()
+	defer peer.Close()
+	if p == nil {
+		ctx, cancel := context.WithTimeout(ctx, takeTimeout)
+		defer cancel()
+		snapshot, err := protocol.TakeSnapshot.Call(ctx, peer, &protocol.None{})
+		if err != nil {
+			return sourceError{err}
+		}
+		p = &plan{source.Name, *snapshot}
+		if err := r.savePlan(p); err != nil {
+			return err
+		}
+	}
+	if err := r.copyFiles(ctx, peer, p); err != nil {
+		return err
+	}
+	// Without its plan the folder is whole. A crash before the rename only wastes it.
+	if err := errors.Join(r.fs.Remove(r.path(planName)), SyncFolder(r.fs, r.dir)); err != nil {
+		return err
+	}
+	if err := r.fs.Rename(r.dir, dir); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = protocol.DropSnapshot.Call(ctx, peer, &protocol.SnapshotID{ID: p.ID}) // else its lease ends
+	return SyncFolder(r.fs, r.fs.PathDir(dir))
+}
+
+func (r *receiver) path(name string) string { return r.fs.PathJoin(r.dir, name) }
+
+// loadPlan returns the plan of an unfinished copy, or an empty one.
+func (r *receiver) loadPlan() (p plan) {
+	file, err := r.fs.Open(r.path(planName))
+	if err != nil {
+		return plan{}
+	}
+	defer file.Close()
+	if json.NewDecoder(file).Decode(&p) != nil {
+		return plan{}
+	}
+	return p
+}
+
+func (r *receiver) savePlan(p *plan) error {
+	if slices.ContainsFunc(p.Files, func(f protocol.SnapshotFile) bool { return !plain(f.Name) }) {
+		return sourceError{fmt.Errorf("%s offers a file outside its snapshot", p.Source)}
+	}
+	if err := errors.Join(r.fs.RemoveAll(r.dir), r.fs.MkdirAll(r.dir, 0o755), SyncFolder(r.fs, r.fs.PathDir(r.dir))); err != nil {
+		return err
+	}
+	return WriteFile(r.fs, r.path(planName), func(w io.Writer) error { return json.NewEncoder(w).Encode(p) })
+}
+
+func (r *receiver) copyFiles(ctx context.Context, peer *rpc.Peer, p *plan) error {
+	r.progress, r.began, r.moved = Progress{Source: p.Source}, time.Now(), 0
+	var missing []protocol.SnapshotFile
+	for _, f := range p.Files {
+		r.progress.Total += f.Bytes
+		if info, err := r.fs.Stat(r.path(f.Name)); err == nil && info.Size() == f.Bytes {
+			r.progress.Done += f.Bytes
+		} else {
+			missing = append(missing, f)
+		}
+	}
+	// Largest first, so that the streams end together.
+	slices.SortFunc(missing, func(a, b protocol.SnapshotFile) int { return int(b.Bytes - a.Bytes) })
+	queue := make(chan protocol.SnapshotFile, len(missing))
+	for _, f := range missing {
+		queue <- f
+	}
+	close(queue)
+	group, ctx := errgroup.WithContext(ctx)
+	for range streams {
+		group.Go(func() error {
+			link := peer.Apart()
+			defer link.Close()
+			for f := range queue {
+				if err := WriteFile(r.fs, r.path(f.Name), func(w io.Writer) error { return r.copyFile(ctx, link, p.ID, f, w) }); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (r *receiver) copyFile(ctx context.Context, peer *rpc.Peer, id uint64, f protocol.SnapshotFile, w io.Writer) error {
+	for offset := int64(0); offset < f.Bytes; offset += chunkBytes {
+		data, err := r.readChunk(ctx, peer, &protocol.ChunkRequest{ID: id, Name: f.Name, Offset: offset, Bytes: int(min(chunkBytes, f.Bytes-offset))})
+		if err != nil {
+			return sourceError{err}
+		}
+		if _, err := w.Write(data); err != nil {
+			return err
+		}
+		r.advance(len(data))
+	}
+	return nil
+}
+
+func (r *receiver) readChunk(ctx context.Context, peer *rpc.Peer, request *protocol.ChunkRequest) ([]byte, error) {
+	r.mu.Lock()
+	patience := 2*time.Second + time.Duration(r.progress.Done/assumedBytesPerSecond)*time.Second
+	r.mu.Unlock()
+	for deadline := time.Now().Add(min(patience, lease/4)); ; {
+		chunk, err := protocol.ReadSnapshot.Call(ctx, peer, request)
+		if err == nil && (len(chunk.Data) != request.Bytes || xxhash.Sum64(chunk.Data) != chunk.Sum) {
+			err = rpc.Errorf(rpc.NotReady, "a chunk of %s from %s is damaged", request.Name, peer.Name)
+		}
+		if err == nil {
+			return chunk.Data, nil
+		}
+		if code := rpc.CodeOf(err); code != rpc.Unreachable && code != rpc.NotReady || time.Now().After(deadline) {
+			return nil, err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+func (r *receiver) advance(bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := &r.progress
+	p.Done += int64(bytes)
+	r.moved += int64(bytes)
+	p.Left = time.Duration(float64(time.Since(r.began)) * float64(p.Total-p.Done) / float64(r.moved))
+	r.report(*p)
+}

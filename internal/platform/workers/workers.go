@@ -1,0 +1,56 @@
+// Package workers runs functions on goroutines that have run others before.
+//
+// A new goroutine starts with a small stack, and the EVM or a Pebble lookup makes
+// it double and copy that several times. That was a tenth of a host's CPU.
+package workers
+
+import (
+	"sync"
+)
+
+// idle holds the waiting goroutines, the most recently used last.
+var idle struct {
+	sync.Mutex
+	hands []chan func()
+}
+
+const maxIdle = 512
+
+// Go is the go statement: it never waits, and sets no limit.
+func Go(f func()) {
+	idle.Lock()
+	n := len(idle.hands)
+	if n == 0 {
+		idle.Unlock()
+		go work(f)
+		return
+	}
+	hand := idle.hands[n-1]
+	idle.hands = idle.hands[:n-1]
+	idle.Unlock()
+	hand <- f
+}
+
+// Dismiss ends the waiting goroutines, and so frees their stacks.
+func Dismiss() {
+	idle.Lock()
+	defer idle.Unlock()
+	for _, hand := range idle.hands {
+		close(hand)
+	}
+	idle.hands = nil
+}
+
+func work(f func()) {
+	for hand := make(chan func(), 1); f != nil; f = <-hand {
+		f()
+		f = nil // let go of what it holds
+		idle.Lock()
+		if len(idle.hands) >= maxIdle {
+			idle.Unlock()
+			return
+		}
+		idle.hands = append(idle.hands, hand)
+		idle.Unlock()
+	}
+}

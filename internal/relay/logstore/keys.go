@@ -1,0 +1,96 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A key is an era's first block, a table, and what that table is sorted by.
+type key []byte
+
+// The tables of an era.
+const (
+	batches  = 'a' // Seq → number of entries, the batch without them
+	blocks   = 'b' // number → time, first and last position
+	entries  = 'e' // position → entry
+	groups   = 'g' // group, the last of some positions → those positions
+	hashes   = 'h' // the start of a hash, position
+	spared   = 'k' // position → an entry that a stopped group needs; only in the oldest era
+	senders  = 's' // sender, nonce, position
+	verdicts = 'v' // position → verdict, gas used, blocks from the era's start to the settlement
+)
+
+// The tables that outlive eras. They sort last, so that no file of new writes spans old eras.
+const (
+	marks      = 'A' // the head and the layout
+	code       = 'C' // hash → code
+	nonces     = 'N' // sender → its count as of the oldest era
+	placements = 'P' // position → placement
+)
+
+const (
+	prefixBytes = 8 + 1
+	hashBytes   = 8 // enough to make a wrong candidate rare
+)
+
+var (
+	lasting   = era{Block: math.MaxUint64}
+	headKey   = lasting.table(marks).number(0)
+	layoutKey = lasting.table(marks).number(1)
+)
+
+func (e era) table(t byte) key { return e.tableIn(make(key, 0, 48), t) }
+
+// tableIn is table in a buffer that is used again.
+func (e era) tableIn(buffer key, t byte) key { return append(buffer[:0].number(e.Block), t) }
+
+func (k key) number(n uint64) key           { return binary.BigEndian.AppendUint64(k, n) }
+func (k key) position(p entry.Position) key { return k.number(uint64(p)) }
+func (k key) group(g entry.Group) key       { return binary.BigEndian.AppendUint16(k, uint16(g)) }
+func (k key) address(a common.Address) key  { return append(k, a[:]...) }
+func (k key) bytes(b []byte) key            { return append(k, b...) }
+
+// lastPosition returns the position that the key ends in.
+func (k key) lastPosition() entry.Position {
+	return entry.Position(binary.BigEndian.Uint64(k[len(k)-8:]))
+}
+
+// member parses a key of the groups table.
+func (k key) member() entry.Group { return entry.Group(binary.BigEndian.Uint16(k[prefixBytes:])) }
+
+// attempt parses a key of the senders table.
+func (k key) attempt() (sender common.Address, nonce uint64, p entry.Position) {
+	return common.Address(k[prefixBytes:]), binary.BigEndian.Uint64(k[prefixBytes+common.AddressLength:]), k.lastPosition()
+}
+
+// end returns the first key after all that start with k[:n].
+func (k key) end(n int) key {
+	end := append(key(nil), k[:n]...)
+	for end[len(end)-1] == math.MaxUint8 {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// pack appends numbers to a value.
+func pack(value []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		value = binary.AppendUvarint(value, n)
+	}
+	return value
+}
+
+// unpack takes numbers from a value, and returns the rest.
+func unpack(value []byte, numbers ...*uint64) []byte {
+	for _, n := range numbers {
+		var size int
+		*n, size = binary.Uvarint(value)
+		value = value[size:]
+	}
+	return value
+}

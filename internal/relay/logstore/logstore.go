@@ -1,0 +1,158 @@
+// Package logstore keeps the stamped log on disk, with the indexes that relays
+// answer from: by position, group, block, hash and sender.
+//
+// The log is cut into eras, and every key starts with its era. So new writes
+// never overlap old files, and pruning an era is one range deletion. Code, placements,
+// each sender's nonce and what stopped groups need to restart outlive their era.
+//
+// There is no write-ahead log: the log is one already. A crash loses what Flush
+// has not covered, and leaves a whole prefix of the batches.
+//
+// One goroutine may Write, another Flush and Prune, and any number Read.
+package logstore
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
+)
+
+// erasPerRetention sets both the disk's excess over the retention and the
+// number of places in which a hash or a sender has to be looked up.
+const erasPerRetention = 8
+
+// Options say where an archive lives and what it keeps.
+type Options struct {
+	FS        vfs.FS
+	Dir       string
+	Retention time.Duration // 0 keeps everything
+	Nonces    map[common.Address]uint64
+	Log       *slog.Logger
+	// Damaged is told, from any goroutine, that the files can no longer be trusted.
+	Damaged func(error)
+}
+
+// An Archive is a prefix of the log, less what has been pruned.
+type Archive struct {
+	options    Options
+	db         *pebble.DB
+	placements []entry.Placement
+
+	mu     sync.RWMutex // makes these change together with the database
+	head   protocol.Head
+	layout layout
+	sieves sieves
+}
+
+// A layout says what is where. Its slices and maps are replaced, never changed.
+type layout struct {
+	Eras []era // oldest first; the last is being written
+	// Dropped has each group's last entry that was pruned. It can follow the log from there,
+	// however long ago that is: a new group, from the genesis.
+	Dropped map[entry.Group]entry.Position
+	// Spared is the last position that may have been spared from pruning.
+	Spared entry.Position
+}
+
+// An era is a run of whole blocks, named by where it starts.
+type era struct {
+	Block uint64
+	Seq   uint64
+	First entry.Position
+}
+
+// find returns the index of the last era that is not after what is sought, or -1.
+func (l *layout) find(after func(era) bool) int {
+	return sort.Search(len(l.Eras), func(i int) bool { return after(l.Eras[i]) }) - 1
+}
+
+func (l *layout) eraOf(p entry.Position) int {
+	return l.find(func(e era) bool { return e.First > p })
+}
+
+// Open opens the archive in a folder, or starts an empty one.
+func Open(options Options) (*Archive, error) {
+	tuning := database.Options(options.FS, options.Log, options.Damaged)
+	tuning.CacheSize, tuning.MemTableSize = 128<<20, 32<<20 // memtables count against the cache
+	// Entries are written once, to blob files, and compactions move only their keys.
+	tuning.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
+	}
+	tuning.Levels[0].BlockSize = 16 << 10
+	db, err := pebble.Open(options.Dir, tuning)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{options: options, db: db, layout: layout{Eras: []era{{Seq: 1, First: 1}}}}
+	if err := a.load(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	a.sieves.from = a.head.Position + 1
+	return a, nil
+}
+
+func (a *Archive) load() error {
+	return a.Read(func(v *View) error {
+		a.placements = v.Placements()
+		if b, ok := v.get(headKey); ok {
+			if _, err := a.head.UnmarshalMsg(b); err != nil {
+				return err
+			}
+		}
+		if b, ok := v.get(layoutKey); ok {
+			return json.Unmarshal(b, &a.layout)
+		}
+		return nil
+	})
+}
+
+// Placements returns those that the archive had when it was opened.
+func (a *Archive) Placements() []entry.Placement { return a.placements }
+
+// Head returns the end of what has been written.
+func (a *Archive) Head() protocol.Head {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.head
+}
+
+// Spared returns the last position whose entry must be read from the archive, and not from a copy in memory.
+func (a *Archive) Spared() entry.Position {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.layout.Spared
+}
+
+// Flush makes all that has been written survive a crash, and returns its Seq.
+// On a full disk it waits for room, or the end of the context.
+func (a *Archive) Flush(ctx context.Context) (uint64, error) {
+	seq := a.Head().Seq
+	flushed, err := a.db.AsyncFlush()
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-flushed:
+		return seq, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// DB returns the database, for copying it whole.
+func (a *Archive) DB() *pebble.DB { return a.db }
+
+// Close ends the use of the archive, without flushing it.
+func (a *Archive) Close() error { return a.db.Close() }

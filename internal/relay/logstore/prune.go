@@ -1,0 +1,102 @@
+package logstore
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// retention is in blocks. Ages go by those, and not by the log's time: a jump of the
+// leader's clock adds one block, but may add hours, after which that time stands still.
+func (a *Archive) retention() uint64 {
+	return uint64(a.options.Retention.Seconds() * float64(entry.BlocksPerSecond))
+}
+
+// Due reports whether the oldest era is older than the retention.
+func (a *Archive) Due() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block+a.retention()+entry.BlocksPerSecond/2 < a.head.Block
+}
+
+// Prune drops the oldest era, which must be Due, but spares what each group g
+// needs to restart after position durable[g]. It refuses while an attempt of
+// that era is unsettled, because that one's sender could no longer be counted,
+// and for a while after, because later attempts may name it as their previous.
+func (a *Archive) Prune(durable []entry.Position) error {
+	var kept layout
+	w := &writer{batch: a.db.NewBatch(), era: lasting}
+	defer w.batch.Close()
+	err := a.Read(func(v *View) error {
+		void, settledAt, err := v.voids()
+		if err != nil {
+			return err
+		}
+		v.foldSenders(w, void)
+		if kept, err = v.spare(w, durable, settledAt); err != nil {
+			return err
+		}
+		return w.batch.DeleteRange(key{}.number(v.Eras[0].Block), key{}.number(v.Eras[1].Block), nil)
+	})
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	kept.Eras = a.layout.Eras[1:]
+	w.setLayout(kept)
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	a.layout = kept
+	return nil
+}
+
+// voids returns the void positions of the oldest era, and the block in which the last of its attempts was settled.
+func (v *View) voids() (void map[entry.Position]bool, settledAt uint64, _ error) {
+	void, next := map[entry.Position]bool{}, v.Eras[0].First
+	for k, value := range v.ascend(v.Eras[0].table(verdicts), prefixBytes) {
+		if k.lastPosition() != next {
+			break
+		}
+		var verdict, gasUsed, later uint64
+		if unpack(value, &verdict, &gasUsed, &later); entry.Verdict(verdict) == entry.Void {
+			void[next] = true
+		}
+		next, settledAt = next+1, max(settledAt, v.Eras[0].Block+later)
+	}
+	if next < v.Eras[1].First {
+		return nil, 0, fmt.Errorf("the attempt at position %d is not settled", next)
+	}
+	if settledAt+v.archive.retention()/2 > v.Head.Block {
+		return nil, 0, fmt.Errorf("an attempt before position %d was settled only lately", next)
+	}
+	return void, settledAt, nil
+}
+
+// foldSenders adds the oldest era's attempts to their senders' counts.
+func (v *View) foldSenders(w *writer, void map[entry.Position]bool) {
+	var current common.Address
+	var c count
+	store := func() {
+		if c.pending > 0 {
+			w.value = pack(w.value[:0], c.nonce, c.pending)
+			w.set(w.table(nonces).address(current), w.value)
+		}
+	}
+	for k := range v.ascend(v.Eras[0].table(senders), prefixBytes) {
+		sender, nonce, p := k.attempt()
+		if sender != current || c.pending == 0 {
+			store()
+			current, c = sender, v.count(sender)
+		}
+		c.pending = max(c.pending, nonce+1)
+		if !void[p] {
+			c.nonce = max(c.nonce, nonce+1)
+		}
+	}
+	store()
+}

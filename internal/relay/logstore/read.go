@@ -1,0 +1,267 @@
+package logstore
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// PageBytes is the size at which a page of entries or batches is full.
+const PageBytes = 2 << 20
+
+// EntrySize estimates an entry's bytes in memory, which is more than on the wire.
+func EntrySize(e *entry.Entry) int { return 256 + len(e.Raw) + 128*len(e.Claims) }
+
+// BatchSize estimates a batch's bytes in memory.
+func BatchSize(b *entry.Batch) int {
+	size := 128
+	for i := range b.Settled {
+		size += 96 + len(b.Settled[i].Inputs) + len(b.Settled[i].Outputs)
+	}
+	for _, e := range b.Entries {
+		size += EntrySize(e)
+	}
+	for _, c := range b.Code {
+		size += len(c)
+	}
+	return size
+}
+
+// Entry returns the entry at a position.
+func (v *View) Entry(p entry.Position) (*entry.Entry, error) {
+	if p <= v.Spared {
+		if value, ok := v.get(v.Eras[0].table(spared).position(p)); ok {
+			e := new(entry.Entry)
+			v.decode(value, e)
+			return e, v.failure
+		}
+	}
+	i := v.eraOf(p)
+	switch {
+	case p == 0:
+		return nil, rpc.Errorf(rpc.Invalid, "position 0 is the genesis, which is no entry")
+	case p > v.Head.Position:
+		return nil, beyond("position", p, v.Head.Position)
+	case i < 0:
+		return nil, pruned("position", p, v.Eras[0].First)
+	}
+	return v.entry(v.Eras[i].table(entries).position(p)), v.failure
+}
+
+func (v *View) entry(k key) *entry.Entry {
+	e := new(entry.Entry)
+	if value, ok := v.need(k); ok {
+		v.decode(value, e)
+	}
+	return e
+}
+
+// Batches returns a page of the batches after a Seq.
+func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
+	if oldest := v.Eras[0].Seq; after+1 < oldest {
+		return nil, pruned("batch", after+1, oldest)
+	}
+	var page []*entry.Batch
+	for size := 0; size < PageBytes && after < v.Head.Seq; after++ {
+		in := v.Eras[v.find(func(e era) bool { return e.Seq > after+1 })]
+		value, ok := v.need(in.table(batches).number(after + 1))
+		if !ok {
+			break
+		}
+		var count uint64
+		b := new(entry.Batch)
+		v.decode(unpack(value, &count), b)
+		for p := b.Last - entry.Position(count) + 1; p <= b.Last; p++ {
+			b.Entries = append(b.Entries, v.entry(in.table(entries).position(p)))
+		}
+		page, size = append(page, b), size+BatchSize(b)
+	}
+	return page, v.failure
+}
+
+// Follow returns a page of a group's entries after a position, and the position that the page covers.
+func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry, mark entry.Position, err error) {
+	if start := v.Dropped[g]; after < start {
+		return nil, 0, pruned("position", after+1, start+1)
+	}
+	size := 0
+	for p := range v.positions(g, after) {
+		if size >= PageBytes {
+			return page, p - 1, nil
+		}
+		e, err := v.Entry(p)
+		if err != nil {
+			return nil, 0, err
+		}
+		page, size = append(page, e), size+EntrySize(e)
+	}
+	return page, max(after, v.Head.Position), v.failure
+}
+
+// positions yields those of a group's entries after a position.
+func (v *View) positions(g entry.Group, after entry.Position) iter.Seq[entry.Position] {
+	return func(yield func(entry.Position) bool) {
+		for _, in := range v.Eras[max(v.eraOf(after+1), 0):] {
+			for _, steps := range v.ascend(in.table(groups).group(g).position(after+1), prefixBytes+2) {
+				for p := range walk(steps) {
+					if p > after && !yield(p) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// walk yields the positions in a value of the groups table.
+func walk(steps []byte) iter.Seq[entry.Position] {
+	return func(yield func(entry.Position) bool) {
+		for p, step := entry.Position(0), uint64(0); len(steps) > 0; {
+			steps = unpack(steps, &step)
+			if p += entry.Position(step); !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// Find returns a transaction's attempts, oldest first.
+func (v *View) Find(hash common.Hash) []*entry.Entry {
+	var attempts []*entry.Entry
+	lately := v.sieves.mayHold(hash)
+	for _, in := range v.Eras {
+		if !lately && in.First >= v.sieves.from {
+			break
+		}
+		for k := range v.ascend(in.table(hashes).bytes(hash[:hashBytes]), prefixBytes+hashBytes) {
+			if e := v.entry(in.table(entries).position(k.lastPosition())); e.Hash == hash {
+				attempts = append(attempts, e)
+			}
+		}
+	}
+	return attempts
+}
+
+// Block describes a block so far. It lists the entries if asked to, with their signed bytes if raw.
+func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error) {
+	i := v.find(func(e era) bool { return e.Block > number })
+	switch {
+	case number == 0:
+		return &protocol.BlockReply{First: 1}, nil
+	case number > v.Head.Block:
+		return nil, beyond("block", number, v.Head.Block)
+	case i < 0:
+		return nil, pruned("block", number, v.Eras[0].Block)
+	}
+	in, block := v.Eras[i], &protocol.BlockReply{Number: number}
+	value, _ := v.need(in.table(blocks).number(number))
+	unpack(value, &block.Time, (*uint64)(&block.First), (*uint64)(&block.Last))
+	if !list || v.failure != nil {
+		return block, v.failure
+	}
+	for p := block.First; p <= block.Last; p++ {
+		block.Entries = append(block.Entries, summarize(v.entry(in.table(entries).position(p)), raw))
+	}
+	for i := range block.Entries { // a pass of its own, so that each seeks only forwards
+		s := &block.Entries[i]
+		s.Verdict, s.GasUsed = v.verdict(in, s.Place.Position)
+	}
+	return block, v.failure
+}
+
+func summarize(e *entry.Entry, raw bool) protocol.Summary {
+	s := protocol.Summary{Place: e.Place, Hash: e.Hash, Sender: e.Sender, Nonce: e.Nonce}
+	if raw {
+		s.Raw = e.Raw
+	}
+	return s
+}
+
+// verdict returns 0 for an entry that is not settled.
+func (v *View) verdict(in era, p entry.Position) (entry.Verdict, uint64) {
+	var verdict, gasUsed uint64
+	value, _ := v.get(in.table(verdicts).position(p))
+	unpack(value, &verdict, &gasUsed)
+	return entry.Verdict(verdict), gasUsed
+}
+
+// Settlement returns an entry's, or nil if it has none or has been spared from pruning.
+func (v *View) Settlement(e *entry.Entry) *entry.Settlement {
+	i := v.eraOf(e.Position)
+	if i < 0 || e.Position <= v.Spared {
+		return nil
+	}
+	value, ok := v.get(v.Eras[i].table(verdicts).position(e.Position))
+	if !ok {
+		return nil
+	}
+	var verdict, gasUsed, block uint64
+	inputs := bytes.Clone(unpack(value, &verdict, &gasUsed, &block))
+	return &entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: entry.Verdict(verdict), GasUsed: gasUsed, Inputs: inputs}
+}
+
+// A count sums up a sender's pruned attempts.
+type count struct {
+	nonce   uint64 // the first that has not run
+	pending uint64 // the first that was never tried
+}
+
+func (v *View) count(sender common.Address) count {
+	genesis := v.archive.options.Nonces[sender]
+	c := count{genesis, genesis}
+	if value, ok := v.get(lasting.table(nonces).address(sender)); ok {
+		unpack(value, &c.nonce, &c.pending)
+	}
+	return c
+}
+
+// Sender counts a sender's transactions up to a position.
+func (v *View) Sender(sender common.Address, at entry.Position) (*protocol.SenderReply, error) {
+	if oldest := v.Eras[0].First; at < oldest-1 {
+		return nil, pruned("position", at, oldest-1)
+	}
+	base := v.count(sender)
+	reply := &protocol.SenderReply{Nonce: base.nonce, Pending: base.pending}
+	// Every era has to be asked: an old one may hold a void attempt with the highest nonce.
+	for i := len(v.Eras) - 1; i >= 0; i-- {
+		in := v.Eras[i]
+		for k := range v.descend(in.table(senders).address(sender)) {
+			_, nonce, p := k.attempt()
+			reply.Pending = max(reply.Pending, nonce+1)
+			if nonce < reply.Nonce || in.First > at {
+				break
+			}
+			if p > at {
+				continue
+			}
+			switch verdict, _ := v.verdict(in, p); verdict {
+			case 0:
+				reply.Unsettled = append(reply.Unsettled, summarize(v.entry(in.table(entries).position(p)), false))
+			case entry.Committed, entry.Reverted:
+				reply.Nonce = nonce + 1
+			}
+		}
+	}
+	return reply, v.failure
+}
+
+// Code returns the code with a hash, if the log has brought it.
+func (v *View) Code(hash common.Hash) ([]byte, bool) {
+	value, ok := v.get(lasting.table(code).bytes(hash[:]))
+	return bytes.Clone(value), ok
+}
+
+// Placements returns all of the log's, oldest first.
+func (v *View) Placements() (all []entry.Placement) {
+	for _, value := range v.ascend(lasting.table(placements), prefixBytes) {
+		var p entry.Placement
+		v.decode(value, &p)
+		all = append(all, p)
+	}
+	return all
+}

@@ -1,0 +1,181 @@
+package logstore
+
+import (
+	"container/heap"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// reachBlocks is how far back recomputing an entry's inputs can lead, with
+	// room to spare: the sequencer accepts no witness older than four seconds.
+	reachBlocks = 10 * entry.BlocksPerSecond
+	commitBytes = 4 << 20
+)
+
+// spare copies into the second era what groups would lack without the first:
+// their entries after their durable positions, the attempts that are unsettled,
+// and the entries from which the inputs of those can be recomputed. The next
+// pruning does the same again, so a copy that is no longer needed goes with its era.
+//
+// It returns the new layout, less its eras.
+func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (layout, error) {
+	heir, last := v.Eras[1], v.Head.Position
+	if i := v.find(func(e era) bool { return e.Block > max(heir.Block, settledAt)+reachBlocks }); i+1 < len(v.Eras) {
+		last = v.Eras[i+1].First - 1
+	}
+	kept := layout{Dropped: v.dropped(durable)}
+	c := &closure{roots: map[entry.Position]bool{}, published: map[entry.Key][]entry.Witness{}}
+	for i, after := range durable {
+		g := entry.Group(i)
+		for p := range v.positions(g, after) {
+			if p > last {
+				break
+			}
+			if p < heir.First {
+				w.set(heir.table(groups).group(g).position(p), pack(nil, uint64(p)))
+			}
+			c.addRoot(p)
+		}
+	}
+	for p := heir.First; p <= last; p++ {
+		if verdict, _ := v.verdict(v.Eras[v.eraOf(p)], p); verdict == 0 {
+			c.addRoot(p)
+		}
+	}
+	if len(c.todo) > 0 {
+		kept.Spared = c.todo[0]
+	}
+	return kept, v.copyClosure(c, heir)
+}
+
+// dropped returns what Dropped will be without the oldest era.
+func (v *View) dropped(durable []entry.Position) map[entry.Group]entry.Position {
+	dropped := map[entry.Group]entry.Position{}
+	maps.Copy(dropped, v.Dropped)
+	for k, steps := range v.ascend(v.Eras[0].table(groups), prefixBytes) {
+		g := k.member()
+		for p := range walk(steps) {
+			if int(g) >= len(durable) || p <= durable[g] {
+				dropped[g] = max(dropped[g], p)
+			}
+		}
+	}
+	return dropped
+}
+
+// copyClosure commits as it goes: nobody looks at the copies until their era is the oldest.
+func (v *View) copyClosure(c *closure, heir era) error {
+	w := &writer{batch: v.archive.db.NewBatch(), era: heir}
+	defer w.batch.Close()
+	gone := 0
+	for p := c.next(); p != 0; p = c.next() {
+		e, err := v.Entry(p)
+		if rpc.CodeOf(err) == rpc.Pruned {
+			gone++
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if e.Previous != 0 && !c.roots[p] && v.ran(e.Previous) {
+			e.Previous = 0
+		}
+		c.visit(e)
+		w.value, _ = e.MarshalMsg(w.value[:0])
+		w.set(w.table(spared).position(p), w.value)
+		if w.batch.Len() > commitBytes {
+			if err := w.batch.Commit(pebble.NoSync); err != nil {
+				return err
+			}
+			w.batch.Reset()
+		}
+	}
+	if gone > 0 { // all relays have forgotten what its hosts said, or the retention is very short
+		v.archive.options.Log.Warn("a group might need entries that were pruned earlier", "entries", gone)
+	}
+	return w.batch.Commit(pebble.NoSync)
+}
+
+// ran reports whether an attempt is known not to be void.
+func (v *View) ran(p entry.Position) bool {
+	i := v.eraOf(p)
+	if i < 0 {
+		return false
+	}
+	verdict, _ := v.verdict(v.Eras[i], p)
+	return verdict == entry.Committed || verdict == entry.Reverted
+}
+
+// A closure walks from some entries back to all that their inputs come from, newest first.
+//
+// Like recomputation, it stops where a witness or a verdict already tells an input.
+// A host may walk in another order and not meet that one, so the walk writes the
+// input into the entry. The outcome is the same, and no spared entry names another
+// that was not spared.
+type closure struct {
+	roots     map[entry.Position]bool
+	todo      positionHeap
+	current   entry.Position
+	published map[entry.Key][]entry.Witness
+}
+
+func (c *closure) addRoot(p entry.Position) {
+	c.roots[p] = true
+	heap.Push(&c.todo, p)
+}
+
+// next returns the newest position that has not been visited, or 0.
+func (c *closure) next() entry.Position {
+	for len(c.todo) > 0 {
+		if p := heap.Pop(&c.todo).(entry.Position); p != c.current {
+			c.current = p
+			return p
+		}
+	}
+	return 0
+}
+
+// visit settles each of the entry's inputs: by a witness, or by walking on to its writer.
+func (c *closure) visit(e *entry.Entry) {
+	if e.Previous != 0 {
+		heap.Push(&c.todo, e.Previous)
+	}
+	for i := range e.Claims {
+		claim := &e.Claims[i]
+		if claim.Writer == 0 {
+			continue
+		}
+		// Witnesses from this entry on are of no use to it, or to any before it.
+		known := slices.DeleteFunc(c.published[claim.Key], func(w entry.Witness) bool { return w.AsOf >= e.Position })
+		j := slices.IndexFunc(known, func(w entry.Witness) bool { return w.AsOf >= claim.Writer })
+		if !slices.Contains(known, claim.Witness) {
+			known = append(known, claim.Witness)
+		}
+		c.published[claim.Key] = known
+		if j < 0 || c.roots[e.Position] { // a group's own entries stay as its hosts first saw them
+			heap.Push(&c.todo, claim.Writer)
+		} else {
+			claim.Witness, claim.Writer = known[j], 0
+		}
+	}
+}
+
+// A positionHeap gives its highest first.
+type positionHeap []entry.Position
+
+func (h positionHeap) Len() int           { return len(h) }
+func (h positionHeap) Less(i, j int) bool { return h[i] > h[j] }
+func (h positionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *positionHeap) Push(p any)        { *h = append(*h, p.(entry.Position)) }
+
+func (h *positionHeap) Pop() any {
+	p := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return p
+}

@@ -1,0 +1,114 @@
+package logstore
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// A View is the archive at one moment. What has been pruned is wire.Pruned, and
+// what lies beyond its head is wire.NotReady.
+type View struct {
+	layout
+	Head protocol.Head
+
+	archive *Archive
+	sieves  sieves
+	points  *pebble.Iterator
+	failure error // of the disk; it outranks any answer
+}
+
+// Read lends a view to the function. If it returns an error, whatever the function found is void.
+func (a *Archive) Read(read func(*View) error) (err error) {
+	a.mu.RLock()
+	points, err := a.db.NewIter(nil)
+	v := &View{layout: a.layout, Head: a.head, archive: a, sieves: a.sieves, points: points}
+	a.mu.RUnlock()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		v.fail(points.Close())
+		err = cmp.Or(v.failure, err)
+	}()
+	return read(v)
+}
+
+func (v *View) fail(err error) {
+	if err != nil && database.IsCorruption(err) { // Pebble itself reports none in blob files
+		v.archive.options.Damaged(err)
+	}
+	v.failure = cmp.Or(v.failure, err)
+}
+
+// get lends a value until the next get.
+func (v *View) get(k key) ([]byte, bool) {
+	if v.failure != nil { // a damaged block is slow to fail
+		return nil, false
+	}
+	if !v.points.SeekGE(k) || !bytes.Equal(v.points.Key(), k) {
+		v.fail(v.points.Error())
+		return nil, false
+	}
+	value, err := v.points.ValueAndErr()
+	v.fail(err)
+	return value, err == nil
+}
+
+// need is get for a key that the head and the layout vouch for.
+func (v *View) need(k key) ([]byte, bool) {
+	value, ok := v.get(k)
+	if !ok && v.failure == nil {
+		v.failure = fmt.Errorf("the archive has lost key %x", []byte(k))
+		v.archive.options.Damaged(v.failure)
+	}
+	return value, ok
+}
+
+func (v *View) decode(value []byte, into msgp.Unmarshaler) {
+	_, err := into.UnmarshalMsg(value)
+	v.fail(err)
+}
+
+// ascend yields the keys from start on that share its first n bytes.
+func (v *View) ascend(start key, n int) iter.Seq2[key, []byte] {
+	return v.scan(start, start.end(n), (*pebble.Iterator).First, (*pebble.Iterator).Next)
+}
+
+// descend yields the keys that have the prefix, the last first.
+func (v *View) descend(prefix key) iter.Seq2[key, []byte] {
+	return v.scan(prefix, prefix.end(len(prefix)), (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+}
+
+func (v *View) scan(start, end key, first, next func(*pebble.Iterator) bool) iter.Seq2[key, []byte] {
+	return func(yield func(key, []byte) bool) {
+		it, err := v.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: start, UpperBound: end}})
+		if err != nil {
+			v.fail(err)
+			return
+		}
+		for ok := first(it); ok; ok = next(it) {
+			value, err := it.ValueAndErr()
+			if v.fail(err); v.failure != nil || !yield(it.Key(), value) {
+				break
+			}
+		}
+		v.fail(it.Close())
+	}
+}
+
+func pruned[N ~uint64](what string, n, oldest N) error {
+	return rpc.Errorf(rpc.Pruned, "%s %d has been pruned: the oldest that is kept is %d", what, n, oldest)
+}
+
+func beyond[N ~uint64](what string, n, newest N) error {
+	return rpc.Errorf(rpc.NotReady, "%s %d has not arrived: the newest is %d", what, n, newest)
+}

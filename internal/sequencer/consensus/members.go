@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// nobody is a member that does not exist. Messages to it are dropped.
+const nobody = MaxID + 1
+
+// ErrChanging means that an earlier change of members is not yet applied.
+var ErrChanging = errors.New("another change of sequencers is under way")
+
+// A Follower is the leader's view of another member.
+type Follower struct {
+	ID    uint64
+	Voter bool
+	Live  bool   // records are flowing to it
+	Match uint64 // it has the log up to here
+}
+
+// Followers returns the other members, in order of id, if the node leads.
+func (n *Node) Followers() []Follower {
+	if n.raft.BasicStatus().RaftState != raft.StateLeader {
+		return nil
+	}
+	var followers []Follower
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id != n.ID {
+			followers = append(followers, Follower{id, !p.IsLearner, p.State == tracker.StateReplicate, p.Match})
+		}
+	})
+	return followers
+}
+
+// ProposeChange is Propose for a record that also adds, promotes or removes a member; or none, if id is 0.
+func (n *Node) ProposeChange(change pb.ConfChangeType, id uint64, data []byte) (protocol.LogEnd, error) {
+	if s := n.raft.BasicStatus(); n.changing.Term == s.GetTerm() && n.changing.Index > s.Applied {
+		return protocol.LogEnd{}, ErrChanging
+	}
+	if !n.Leading() || n.raft.ProposeConfChange(&pb.ConfChange{Type: &change, NodeId: &id, Context: data}) != nil {
+		return protocol.LogEnd{}, ErrNotLeading
+	}
+	end := n.last()
+	entries, err := n.memory.Entries(end.Index, end.Index+1, 0)
+	must(err)
+	if entries[0].GetType() != pb.EntryConfChange { // the library has blanked it
+		return protocol.LogEnd{}, ErrChanging
+	}
+	n.changing = end
+	return end, nil
+}
+
+// applyChange applies a committed change and returns the data that it carried.
+func (n *Node) applyChange(encoded []byte) []byte {
+	var change pb.ConfChange
+	must(proto.Unmarshal(encoded, &change))
+	n.setMembers(n.raft.ApplyConfChange(&change))
+	return change.Context
+}
+
+func (n *Node) setMembers(s *pb.ConfState) {
+	n.members = &protocol.Membership{Index: n.handed.Index, Voters: s.GetVoters(), Learners: s.GetLearners()}
+}
+
+// forgetProgress makes the leader forget what f has acknowledged. The library
+// never lowers that mark, but gives a new member a new one; so f is removed and
+// added again, in memory only. Meanwhile nobody holds its seat, so that at no
+// step is a quorum easier to reach.
+func (n *Node) forgetProgress(f Follower) {
+	change := func(change pb.ConfChangeType, id uint64) {
+		n.raft.ApplyConfChange(&pb.ConfChange{Type: &change, NodeId: &id})
+	}
+	change(pb.ConfChangeAddNode, nobody)
+	change(pb.ConfChangeRemoveNode, f.ID)
+	if f.Voter {
+		change(pb.ConfChangeAddNode, f.ID)
+	} else {
+		change(pb.ConfChangeAddLearnerNode, f.ID)
+	}
+	change(pb.ConfChangeRemoveNode, nobody)
+}

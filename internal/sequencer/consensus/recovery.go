@@ -1,0 +1,268 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	surveyTicks = 3
+	// How long to hold out for all voters before making do with enough of them.
+	patienceTicks = 30
+)
+
+// A recovery restores the promises that a node may have forgotten.
+//
+// Raft rests on two: a node that has voted in a term follows no earlier leader
+// and votes for nobody else in it; and one that has acknowledged a record votes
+// for no log that lacks it. An old copy of a disk breaks both and looks
+// healthy, so every start is treated as one. The node takes no part in Raft
+// until it has surveyed the voters:
+//
+//   - If it has heard all of them, then whoever it made a promise to is among
+//     them. It adopts their highest term, and their best log as its floor.
+//   - Otherwise it needs enough of them to meet every quorum, each past its own
+//     survey, and among them the leader of the highest term, which could still
+//     count an old acknowledgement. A silent candidate could still count an old
+//     vote, at most one term on (see admit), so it adopts that next term.
+//
+// It never votes in the adopted term, and neither stands nor votes for a log
+// below the floor. The floor may name a record that was never committed and is
+// lost later, so the survey goes on until the node has caught up, and the floor
+// sinks to the best log that anyone holds; but never below a committed record.
+type recovery struct {
+	life    uint64
+	ticks   int
+	reports map[uint64]*protocol.Report
+	lives   map[uint64]uint64 // each peer's, as of its last survey
+
+	surveyed bool
+	abstain  uint64 // the adopted term
+	floor    protocol.LogEnd
+	commit   uint64
+	done     bool // the log has reached the floor
+
+	acknowledged protocol.LogEnd // the furthest index in this life, with the leader's term
+}
+
+func behind(a, b protocol.LogEnd) bool {
+	return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index
+}
+
+func later(a, b protocol.LogEnd) protocol.LogEnd {
+	if behind(a, b) {
+		return b
+	}
+	return a
+}
+
+func (r *recovery) reaches(end protocol.LogEnd) bool {
+	return r.done || !behind(end, r.floor) && end.Index >= r.commit
+}
+
+func (n *Node) beginRecovery() {
+	n.recovery = recovery{life: n.Rand.Uint64(), reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}}
+	n.tickRecovery()
+}
+
+func (n *Node) tickRecovery() {
+	r := &n.recovery
+	if r.done {
+		return
+	}
+	n.conclude()
+	if r.ticks++; r.done || r.ticks%surveyTicks != 1 {
+		return
+	}
+	peers := slices.Concat(n.Seeds, n.newestMembers().Voters)
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if peer != n.ID {
+			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life}})
+		}
+	}
+}
+
+func (n *Node) answer(peer uint64, survey *protocol.Survey) {
+	r := &n.recovery
+	if r.lives[peer] != survey.Life {
+		r.lives[peer] = survey.Life
+		if f, ok := n.follower(peer); ok {
+			n.forgetProgress(f)
+		}
+	}
+	last, s := n.last(), n.raft.BasicStatus()
+	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: &protocol.Report{
+		Life: survey.Life, Term: s.GetTerm(), Leads: s.Lead == n.ID, Last: last, Commit: max(s.GetCommit(), r.commit),
+		Surveyed: r.surveyed, Floor: r.floor, Members: *n.members,
+	}})
+}
+
+func (n *Node) hear(peer uint64, report *protocol.Report) {
+	if r := &n.recovery; !r.done && report.Life == r.life {
+		r.reports[peer] = report
+		n.conclude()
+	}
+}
+
+func (n *Node) newestMembers() *protocol.Membership {
+	newest := n.members
+	for _, peer := range slices.Sorted(maps.Keys(n.recovery.reports)) {
+		if m := &n.recovery.reports[peer].Members; m.Index > newest.Index {
+			newest = m
+		}
+	}
+	return newest
+}
+
+func (n *Node) unheard() []uint64 {
+	if n.recovery.surveyed {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(n.newestMembers().Voters), func(id uint64) bool {
+		return id == n.ID || n.recovery.reports[id] != nil
+	})
+}
+
+// A tally sums up the voters' reports.
+type tally struct {
+	all         bool // every voter has reported
+	surveyed    int
+	term        uint64
+	leaderTerm  uint64
+	commit      uint64
+	best, floor protocol.LogEnd
+}
+
+func (n *Node) tally(voters []uint64) tally {
+	t := tally{all: true, best: n.last(), term: n.raft.BasicStatus().GetTerm()}
+	for _, id := range voters {
+		report := n.recovery.reports[id]
+		if report == nil {
+			t.all = t.all && id == n.ID
+			continue
+		}
+		t.term, t.commit = max(t.term, report.Term), max(t.commit, report.Commit)
+		t.best, t.floor = later(t.best, report.Last), later(t.floor, report.Floor)
+		if report.Surveyed {
+			t.surveyed++
+		}
+		if report.Leads {
+			t.leaderTerm = max(t.leaderTerm, report.Term)
+		}
+	}
+	return t
+}
+
+// conclude ends the survey, or the recovery, if the reports allow it.
+func (n *Node) conclude() {
+	r, members := &n.recovery, n.newestMembers()
+	t, voter := n.tally(members.Voters), slices.Contains(members.Voters, n.ID)
+	led := t.leaderTerm > 0 && t.leaderTerm == t.term
+	enough := led && t.surveyed > (len(members.Voters)-1)/2
+	switch {
+	case r.surveyed:
+		if t.all && behind(t.best, r.floor) {
+			r.floor = t.best
+		}
+	case t.all && members.Index == 0:
+		if voter {
+			n.found()
+			n.join(1, n.last(), 0, false)
+		}
+	case t.all:
+		n.join(t.term, t.best, t.commit, led)
+	case enough && !voter:
+		n.join(t.term, later(t.best, t.floor), t.commit, true)
+	case enough && r.ticks > patienceTicks:
+		n.join(t.term+1, later(t.best, t.floor), t.commit, true)
+	}
+	r.done = r.surveyed && r.reaches(n.last())
+}
+
+// found begins a new log, with an empty snapshot that names the voters.
+func (n *Node) found() {
+	first := Record{LogEnd: protocol.LogEnd{Term: 1, Index: 1}, Members: n.members}
+	must(n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(nobody)), Term: &first.Term, Snapshot: &pb.Snapshot{Metadata: first.Metadata()}}))
+	must(n.raft.ForgetLeader())
+}
+
+func (n *Node) join(term uint64, floor protocol.LogEnd, commit uint64, led bool) {
+	r := &n.recovery
+	r.surveyed, r.abstain, r.floor, r.commit = true, term, floor, commit
+	n.adoptTerm(term)
+	n.election = election{term: term, standIn: 1 + n.Rand.IntN(jitterTicks)}
+	if led {
+		n.election.standIn += silenceTicks
+	}
+	n.Log.Info("surveyed the other sequencers", "term", term, "floor", floor.Index, "have", n.last().Index)
+}
+
+func (n *Node) adoptTerm(term uint64) {
+	if term > n.raft.BasicStatus().GetTerm() {
+		must(n.raft.Step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term}))
+	}
+}
+
+// admit reports whether the library may see m, after allowing for what either end has forgotten.
+func (n *Node) admit(m *pb.Message) bool {
+	r := &n.recovery
+	if !r.surveyed {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		// This keeps every candidate within one term of a quorum.
+		n.adoptTerm(max(m.GetTerm(), 1) - 1)
+		if m.GetTerm() <= r.abstain { // the candidate must move past that term
+			n.send(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &n.ID, To: m.From, Term: n.raft.BasicStatus().Term, Reject: new(true)})
+		}
+		fallthrough
+	case pb.MsgVote:
+		return m.GetTerm() > r.abstain && r.reaches(protocol.LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	case pb.MsgTimeoutNow:
+		return r.done
+	case pb.MsgHeartbeat:
+		// The leader vouches for this node's log as far as it once matched, perhaps in another life.
+		if m.GetTerm() != r.acknowledged.Term {
+			m.Commit = nil
+		} else if m.GetCommit() > r.acknowledged.Index {
+			m.Commit = new(r.acknowledged.Index)
+		}
+	case pb.MsgAppResp:
+		if !m.GetReject() || m.GetTerm() != n.raft.BasicStatus().GetTerm() {
+			break
+		}
+		if f, ok := n.follower(m.GetFrom()); ok && (m.GetRejectHint() < f.Match || m.GetIndex() <= f.Match) {
+			n.forgetProgress(f)
+		}
+	case pb.MsgSnap:
+		// The library refuses a snapshot from before this node was added.
+		meta := pb.EnsureSnapshot(m.Snapshot).Metadata
+		if s := meta.ConfState; !slices.Contains(s.Voters, n.ID) && !slices.Contains(s.Learners, n.ID) {
+			meta.ConfState = proto.CloneOf(s)
+			meta.ConfState.Learners = append(meta.ConfState.Learners, n.ID)
+		}
+	}
+	return true
+}
+
+func (n *Node) noteAcknowledged(m *pb.Message) {
+	if r := &n.recovery; m.GetType() == pb.MsgAppResp && !m.GetReject() {
+		r.acknowledged = later(r.acknowledged, protocol.LogEnd{Term: m.GetTerm(), Index: m.GetIndex()})
+	}
+}
+
+func (n *Node) follower(id uint64) (Follower, bool) {
+	for _, f := range n.Followers() {
+		if f.ID == id {
+			return f, true
+		}
+	}
+	return Follower{}, false
+}

@@ -1,0 +1,157 @@
+// Package mover drives the moves that the log has begun: it scans the groups
+// that have a range's state, and hands each page of keys to the sequencer.
+//
+// It keeps nothing of its own. The sequencer holds each move's cursor and takes
+// a page only from there, so a mover may die at any moment, or meet another.
+package mover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+const (
+	lookInterval = 100 * time.Millisecond
+	pageTimeout  = 5 * time.Second
+	// A host needs a moment to store its newest entries and to read a page.
+	hostPatience = 250 * time.Millisecond
+	// maxLag is how long the new group may take to reach the log's end. After the
+	// switch, the range's transactions would wait about as long.
+	maxLag       = 300 * time.Millisecond
+	maxPageCodes = 32
+)
+
+// Run drives all moves whenever it is on duty, until the context ends.
+func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() bool) {
+	var driven sync.Map // by range
+	var drivers sync.WaitGroup
+	defer drivers.Wait()
+	ticker := time.NewTicker(lookInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if !onDuty() {
+			continue
+		}
+		moves, _ := n.Moves(ctx) // it fails only when the context ends
+		for _, move := range moves {
+			if _, busy := driven.LoadOrStore(move.Range, true); busy {
+				continue
+			}
+			drivers.Go(func() {
+				defer driven.Delete(move.Range)
+				if err := drive(ctx, n, move.Range, onDuty); err != nil && ctx.Err() == nil {
+					log.Warn("a move is held up", "range", move.Range, "why", err)
+				}
+			})
+		}
+	}
+}
+
+func drive(ctx context.Context, n *peers.Network, r entry.Range, onDuty func() bool) error {
+	for onDuty() {
+		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+		move, err := Find(ctx, n, r)
+		if move != nil {
+			err = advance(ctx, n, move)
+		}
+		if cancel(); move == nil || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Find returns the move of exactly that range, or nil if none is under way.
+func Find(ctx context.Context, n *peers.Network, r entry.Range) (*protocol.MoveState, error) {
+	moves, err := n.Moves(ctx)
+	for _, move := range moves {
+		if move.Range == r {
+			return &move, nil
+		}
+	}
+	return nil, err
+}
+
+// Request puts a request to the sequencer. A refusal is an error.
+func Request(ctx context.Context, n *peers.Network, request *protocol.MoveRequest) error {
+	reply, _, err := peers.AskLeader(ctx, n, protocol.Move, request)
+	if err == nil && reply.Refusal != "" {
+		return errors.New(reply.Refusal)
+	}
+	return err
+}
+
+// advance takes a move one page further.
+func advance(ctx context.Context, n *peers.Network, move *protocol.MoveState) error {
+	at, err := keepPace(ctx, n, move)
+	if err != nil {
+		return err
+	}
+	page, err := scan(ctx, n, move, at)
+	if err != nil {
+		return err
+	}
+	return Request(ctx, n, &protocol.MoveRequest{Range: move.Range, To: move.To, Page: page})
+}
+
+// keepPace returns a recent position. While copying, it first waits until the
+// new group keeps up with the log: any page may be the last, and bring the switch.
+func keepPace(ctx context.Context, n *peers.Network, move *protocol.MoveState) (entry.Position, error) {
+	for {
+		head, err := n.Latest(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if move.Phase != protocol.Copying {
+			return head.Position, nil
+		}
+		asked := time.Now()
+		_, err = peers.Ask(ctx, n.Hosts(move.To), protocol.Digest, &protocol.DigestRequest{At: head.Position}, peers.Patience)
+		if err != nil || time.Since(asked) < maxLag {
+			return head.Position, err
+		}
+	}
+}
+
+// scan reads the page at the move's cursor. The values are as of a position, and so are witnesses.
+func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at entry.Position) (*protocol.MovePage, error) {
+	group, copying := move.Groups[move.Scanned], move.Phase == protocol.Copying
+	found, err := peers.Ask(ctx, n.Hosts(group), protocol.Scan, &protocol.ScanRequest{At: at, Start: move.Next}, hostPatience)
+	if err != nil {
+		return nil, err
+	}
+	page := &protocol.MovePage{After: move.Last, Scanned: move.Scanned, Start: move.Next, Next: found.Next}
+	for i, k := range found.Keys {
+		if !move.Range.Contains(k.Address) || len(page.Code) == maxPageCodes {
+			page.Next = &k
+			break
+		}
+		if !copying && n.Placement().GroupOf(k.Address) == group {
+			continue // its own, from before the cancelled move
+		}
+		page.Claims = append(page.Claims, entry.Claim{Key: k, Witness: entry.Witness{Value: found.Values[i], AsOf: at}})
+		if copying && k.Kind == entry.Code {
+			code, err := peers.Ask(ctx, n.Hosts(group), protocol.Code, &protocol.CodeRequest{Hash: found.Values[i]}, peers.Patience)
+			if err != nil {
+				return nil, err
+			}
+			page.Code = append(page.Code, code.Code)
+		}
+	}
+	if page.Next != nil && !move.Range.Contains(page.Next.Address) {
+		page.Next = nil
+	}
+	return page, nil
+}

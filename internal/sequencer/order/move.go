@@ -1,0 +1,151 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// maxMoves bounds the moves under way, since every written key is compared with each.
+const maxMoves = 16
+
+// Moving reports whether a move is under way.
+func (m *Machine) Moving() bool { return len(m.moves) > 0 }
+
+// Moves returns the placements that the caller lacks, and the moves under way.
+func (m *Machine) Moves(request *protocol.MovesRequest) *protocol.MovesReply {
+	placements := m.placement.Placements()
+	return &protocol.MovesReply{Placements: placements[min(max(request.Placements, 0), len(placements)):], Moves: slices.Clone(m.moves)}
+}
+
+func (m *Machine) move(request *protocol.MoveRequest, batch *entry.Batch) error {
+	if request.Range.First.Cmp(request.Range.Last) > 0 {
+		return fmt.Errorf("the range %v is empty", request.Range)
+	}
+	i := slices.IndexFunc(m.moves, func(s protocol.MoveState) bool { return s.Range.Overlaps(request.Range) })
+	switch {
+	case i < 0 && (request.Cancel || request.Page != nil):
+		return fmt.Errorf("%v is not being moved", request.Range)
+	case i < 0:
+		return m.beginMove(request.Range, request.To, batch)
+	}
+	s := &m.moves[i]
+	switch {
+	case s.Range != request.Range || s.To != request.To && !request.Cancel:
+		return fmt.Errorf("%v is being moved to group %d: wait for that, or cancel it", s.Range, s.To)
+	case request.Page != nil:
+		return m.takePage(i, request.Page, batch)
+	case request.Cancel && s.Phase == protocol.Dropping:
+		return fmt.Errorf("group %d already hosts %v: move it back instead", s.To, s.Range)
+	case request.Cancel && s.Phase == protocol.Copying:
+		startPhase(s, protocol.Cancelling, []entry.Group{s.To})
+		m.addStep(s, entry.Move{Step: entry.Drop}, nil, s.To, batch) // refuses the pages on their way
+	case !request.Cancel && s.Phase == protocol.Cancelling:
+		return fmt.Errorf("the cancelled move of %v is still being undone", s.Range)
+	}
+	return nil // it was asked for before
+}
+
+func (m *Machine) beginMove(r entry.Range, to entry.Group, batch *entry.Batch) error {
+	from := slices.DeleteFunc(m.placement.GroupsOf(r), func(g entry.Group) bool { return g == to })
+	if len(from) == 0 {
+		return nil // it is there
+	}
+	if len(m.moves) >= maxMoves {
+		return fmt.Errorf("%d moves are under way: wait for one to end", maxMoves)
+	}
+	s := protocol.MoveState{Range: r, To: to}
+	startPhase(&s, protocol.Copying, from)
+	m.addStep(&s, entry.Move{Step: entry.Begin}, nil, to, batch)
+	m.moves = append(m.moves, s)
+	return nil
+}
+
+func startPhase(s *protocol.MoveState, phase protocol.MovePhase, groups []entry.Group) {
+	s.Phase, s.Groups, s.Scanned, s.Next, s.Keys = phase, groups, 0, entry.Key{Address: s.Range.First}, 0
+}
+
+// takePage copies or drops a page of keys, and after the last one ends the phase.
+func (m *Machine) takePage(i int, page *protocol.MovePage, batch *entry.Batch) error {
+	s := &m.moves[i]
+	if err := m.checkPage(s, page); err != nil {
+		return err
+	}
+	switch {
+	case len(page.Claims) == 0:
+	case s.Phase == protocol.Copying:
+		m.addCode(page.Code, batch)
+		if m.checkWitnesses(page.Claims).Status != 0 {
+			return errors.New("the page is too old, or lacks code")
+		}
+		m.addStep(s, entry.Move{Step: entry.Copy}, page.Claims, s.To, batch)
+	default:
+		drop := entry.Move{Step: entry.Drop}
+		for _, c := range page.Claims {
+			drop.Keys = append(drop.Keys, c.Key)
+		}
+		m.addStep(s, drop, nil, s.Groups[s.Scanned], batch)
+	}
+	s.Keys += uint64(len(page.Claims))
+	if page.Next != nil {
+		s.Next = *page.Next
+		return nil
+	}
+	s.Scanned, s.Next = s.Scanned+1, entry.Key{Address: s.Range.First}
+	switch {
+	case s.Scanned < len(s.Groups):
+	case s.Phase == protocol.Copying:
+		placement, _ := m.addStep(s, entry.Move{Step: entry.Switch}, nil, s.To, batch).Placement()
+		m.placement = m.placement.With(placement)
+		m.head.Placements++
+		startPhase(s, protocol.Dropping, s.Groups)
+	default:
+		m.addStep(s, entry.Move{Step: entry.End}, nil, s.To, batch)
+		m.moves = slices.Delete(m.moves, i, i+1)
+	}
+	return nil
+}
+
+// checkPage makes sure that the page is from the move's cursor, that it copies
+// only from a key's host, and that it drops only from another group.
+func (m *Machine) checkPage(s *protocol.MoveState, page *protocol.MovePage) error {
+	if page.After != s.Last || page.Scanned != s.Scanned || page.Start != s.Next {
+		return errors.New("the move has gone on")
+	}
+	for _, c := range page.Claims {
+		hosted := m.placement.GroupOf(c.Address) == s.Groups[s.Scanned]
+		if !s.Range.Contains(c.Address) || c.Write || c.AsOf < s.Last || hosted != (s.Phase == protocol.Copying) {
+			return fmt.Errorf("the page may not hold a key of %v", c.Address)
+		}
+	}
+	return nil
+}
+
+// addStep gives a step its position. It is settled at once, since it is void whatever it finds.
+func (m *Machine) addStep(s *protocol.MoveState, step entry.Move, claims entry.Claims, participant entry.Group, batch *entry.Batch) *entry.Entry {
+	e := m.place(&entry.Attempt{Claims: claims})
+	m.stamp(e)
+	step.Range, step.To = s.Range, s.To
+	e.Groups, e.Moves, s.Last = []entry.Group{participant}, []entry.Move{step}, e.Position
+	batch.Entries = append(batch.Entries, e)
+	batch.Settled = append(batch.Settled, entry.Settlement{Position: e.Position, Verdict: entry.Void})
+	return e
+}
+
+// mirror has each group that is copying a range take part in the entry, if that may write there.
+func (m *Machine) mirror(e *entry.Entry) {
+	for i := range m.moves {
+		s := &m.moves[i]
+		writes := func(c entry.Claim) bool { return c.Write && c.Group != s.To && s.Range.Contains(c.Address) }
+		if s.Phase != protocol.Copying || !slices.ContainsFunc(e.Claims, writes) {
+			continue
+		}
+		e.Moves = append(e.Moves, entry.Move{Range: s.Range, To: s.To, Step: entry.Mirror})
+		if !e.Involves(s.To) {
+			e.Groups = append(e.Groups, s.To)
+		}
+	}
+}

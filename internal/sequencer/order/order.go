@@ -1,0 +1,266 @@
+// Package order holds the sequencer's rules: which submissions get a position,
+// and what is stamped on them. It executes nothing.
+//
+// A Machine is a pure function of the proposals applied to it, so every
+// sequencer derives the same batches from the same replicated records.
+package order
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// maxStepMs bounds what one proposal adds to the machine's clock, so that a
+	// jump of the leader's clock does not expire everything at once.
+	maxStepMs = 200
+	// gatewayLifeMs is how long a gateway counts as alive after its last request.
+	gatewayLifeMs = 700
+)
+
+// A Machine is the replicated state. It is not safe for concurrent use.
+type Machine struct {
+	head    protocol.Head
+	wallMs  int64 // of the last proposal
+	clockMs int64 // never jumps and never goes back
+
+	placement *placement.Map
+	moves     []protocol.MoveState // under way
+	writers   window
+	senders   senders
+	leases    map[entry.Key]lease
+	code      map[common.Hash]struct{} // all that the log holds
+	gateways  map[string]int64         // when each was last heard
+}
+
+// New returns the machine at genesis.
+func New(file *cluster.File) *Machine {
+	m := &Machine{
+		placement: placement.New(file.Groups),
+		writers:   window{young: map[entry.Key]writer{}},
+		senders:   senders{pending: map[common.Address][]*attempt{}},
+		leases:    map[entry.Key]lease{},
+		code:      map[common.Hash]struct{}{},
+		gateways:  map[string]int64{},
+	}
+	for address, nonce := range file.GenesisNonces() {
+		m.senders.nonces.set(address, nonce)
+	}
+	return m
+}
+
+// Head returns the end of the log.
+func (m *Machine) Head() protocol.Head { return m.head }
+
+// Apply takes over the proposal, and returns the next batch and a reply to each request.
+func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitReply) {
+	m.tick(p.WallMs)
+	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time}
+	replies := make([]*protocol.SubmitReply, len(p.Requests))
+	for i, request := range p.Requests {
+		replies[i] = m.serve(request, batch)
+	}
+	batch.Last = m.head.Position
+	if len(replies) > 0 {
+		gateways := m.liveGateways()
+		for _, reply := range replies {
+			reply.Head, reply.WallMs, reply.Gateways = m.head, m.wallMs, gateways
+		}
+	}
+	if m.writers.age(m.clockMs, m.head.Position) {
+		maps.DeleteFunc(m.leases, func(_ entry.Key, l lease) bool { return l.RestUntilMs <= m.clockMs })
+		maps.DeleteFunc(m.gateways, func(_ string, heardMs int64) bool { return m.clockMs-heardMs > gatewayLifeMs })
+	}
+	return batch, replies
+}
+
+func (m *Machine) tick(wallMs int64) {
+	m.head.Seq++
+	m.clockMs += min(max(wallMs-m.wallMs, 0), maxStepMs)
+	if blockMs := entry.BlockInterval.Milliseconds(); m.head.Block == 0 || wallMs/blockMs != m.wallMs/blockMs {
+		m.head.Block++
+		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
+		m.head.Sealed = m.head.Position
+	}
+	m.wallMs = wallMs
+}
+
+func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
+	if request.Move != nil {
+		reply := &protocol.MoveReply{}
+		if err := m.move(request.Move, batch); err != nil {
+			reply.Refusal = err.Error()
+		}
+		return &protocol.SubmitReply{Move: reply}
+	}
+	m.gateways[request.Gateway] = m.clockMs
+	m.addCode(request.Code, batch)
+	for _, s := range request.Settled {
+		m.senders.settle(s, batch)
+	}
+	reply := &protocol.SubmitReply{Admissions: make([]protocol.Admission, len(request.Submissions))}
+	for _, l := range request.Leases {
+		reply.Leases = append(reply.Leases, m.lease(request.Gateway, l))
+	}
+	l := lane{gateway: request.Gateway}
+	for i := range request.Submissions {
+		s := &request.Submissions[i]
+		if reply.Admissions[i] = m.admit(s, &l, batch); s.Leased && reply.Admissions[i].Status != protocol.Placed {
+			l.spoil(s.Attempt.Claims)
+		}
+	}
+	return reply
+}
+
+func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
+	for _, code := range codes {
+		hash := crypto.Keccak256Hash(code)
+		if _, known := m.code[hash]; !known {
+			m.code[hash] = struct{}{}
+			batch.Code = append(batch.Code, code)
+		}
+	}
+}
+
+func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) protocol.Admission {
+	a := &s.Attempt
+	if s.Replaces != 0 {
+		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void}, batch)
+	}
+	previous, denial := m.senders.turn(a)
+	switch {
+	case denial.Status != 0:
+	case !s.Leased:
+		denial = m.checkLeases(a.Claims, "")
+	default:
+		denial = m.checkLeases(a.Claims, l.gateway)
+	}
+	if denial.Status == 0 {
+		denial = m.checkWitnesses(a.Claims)
+	}
+	if denial.Status == 0 && s.Leased && l.spoils(a.Claims) {
+		denial.Status = protocol.Spoiled
+	}
+	if denial.Status == 0 && s.SpacingMs > 0 && m.wouldStall(a.Claims, previous, int64(s.SpacingMs)) {
+		denial.Status = protocol.TooSoon
+	}
+	if denial.Status != 0 {
+		return denial
+	}
+
+	e := m.place(a)
+	if previous != nil {
+		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
+		e.Anchor = m.senders.pending[a.Sender][0].Entry.Position
+	}
+	m.stamp(e)
+	m.mirror(e)
+	m.senders.add(e, m.clockMs)
+	batch.Entries = append(batch.Entries, e)
+	return protocol.Admission{Status: protocol.Placed, Place: e.Place, Exact: e.Exact()}
+}
+
+// place gives an attempt the next position.
+func (m *Machine) place(a *entry.Attempt) *entry.Entry {
+	m.head.Position++
+	return &entry.Entry{Attempt: *a, Place: entry.Place{
+		Position: m.head.Position,
+		Block:    m.head.Block,
+		Time:     m.head.Time,
+		Index:    uint32(m.head.Position - m.head.Sealed - 1),
+	}}
+}
+
+// checkWitnesses makes sure that the entry could be run from the log alone.
+func (m *Machine) checkWitnesses(claims entry.Claims) protocol.Admission {
+	var missing []common.Hash
+	for i := range claims {
+		c := &claims[i]
+		if c.AsOf < m.writers.floor {
+			return protocol.Admission{Status: protocol.Stale}
+		}
+		if c.Kind == entry.Code && c.Value != (common.Hash{}) {
+			if _, known := m.code[c.Value]; !known {
+				missing = append(missing, c.Value)
+			}
+		}
+	}
+	if missing != nil {
+		return protocol.Admission{Status: protocol.UnknownCode, Missing: missing}
+	}
+	return protocol.Admission{}
+}
+
+// stamp gives each claim its group and writer, and the entry its participants.
+func (m *Machine) stamp(e *entry.Entry) {
+	var main *entry.Claim // the input that the entry is likeliest to wait for: the busiest, or else the latest
+	var mainHeat uint16
+	heats := make([]uint16, 0, 32)
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		if i > 0 && c.Address == e.Claims[i-1].Address {
+			c.Group = e.Claims[i-1].Group
+		} else {
+			c.Group = m.placement.GroupOf(c.Address)
+		}
+		var w writer
+		if c.AsOf != entry.Forever {
+			w = m.writers.last(c.Key)
+		}
+		if c.Writer, c.Lead = 0, 0; w.position > c.AsOf {
+			c.Writer, c.Lead = w.position, w.lead
+		}
+		if (c.Write || c.Kind == entry.Logs) && !e.Involves(c.Group) {
+			e.Groups = append(e.Groups, c.Group)
+		}
+		heat := w.heatAt(m.clockMs)
+		heats = append(heats, heat)
+		if heat < busyHeat || c.Writer == 0 {
+			heat = 0
+		}
+		if main == nil || heat > mainHeat || heat == mainHeat && c.Writer > main.Writer {
+			main, mainHeat = c, heat
+		}
+	}
+	switch {
+	case main == nil: // it touches nothing, but someone must keep its receipt
+		e.Groups = []entry.Group{m.placement.GroupOf(e.Sender)}
+	case e.Groups == nil:
+		e.Groups = []entry.Group{main.Group}
+	default:
+		// Whoever has that input first will finish first, and so leads: the group that
+		// led its writer, which thus keeps a whole chain, or else the key's host.
+		i := slices.Index(e.Groups, main.Lead)
+		if i < 0 || main.Writer == 0 {
+			i = max(slices.Index(e.Groups, main.Group), 0)
+		}
+		if home := e.Claims.Find(entry.Key{Address: e.Sender, Kind: entry.Logs}); home != nil && mainHeat == 0 {
+			i = slices.Index(e.Groups, home.Group) // it runs the whole of this sender's chain
+		}
+		e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]
+	}
+	for i := range e.Claims {
+		if e.Claims[i].Write {
+			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0], min(heats[i], 1<<15) + 1, m.clockMs}
+		}
+	}
+}
+
+func (m *Machine) liveGateways() []string {
+	var names []string
+	for name, heardMs := range m.gateways {
+		if m.clockMs-heardMs <= gatewayLifeMs {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

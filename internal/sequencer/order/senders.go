@@ -1,0 +1,186 @@
+package order
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// maxPending bounds a sender's attempts that are not yet settled.
+	maxPending = 1024
+	maxOrphans = 4096
+)
+
+// An attempt is the latest one at a nonce that has not been passed.
+type attempt struct {
+	Entry    *entry.Entry
+	Verdict  entry.Verdict // 0 until it is settled
+	PlacedMs int64
+}
+
+// senders makes each nonce run once, and in order.
+//
+// A sender's pending attempts have consecutive nonces, starting at its entry in
+// nonces. Each was chained to the one before it, so those after a void one are
+// void too, and only the first void one can be retried.
+type senders struct {
+	nonces  nonces
+	pending map[common.Address][]*attempt
+}
+
+// turn says why a may not have a position now, or else what it must be chained to.
+func (s *senders) turn(a *entry.Attempt) (previous *attempt, denial protocol.Admission) {
+	first, pending := s.nonces.get(a.Sender), s.pending[a.Sender]
+	live := len(pending)
+	for live > 0 && pending[live-1].Verdict == entry.Void {
+		live--
+	}
+	next := first + uint64(live)
+	i := a.Nonce - first
+	switch {
+	// A void attempt keeps its nonce: once logged, a transaction must run.
+	case a.Nonce < first, i < uint64(len(pending)) && pending[i].Entry.Hash != a.Hash:
+		return nil, protocol.Admission{Status: protocol.NonceUsed, Next: next}
+	case a.Nonce < next:
+		return nil, protocol.Admission{Status: protocol.Duplicate, Place: pending[i].Entry.Place}
+	case a.Nonce > next || live >= maxPending:
+		return nil, protocol.Admission{Status: protocol.NonceGap, Next: next}
+	case live > 0 && pending[live-1].Verdict == 0:
+		return pending[live-1], protocol.Admission{}
+	}
+	return nil, protocol.Admission{}
+}
+
+func (s *senders) add(e *entry.Entry, clockMs int64) {
+	pending, a := s.pending[e.Sender], &attempt{Entry: e, PlacedMs: clockMs}
+	if i := indexOf(pending, e.Nonce); i >= 0 {
+		pending[i] = a
+	} else {
+		s.pending[e.Sender] = append(pending, a)
+	}
+}
+
+func indexOf(pending []*attempt, nonce uint64) int {
+	if len(pending) == 0 || nonce-pending[0].Entry.Nonce >= uint64(len(pending)) {
+		return -1
+	}
+	return int(nonce - pending[0].Entry.Nonce)
+}
+
+// settle records a verdict, unless the attempt has one or has been replaced.
+func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
+	pending := s.pending[note.Sender]
+	i := indexOf(pending, note.Nonce)
+	if i < 0 || pending[i].Entry.Position != note.Position || pending[i].Verdict != 0 || note.Verdict == 0 {
+		return
+	}
+	if note.Verdict == entry.Void {
+		pending[i].Verdict, batch.Settled = entry.Void, append(batch.Settled, note)
+		for _, a := range pending[i+1:] {
+			if a.Verdict == 0 {
+				a.Verdict = entry.Void
+				batch.Settled = append(batch.Settled, entry.Settlement{Position: a.Entry.Position, Sender: note.Sender, Nonce: a.Entry.Nonce, Verdict: entry.Void})
+			}
+		}
+		return
+	}
+	pending[i].Verdict = note.Verdict
+	batch.Settled = append(batch.Settled, note)
+	passed := 0
+	for passed < len(pending) && pending[passed].Verdict != 0 && pending[passed].Verdict != entry.Void {
+		passed++
+	}
+	if passed > 0 {
+		s.nonces.set(note.Sender, pending[passed-1].Entry.Nonce+1)
+		if s.pending[note.Sender] = pending[passed:]; passed == len(pending) {
+			delete(s.pending, note.Sender)
+		}
+	}
+}
+
+// Nonces returns the first nonce of each sender that no transaction has taken.
+func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply {
+	reply := &protocol.NoncesReply{Seq: m.head.Seq, Free: make([]uint64, len(request.Senders))}
+	for i, sender := range request.Senders {
+		reply.Free[i] = m.senders.nonces.get(sender) + uint64(len(m.senders.pending[sender]))
+	}
+	return reply
+}
+
+// Orphans returns attempts whose gateway seems to have dropped them.
+func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansReply {
+	orphaned := func(a *attempt) bool {
+		return (a.Verdict == 0 || a.Verdict == entry.Void) && m.clockMs-a.PlacedMs >= int64(request.AgeMs)
+	}
+	gateways := m.liveGateways()
+	var addresses []common.Address
+	for address, pending := range m.senders.pending {
+		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || Home(address, gateways) == request.Gateway) {
+			addresses = append(addresses, address)
+		}
+	}
+	// The start moves, so that senders who wait for a dead group hide no others.
+	slices.SortFunc(addresses, common.Address.Cmp)
+	reply := &protocol.OrphansReply{}
+	for i := 0; i < len(addresses) && len(reply.Entries) < maxOrphans; i++ {
+		for _, a := range m.senders.pending[addresses[(i+int(m.head.Seq))%len(addresses)]] {
+			if orphaned(a) {
+				reply.Entries = append(reply.Entries, a.Entry)
+			}
+		}
+	}
+	return reply
+}
+
+// Home returns the gateway that looks after a sender whose transactions arrive
+// through several, or are orphaned. Few senders move when a gateway comes or goes.
+func Home(sender common.Address, gateways []string) string {
+	var home string
+	var best uint64
+	for _, name := range gateways {
+		if score := xxhash.Sum64(append(sender[:], name...)); score >= best {
+			home, best = name, score
+		}
+	}
+	return home
+}
+
+// nonces maps each sender to its first nonce that is not settled. It is split in
+// shards that are copied when first written after a snapshot, so that a million
+// senders never stop the log for long.
+type nonces struct {
+	shards [1 << 12]map[common.Address]uint64
+	shared [1 << 12]bool
+}
+
+func (n *nonces) shard(a common.Address) int {
+	return int(binary.BigEndian.Uint16(a[18:])) % len(n.shards)
+}
+
+func (n *nonces) get(a common.Address) uint64 { return n.shards[n.shard(a)][a] }
+
+func (n *nonces) set(a common.Address, nonce uint64) {
+	i := n.shard(a)
+	switch {
+	case n.shards[i] == nil:
+		n.shards[i] = map[common.Address]uint64{}
+	case n.shared[i]:
+		n.shards[i] = maps.Clone(n.shards[i])
+	}
+	n.shards[i][a], n.shared[i] = nonce, false
+}
+
+// freeze returns shards that will not change.
+func (n *nonces) freeze() []map[common.Address]uint64 {
+	for i := range n.shared {
+		n.shared[i] = true
+	}
+	return slices.Clone(n.shards[:])
+}

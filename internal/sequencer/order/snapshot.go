@@ -1,0 +1,131 @@
+package order
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:tuple writerImage nonceImage leaseImage attemptImage
+//msgp:replace common.Address with:[20]byte
+//msgp:replace common.Hash with:[32]byte
+//msgp:replace entry.Position with:uint64
+//msgp:replace entry.Group with:uint16
+//msgp:replace entry.Verdict with:uint8
+
+// An image is a machine whose window has just turned, as it is stored.
+type image struct {
+	Head            protocol.Head
+	WallMs, ClockMs int64
+	Floor           entry.Position
+	Writers         []writerImage
+	Nonces          []nonceImage
+	Pending         []attemptImage
+	Leases          []leaseImage
+	Code            []common.Hash
+	Gateways        map[string]int64
+	Placements      []entry.Placement
+	Moves           []protocol.MoveState
+}
+
+type writerImage struct {
+	Key      entry.Key
+	Position entry.Position
+	Lead     entry.Group
+	Heat     uint16
+	AtMs     int64
+}
+
+type nonceImage struct {
+	Sender common.Address
+	Nonce  uint64
+}
+
+type attemptImage struct {
+	Entry    *entry.Entry
+	Verdict  entry.Verdict
+	PlacedMs int64
+}
+
+type leaseImage struct {
+	Key                  entry.Key
+	Holder               string
+	UntilMs, RestUntilMs int64
+}
+
+// Snapshot returns a function, safe to call from any goroutine, that encodes the
+// machine as it is now. It returns nil unless the window has just turned: only
+// then are the large parts immutable.
+func (m *Machine) Snapshot() (encode func() []byte) {
+	if !m.writers.fresh {
+		return nil
+	}
+	im := &image{
+		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor,
+		Code: slices.Collect(maps.Keys(m.code)), Gateways: maps.Clone(m.gateways),
+		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves),
+	}
+	for _, pending := range m.senders.pending {
+		for _, a := range pending {
+			im.Pending = append(im.Pending, attemptImage(*a))
+		}
+	}
+	for k, l := range m.leases {
+		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.RestUntilMs})
+	}
+	writers, shards := m.writers.old, m.senders.nonces.freeze()
+	return func() []byte {
+		im, senders := *im, 0
+		for _, shard := range shards {
+			senders += len(shard)
+		}
+		im.Writers, im.Nonces = make([]writerImage, 0, len(writers)), make([]nonceImage, 0, senders)
+		for k, w := range writers {
+			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
+		}
+		for _, shard := range shards {
+			for sender, nonce := range shard {
+				im.Nonces = append(im.Nonces, nonceImage{sender, nonce})
+			}
+		}
+		data, _ := im.MarshalMsg(nil) // nothing in an image can fail to encode
+		return data
+	}
+}
+
+// Restore returns the machine that a snapshot encoded.
+func Restore(file *cluster.File, data []byte) (*Machine, error) {
+	var im image
+	if _, err := im.UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("order: malformed snapshot: %w", err)
+	}
+	m := New(file)
+	m.head, m.wallMs, m.clockMs = im.Head, im.WallMs, im.ClockMs
+	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
+	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
+	for _, w := range im.Writers {
+		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.AtMs}
+	}
+	for _, n := range im.Nonces {
+		m.senders.nonces.set(n.Sender, n.Nonce)
+	}
+	for _, a := range im.Pending {
+		m.senders.pending[a.Entry.Sender] = append(m.senders.pending[a.Entry.Sender], (*attempt)(&a))
+	}
+	for _, l := range im.Leases {
+		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.RestUntilMs}
+	}
+	for _, hash := range im.Code {
+		m.code[hash] = struct{}{}
+	}
+	maps.Copy(m.gateways, im.Gateways)
+	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
+	return m, nil
+}

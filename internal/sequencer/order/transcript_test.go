@@ -1,0 +1,195 @@
+package order
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
+//
+//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [replaces=P] [leased] [spacing=MS]
+//	              each line below it is one more submission in the same request
+//	heat keys=(K,…) times=N
+//	              that many writes at once, whose answers are not shown
+//	settle at=P from=S nonce=N [void]
+//	lease keys=(K,…) ms=N [rest=N] [steal]
+//	wait ms=N
+//	jump ms=N     the leader's clock jumps
+//	orphans age=N
+//	restart       waits for a snapshot, and goes on from that
+//
+// Any of them takes gateway=G.
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		file := &cluster.File{Groups: 7}
+		p := &player{file: file, machine: New(file), wallMs: 1_000_000}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			p.out.Reset()
+			p.play(t, command{d})
+			return p.out.String()
+		})
+	})
+}
+
+type command struct{ *datadriven.TestData }
+
+func (c command) words(name string) []string {
+	arg, _ := c.Arg(name)
+	return arg.Vals
+}
+
+func (c command) word(name string) string { return strings.Join(c.words(name), "") }
+
+func (c command) number(name string) uint64 {
+	n, _ := strconv.ParseInt(c.word(name), 10, 64)
+	return uint64(n)
+}
+
+func address(name string) common.Address { return common.BytesToAddress([]byte(name)) }
+
+func nameOf(a common.Address) string { return string(common.TrimLeftZeroes(a[:])) }
+
+type player struct {
+	file    *cluster.File
+	machine *Machine
+	wallMs  int64
+	out     strings.Builder
+}
+
+func (p *player) say(format string, args ...any) { fmt.Fprintf(&p.out, format+"\n", args...) }
+
+func (p *player) pass(ms int64) {
+	p.wallMs += ms
+	p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs})
+}
+
+func (p *player) play(t *testing.T, c command) {
+	request := &protocol.SubmitRequest{Gateway: cmp.Or(c.word("gateway"), "g1")}
+	switch c.Cmd {
+	case "submit":
+		request.Submissions = []protocol.Submission{submission(c)}
+		for line := range strings.Lines(c.Input) {
+			_, args, err := datadriven.ParseLine(line)
+			if err != nil {
+				t.Fatal(err)
+			}
+			request.Submissions = append(request.Submissions, submission(command{&datadriven.TestData{CmdArgs: args}}))
+		}
+		if c.HasArg("code") {
+			request.Code = [][]byte{[]byte(c.word("code"))}
+		}
+	case "heat":
+		for i := range c.number("times") {
+			name := []string{fmt.Sprint(c.word("keys"), i)}
+			args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}}
+			request.Submissions = append(request.Submissions, submission(command{&datadriven.TestData{CmdArgs: args}}))
+		}
+		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+		return
+	case "settle":
+		s := entry.Settlement{Position: entry.Position(c.number("at")), Sender: address(c.word("from")), Nonce: c.number("nonce"), Verdict: entry.Committed}
+		if c.HasArg("void") {
+			s.Verdict = entry.Void
+		}
+		request.Settled = []entry.Settlement{s}
+	case "lease":
+		l := protocol.LeaseRequest{ForMs: uint32(c.number("ms")), RestMs: uint32(c.number("rest")), Steal: c.HasArg("steal")}
+		for _, k := range c.words("keys") {
+			l.Keys = append(l.Keys, entry.Key{Address: address(k)})
+		}
+		request.Leases = []protocol.LeaseRequest{l}
+	case "wait":
+		for range c.number("ms") / 10 {
+			p.pass(10)
+		}
+		return
+	case "jump":
+		p.pass(int64(c.number("ms")))
+		p.say("block %d, time %d", p.machine.Head().Block, p.machine.Head().Time)
+		return
+	case "orphans":
+		for _, e := range p.machine.Orphans(&protocol.OrphansRequest{AgeMs: uint32(c.number("age"))}).Entries {
+			p.say("%d: nonce %d of %s", e.Position, e.Nonce, nameOf(e.Sender))
+		}
+		return
+	case "restart":
+		for p.machine.Snapshot() == nil {
+			p.pass(10)
+		}
+		var err error
+		if p.machine, err = Restore(p.file, p.machine.Snapshot()()); err != nil {
+			t.Fatal(err)
+		}
+		return
+	default:
+		t.Fatalf("unknown command %q", c.Cmd)
+	}
+	batch, replies := p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+	p.report(batch, replies[0])
+}
+
+func submission(c command) protocol.Submission {
+	a := entry.Attempt{Hash: crypto.Keccak256Hash([]byte(c.word("tx"))), Sender: address(c.word("from")), Nonce: c.number("nonce")}
+	witness := entry.Witness{AsOf: entry.Position(c.number("asof"))}
+	for _, use := range []string{"read", "write"} {
+		for _, k := range c.words(use) {
+			a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(k)}, Write: use == "write", Witness: witness})
+		}
+	}
+	if c.HasArg("calls") {
+		witness = entry.Witness{Value: crypto.Keccak256Hash([]byte(c.word("calls"))), AsOf: entry.Forever}
+		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
+	}
+	return protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Leased: c.HasArg("leased"), SpacingMs: uint8(c.number("spacing"))}
+}
+
+func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
+	for _, s := range batch.Settled {
+		p.say("%d is noted as %s", s.Position, map[entry.Verdict]string{entry.Committed: "committed", entry.Void: "void"}[s.Verdict])
+	}
+	for _, l := range reply.Leases {
+		p.say("held by %s, last writers %v", cmp.Or(l.Holder, "nobody"), l.Writers)
+	}
+	for _, e := range batch.Entries {
+		p.say("placed at %d, for groups %v", e.Position, e.Groups)
+		for _, c := range e.Claims {
+			if c.Writer != 0 {
+				p.say("  %s comes from %d", nameOf(c.Address), c.Writer)
+			}
+		}
+		if e.Previous != 0 {
+			p.say("  void if %d is; anchored at %d", e.Previous, e.Anchor)
+		}
+	}
+	for _, a := range reply.Admissions {
+		switch a.Status {
+		case protocol.Duplicate:
+			p.say("already at %d", a.Place.Position)
+		case protocol.NonceUsed:
+			p.say("nonce used; next is %d", a.Next)
+		case protocol.NonceGap:
+			p.say("nonce gap; next is %d", a.Next)
+		case protocol.Stale:
+			p.say("stale witness")
+		case protocol.UnknownCode:
+			p.say("unknown code")
+		case protocol.TooSoon:
+			p.say("too soon")
+		case protocol.Spoiled:
+			p.say("spoiled")
+		case protocol.Leased:
+			p.say("%s is leased by %s", nameOf(a.Keys[0].Address), a.Holder)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+// Package raftlog keeps a sequencer's Raft log and its latest snapshot on disk.
+//
+// Open returns some earlier state of the log, never a wrong one: the newest,
+// unless the disk was damaged. Damaged files are moved to the folder "damaged".
+// That is all that package consensus needs. After any error the Log is useless.
+//
+// The log is a chain of numbered segments. A segment holds the checksum that the
+// one before it ended with, and then records: a length, a checksum that
+// continues the chain, and a body. Segments are reused, because overwriting a
+// file syncs faster than growing one; the chain tells new records from old.
+package raftlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+const (
+	segmentBytes  = 16 << 20
+	spareSegments = 16
+	segmentFormat = "log-%016x-%016x"
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	order      = binary.LittleEndian
+)
+
+// A Log is one folder. One goroutine may Write while others use the snapshots.
+type Log struct {
+	fs     vfs.FS
+	dir    string
+	folder vfs.File
+
+	file   vfs.File
+	size   int
+	limit  int // of a segment's size
+	sum    uint32
+	top    uint64 // the highest index ever written
+	state  *pb.HardState
+	buffer []byte
+
+	saving sync.Mutex // one snapshot at a time; changing covered takes both locks
+
+	mu       sync.Mutex
+	segments []segment
+	covered  uint64 // the latest snapshot's index
+}
+
+// A segment follows others that hold no index above after.
+type segment struct{ number, after uint64 }
+
+func (s segment) name() string { return fmt.Sprintf(segmentFormat, s.number, s.after) }
+
+// seed begins a segment's checksums, so that those from a file's earlier use do not match.
+func (s segment) seed(sum uint32) uint32 { return crc32.Update(sum, castagnoli, []byte(s.name())) }
+
+func (l *Log) path(name string) string { return l.fs.PathJoin(l.dir, name) }
+
+// Write makes the writes durable, with one sync.
+func (l *Log) Write(writes []*consensus.Write) error {
+	l.buffer = l.buffer[:0]
+	for _, w := range writes {
+		changed := w.Sync || w.Snapshot != nil || len(w.Entries) > 0
+		if w.State != nil {
+			changed = changed || w.State.GetTerm() != l.state.GetTerm() || w.State.GetVote() != l.state.GetVote()
+			l.state = w.State
+		}
+		if w.Snapshot != nil {
+			if err := l.SaveSnapshot(w.Snapshot); err != nil {
+				return err
+			}
+		}
+		if changed {
+			l.encode(w.Snapshot != nil, w.Entries)
+		}
+	}
+	if len(l.buffer) == 0 {
+		return nil
+	}
+	if err := l.flush(); err != nil || l.size < l.limit {
+		return err
+	}
+	return l.rotate(false)
+}
+
+// encode adds a record: whether the log starts afresh, the state, and the entries.
+func (l *Log) encode(afresh bool, entries []*pb.Entry) {
+	start := len(l.buffer)
+	b := append(l.buffer, 0, 0, 0, 0, 0, 0, 0, 0, 0)
+	if afresh {
+		b[start+8] = 1
+	}
+	b = appendNumbers(b, l.state.GetTerm(), l.state.GetVote(), l.state.GetCommit())
+	for _, e := range entries {
+		b = append(appendNumbers(b, e.GetTerm(), e.GetIndex(), uint64(e.GetType()), uint64(len(e.Data))), e.Data...)
+		l.top = max(l.top, e.GetIndex())
+	}
+	l.sum = crc32.Update(l.sum, castagnoli, b[start+8:])
+	order.PutUint32(b[start:], uint32(len(b)-start-8))
+	order.PutUint32(b[start+4:], l.sum)
+	l.buffer = b
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = order.AppendUint64(b, n)
+	}
+	return b
+}
+
+func (l *Log) flush() error {
+	if _, err := l.file.Write(l.buffer); err != nil {
+		return err
+	}
+	l.size += len(l.buffer)
+	return l.file.SyncData()
+}
+
+// rotate begins the next segment.
+func (l *Log) rotate(afresh bool) (err error) {
+	if l.file != nil {
+		if err := l.file.Close(); err != nil {
+			return err
+		}
+	}
+	if l.file, err = l.nextFile(); err != nil {
+		return err
+	}
+	if err := l.folder.Sync(); err != nil {
+		return err
+	}
+	l.encode(afresh, nil) // the state must outlive the earlier segments
+	return l.flush()
+}
+
+func (l *Log) nextFile() (vfs.File, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := segment{after: l.top}
+	if len(l.segments) > 0 {
+		next.number = l.segments[len(l.segments)-1].number + 1
+	}
+	l.size, l.buffer = 0, order.AppendUint32(l.buffer[:0], l.sum)
+	l.sum = next.seed(l.sum)
+	oldest, reuse := segment{}, l.spares() > 0
+	if reuse {
+		oldest, l.segments = l.segments[0], l.segments[1:]
+	}
+	l.segments = append(l.segments, next)
+	if reuse {
+		return l.fs.ReuseForWrite(l.path(oldest.name()), l.path(next.name()), vfs.WriteCategoryUnspecified)
+	}
+	return l.fs.Create(l.path(next.name()), vfs.WriteCategoryUnspecified)
+}
+
+// spares counts the oldest segments, which end before the snapshot's entry: that one
+// shows whether the rest continue it. The newest two never count, as the last may be empty.
+func (l *Log) spares() int {
+	n := 0
+	for n+2 < len(l.segments) && l.segments[n+1].after < l.covered {
+		n++
+	}
+	return n
+}
+
+// Close releases the files.
+func (l *Log) Close() {
+	for _, f := range []vfs.File{l.file, l.folder} {
+		if f != nil {
+			f.Close() // all that matters is synced
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+const damagedFolder = "damaged"
+
+// Open reads the folder, making it if need be.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (*Log, consensus.Stored, error) {
+	l := &Log{fs: fs, dir: dir, limit: segmentBytes}
+	stored, err := l.open(log)
+	if err != nil {
+		l.Close()
+		return nil, stored, fmt.Errorf("open the Raft log in %s: %w", dir, err)
+	}
+	return l, stored, nil
+}
+
+func (l *Log) open(log *slog.Logger) (stored consensus.Stored, err error) {
+	if err := l.makeFolder(); err != nil {
+		return stored, err
+	}
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return stored, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var s segment
+		if _, err := fmt.Sscanf(name, segmentFormat, &s.number, &s.after); err == nil {
+			l.segments = append(l.segments, s)
+		} else if index, ok := snapshotIndex(name); ok {
+			l.covered = index
+		}
+	}
+	if l.covered > 0 {
+		stored.Snapshot, err = l.loadSnapshot(l.covered)
+	}
+	var damaged []string
+	switch {
+	case errors.Is(err, ErrDamaged):
+		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder })
+		l.segments, l.covered = nil, 0
+	case err != nil:
+		return stored, err
+	default:
+		if damaged, err = l.replay(&stored); err != nil {
+			return stored, err
+		}
+	}
+	if len(damaged) > 0 {
+		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(damagedFolder))
+		if err := l.setAside(damaged); err != nil {
+			return stored, err
+		}
+	}
+	// Entries that do not continue the snapshot must not be mixed with those to come.
+	return stored, l.rotate(len(stored.Entries) == 0)
+}
+
+func (l *Log) makeFolder() (err error) {
+	if err := l.fs.MkdirAll(l.dir, 0o700); err != nil {
+		return err
+	}
+	parent, err := l.fs.OpenDir(l.fs.PathDir(l.dir))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+		return err
+	}
+	l.folder, err = l.fs.OpenDir(l.dir)
+	return err
+}
+
+// setAside keeps the latest damaged files for the operator.
+func (l *Log) setAside(names []string) error {
+	aside := l.path(damagedFolder)
+	if err := errors.Join(l.fs.RemoveAll(aside), l.fs.MkdirAll(aside, 0o700)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := l.fs.Rename(l.path(name), l.fs.PathJoin(aside, name)); err != nil {
+			return err
+		}
+	}
+	return l.folder.Sync()
+}
+
+// replay follows the chain of records as far as it holds, and returns the segments beyond.
+func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
+	var entries []*pb.Entry
+	first := l.spares()
+	for i := first; i < len(l.segments); i++ {
+		data, err := l.readSynced(l.segments[i].name())
+		if err != nil {
+			return nil, err
+		}
+		if len(data) < 4 || i > first && order.Uint32(data) != l.sum {
+			for _, s := range l.segments[i:] {
+				broken = append(broken, s.name())
+			}
+			l.segments = l.segments[:i]
+			break
+		}
+		l.sum, l.top = l.segments[i].seed(order.Uint32(data)), max(l.top, l.segments[i].after)
+		entries = l.replaySegment(data[4:], entries)
+	}
+	if stored.Snapshot == nil {
+		return broken, nil
+	}
+	meta := stored.Snapshot.Metadata
+	stored.Entries = following(entries, meta)
+	stored.State = &pb.HardState{
+		Term:   new(max(l.state.GetTerm(), meta.GetTerm())),
+		Vote:   new(l.state.GetVote()),
+		Commit: new(min(max(l.state.GetCommit(), l.covered), l.covered+uint64(len(stored.Entries)))),
+	}
+	l.state = stored.State
+	return broken, nil
+}
+
+const (
+	stateBytes = 1 + 3*8
+	entryBytes = 4 * 8
+)
+
+func (l *Log) replaySegment(data []byte, entries []*pb.Entry) []*pb.Entry {
+	for len(data) >= 8 {
+		size := int(order.Uint32(data))
+		if size < stateBytes || size > len(data)-8 {
+			break
+		}
+		body, sum := data[8:8+size], order.Uint32(data[4:])
+		if crc32.Update(l.sum, castagnoli, body) != sum {
+			break
+		}
+		l.sum, data = sum, data[8+size:]
+		if body[0] == 1 {
+			entries = nil
+		}
+		l.state = &pb.HardState{Term: new(order.Uint64(body[1:])), Vote: new(order.Uint64(body[9:])), Commit: new(order.Uint64(body[17:]))}
+		for body = body[stateBytes:]; len(body) > 0; {
+			e := &pb.Entry{Term: new(order.Uint64(body)), Index: new(order.Uint64(body[8:])), Type: pb.EntryType(order.Uint64(body[16:])).Enum()}
+			end := entryBytes + order.Uint64(body[24:])
+			if e.GetIndex() > l.covered {
+				e.Data = bytes.Clone(body[entryBytes:end])
+			}
+			entries, body = overwrite(entries, e), body[end:]
+			l.top = max(l.top, e.GetIndex())
+		}
+	}
+	return entries
+}
+
+// overwrite puts e in its place among consecutive entries, and drops those after it.
+func overwrite(entries []*pb.Entry, e *pb.Entry) []*pb.Entry {
+	if len(entries) > 0 {
+		if i := e.GetIndex() - entries[0].GetIndex(); i <= uint64(len(entries)) {
+			return append(entries[:i], e)
+		}
+	}
+	return []*pb.Entry{e}
+}
+
+// following returns the entries that continue a snapshot.
+func following(entries []*pb.Entry, meta *pb.SnapshotMetadata) []*pb.Entry {
+	if len(entries) == 0 {
+		return nil
+	}
+	i := meta.GetIndex() + 1 - entries[0].GetIndex()
+	if i > uint64(len(entries)) || i > 0 && entries[i-1].GetTerm() != meta.GetTerm() {
+		return nil
+	}
+	return entries[i:]
+}
+
+// readSynced reads a whole file. It syncs it first, because after a crash of
+// the process alone the file may hold more than a loss of power would leave.
+func (l *Log) readSynced(name string) ([]byte, error) {
+	f, err := l.fs.OpenReadWrite(l.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err = errors.Join(err, f.Sync()); err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(f, data)
+	return data, err
+}

@@ -1,0 +1,320 @@
+// Package bench loads any Ethereum JSON-RPC endpoint, times it, and checks every answer.
+//
+// The load is open: a transaction is sent when it is due, whatever became of the others, and its wait
+// runs from then until its receipt. One that is refused or never answered is infinitely slow. Afterwards,
+// or alongside, the transactions are replayed on the oracle in position order; receipts are compared, then
+// the state that they wrote, then the replicas' digests. docs/bench.md is the guide.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/lab/workload"
+)
+
+// Config describes a run. Start from Defaults.
+type Config struct {
+	Load      workload.Config
+	RPC       []string
+	Sockets   int    // to each endpoint
+	Sync      bool   // use eth_sendRawTransactionSync even on a node that is not Weft
+	FunderKey string // in hex; empty for the last dev account
+
+	Calls    float64       // eth_calls a second
+	Window   int           // if not zero, the loop is closed: keep this many in flight and ignore the schedule
+	StartAt  time.Time     // zero for as soon as the setup is done
+	Patience time.Duration // how long to go on waiting when no receipt comes
+	// ResendRate, if not zero, slows the resends of refused transactions to about so many a second in all.
+	ResendRate int
+
+	Split  string  // cold, busiest, one of the plan's Landmarks, SplitPoolOnly or a group's number; empty for none
+	Events []Event // in order of time
+	Watch  Watch
+
+	CheckLive   bool // replay during the load, on half the cores
+	Release     bool // be done with the network before the replay
+	StateChecks int  // at most about this many values are read back
+
+	Nodes    []cluster.Node // whose metrics to report
+	Progress io.Writer
+	Loaded   func(*Report) // if set, it gets what is known before the check: all but Split, Checked and Mismatches
+}
+
+// Defaults returns a short and light run.
+func Defaults() Config {
+	return Config{
+		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000},
+		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, Progress: io.Discard,
+	}
+}
+
+// leastSleep lets what is due at a high rate leave in a few writes. The waits include it.
+const leastSleep = 300 * time.Microsecond
+
+type bench struct {
+	Config
+	node     *endpoint
+	oracle   *verify.Oracle
+	guesser  *workload.Guesser
+	found    verify.Mismatches
+	position uint64 // the last of the setup
+}
+
+func (b *bench) sayf(format string, args ...any) { fmt.Fprintf(b.Progress, format+"\n", args...) }
+
+// Run sets a load up, offers it and checks it. Mismatches are in the report, and are no error.
+// If the load ran but the check could not finish, there is both a report and an error.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if err := config.Load.Check(); err != nil {
+		return nil, err
+	}
+	if config.Release && config.Split != "" && config.Split != SplitPoolOnly {
+		return nil, errors.New("a split by group asks the network during the replay, so it cannot be released")
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	node, err := dial(ctx, &config)
+	if err != nil {
+		return nil, err
+	}
+	if config.CheckLive && !node.weft {
+		return nil, errors.New("only a Weft network's receipts can be checked during the load")
+	}
+	b := &bench{Config: config, node: node, oracle: verify.New(node.chainID)}
+
+	began := time.Now()
+	plan, err := b.plan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b.sayf("setting up %s with seed %d: %d contracts, %d senders", plan.Workload, plan.Seed, plan.Contracts, plan.Senders)
+	b.guesser = plan.Guesser(b.oracle)
+	for _, stage := range plan.Setup {
+		if err := b.deploy(ctx, stage); err != nil {
+			return nil, fmt.Errorf("setup: %w", err)
+		}
+		b.sayf("%6.1f s  %d transactions done", time.Since(began).Seconds(), len(stage))
+	}
+	b.sayf("set up in %.1f s", time.Since(began).Seconds())
+
+	report := &Report{Load: plan.Config}
+	var by *split
+	if b.Split != "" {
+		if by, err = b.chooseSplit(ctx, plan); err != nil {
+			return nil, err
+		}
+		report.Split = &Split{By: b.Split, Group: by.group}
+		b.sayf("splitting by %s: group %d", b.Split, by.group)
+	}
+	replay, err := b.load(ctx, plan, by, report)
+	if err != nil {
+		return nil, err
+	}
+	if b.Loaded != nil {
+		early := *report
+		early.Split = nil
+		early.measure(replay.courier.records, b.Events)
+		b.Loaded(&early)
+	}
+	err = b.check(ctx, replay, report)
+	report.measure(replay.courier.records, b.Events)
+	report.Mismatches = b.found
+	if report.Watched != nil {
+		report.Mismatches.Add(report.Watched.Mismatches)
+		err = errors.Join(err, report.Watched.Err())
+	}
+	return report, err
+}
+
+// load offers the load and waits for its answers. It returns the replay, which has yet to finish.
+func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report *Report) (*replay, error) {
+	signing, cancel := context.WithCancel(ctx)
+	defer cancel()
+	expected := plan.Rate*plan.Duration.Seconds() + plan.Attack.Rate*plan.Attack.For.Seconds()
+	next, coming := plan.Stream().Next, new(sampler)
+	if b.Release {
+		next = coming.from(next, float64(b.StateChecks)/2/expected)
+	}
+	ahead := b.signAhead(signing, next)
+	ahead.awaitFull(ctx)
+	if !b.StartAt.IsZero() && time.Now().After(b.StartAt) {
+		return nil, fmt.Errorf("the setup ended %v after the time to start", time.Since(b.StartAt).Round(time.Millisecond))
+	}
+	pipe.Sleep(ctx, time.Until(b.StartAt.Add(-time.Second)))
+	meter := newMeter(ctx, b.Nodes)
+
+	watching, err := b.watch(ctx, by)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { report.Watched = watching() }()
+
+	tasks, taskCtx := errgroup.WithContext(ctx)
+	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, b.StartAt)
+	if err != nil {
+		return nil, err
+	}
+	c.resendRate = b.ResendRate
+	defer c.stop()
+	c.position = b.position
+	report.StartUnix = float64(c.start.UnixMilli()) / 1000
+	b.sayf("the load starts at %.3f", report.StartUnix)
+
+	r := b.newReplay(c, drawAhead(ctx, plan.Stream().Next))
+	r.split = by
+	if b.Calls > 0 {
+		r.reads = &reads{plan: plan, courier: c}
+	}
+	if b.CheckLive {
+		tasks.Go(func() error { return r.follow(ctx) })
+	}
+	for _, e := range b.Events {
+		if e.Fault != nil {
+			tasks.Go(func() error { return b.stage(taskCtx, e, c, by) })
+		}
+	}
+	tasks.Go(func() error { return b.showProgress(r) })
+	tasks.Go(func() error { return meter.watch(c.ctx, c.start, plan.Duration) })
+	tasks.Go(func() error {
+		defer c.stop()
+		report.Lag = b.offer(c, ahead, r.reads)
+		return nil
+	})
+	if err := cmp.Or(tasks.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	r.coming = coming.shuffled()
+	meter.report(ctx, max(len(c.records), 1), report)
+	report.FellBehind = report.Lag.P99 > lagLimit
+	c.mu.Lock()
+	report.Resends, report.Errors = c.resends, maps.Clone(c.reasons)
+	c.mu.Unlock()
+	if r.reads != nil {
+		waits, failure := r.reads.waits()
+		if report.Calls = &waits; failure != nil {
+			report.Errors["eth_call: "+failure.Error()] = waits.Failed
+		}
+	}
+	return r, nil
+}
+
+// offer sends everything, waits for the answers, and returns how late it sent.
+func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
+	var readers errgroup.Group
+	if calls != nil {
+		readers.Go(func() error {
+			calls.run(b.Calls)
+			calls.await(b.Patience)
+			return nil
+		})
+	}
+	var lag sample
+	for f := range ahead.all() {
+		if b.Window > 0 {
+			if !c.awaitFewer(b.Window, b.Patience) {
+				break
+			}
+			f.at = time.Since(c.start)
+		}
+		early := f.at - time.Since(c.start)
+		if early > 0 {
+			early = max(early, leastSleep)
+		}
+		if !pipe.Sleep(c.ctx, early) || len(c.records) == cap(c.records) {
+			break
+		}
+		lag.add(uint32((time.Since(c.start) - f.at).Microseconds()), false)
+		c.send(f)
+	}
+	c.awaitFewer(1, b.Patience)
+	readers.Wait()
+	return lag.summary()
+}
+
+func (b *bench) showProgress(r *replay) error {
+	c := r.courier
+	for second := 1; pipe.Sleep(c.ctx, time.Until(c.start.Add(time.Duration(second)*time.Second))); second++ {
+		c.mu.Lock()
+		sent, flying, recent := len(c.records), len(c.flying), sample{micros: c.recent}
+		c.recent = nil
+		c.mu.Unlock()
+		waits := recent.summary()
+		b.sayf("%4d s  %8d sent  %6d in flight  %6d receipts  p50 %v ms  p99 %v ms  %d checked",
+			second, sent, flying, waits.Count, waits.P50, waits.P99, r.checked.Load())
+	}
+	return nil
+}
+
+func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error) {
+	c, checked := r.courier, &report.Checked
+	live := int(r.checked.Load())
+	b.sayf("checking the last %d of %d transactions", len(c.records)-live, len(c.records))
+	// Digests come first: a host gives one only when it has run everything up to the position,
+	// so afterwards a transaction without a receipt is known to have no place before it.
+	if b.node.weft {
+		if checked.Digests, checked.NoDigest, err = verify.CheckDigests(ctx, b.node, c.position, &b.found); err != nil {
+			return err
+		}
+	}
+	if err := c.settle(ctx); err != nil {
+		return err
+	}
+	var state *verify.Sample
+	if b.Release {
+		if state, err = b.readState(ctx, r, r.coming, false); err != nil {
+			return err
+		}
+		b.sayf("the network is no longer needed")
+	}
+
+	began := time.Now()
+	replaying, done := context.WithCancel(ctx)
+	var progress sync.WaitGroup
+	progress.Go(func() {
+		for pipe.Sleep(replaying, 10*time.Second) {
+			b.sayf("%d checked", r.checked.Load())
+		}
+	})
+	err = r.finish(ctx)
+	done()
+	if progress.Wait(); err != nil {
+		return err
+	}
+	checked.Receipts, checked.Live, checked.RanTwice = int(r.checked.Load()), live, r.repeated
+	checked.ReplayRate = float64(checked.Receipts-live) / time.Since(began).Seconds()
+	if r.reads != nil {
+		r.reads.compare(&b.found)
+	}
+	if state == nil {
+		if state, err = b.readState(ctx, r, nil, time.Since(began) > time.Minute); err != nil {
+			return err
+		}
+	}
+	checked.Values, checked.OfValues = b.oracle.Compare(state, &b.found), b.oracle.Values()
+	return nil
+}
+
+func (b *bench) readState(ctx context.Context, r *replay, coming []core.Message, late bool) (*verify.Sample, error) {
+	// Nobody else uses this load's accounts, so the latest state will do where the last position may be
+	// gone: after a long replay, or on a node that keeps no past.
+	check := verify.StateCheck{At: b.node.stateAt(r.courier.position), Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
+	if !b.node.weft || late && len(r.courier.flying) == 0 {
+		check.At = "latest"
+	}
+	state := b.oracle.Sample(check, coming, r.block)
+	return state, state.Read(ctx, b.node)
+}

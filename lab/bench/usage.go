@@ -1,0 +1,171 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"syscall"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/lab/probe/scrape"
+)
+
+// Usage is what the nodes of one role spent during the load, by their own metrics.
+type Usage struct {
+	Role cluster.Role `json:"role"`
+	// Nodes counts those that ran from start to end. The others are LeftOut of all but MemoryMiB and Counters.
+	Nodes            int     `json:"nodes"`
+	LeftOut          int     `json:"leftOut,omitempty"`
+	CPUMicrosPerTx   float64 `json:"cpuMicrosPerTx"`
+	SentBytesPerTx   float64 `json:"sentBytesPerTx"`     // to other nodes
+	MostSentPerTx    float64 `json:"mostSentBytesPerTx"` // by one node: among sequencers, the leader
+	BusiestCores     float64 `json:"busiestCores"`
+	LargestMemoryMiB float64 `json:"largestMemoryMiB"`
+	// MemoryMiB is the largest node's in each of equal parts of the load.
+	MemoryMiB []int `json:"memoryMiB"`
+	// Connections are those from other nodes, at the end.
+	MeanConnections float64 `json:"meanConnections"`
+	MostConnections float64 `json:"mostConnections"`
+	// Counters has the growth of each of Weft's counters, summed over nodes and labels.
+	Counters map[string]float64 `json:"counters"`
+}
+
+// Own is what bench itself spent during the load, with the check if that was live.
+type Own struct {
+	CPUMicrosPerTx float64 `json:"cpuMicrosPerTx"`
+	MemoryMiB      float64 `json:"memoryMiB"` // at most
+}
+
+const (
+	// The memory is sampled this often at most, so that neither the nodes nor bench notice it.
+	maxMemorySamples, leastSampleGap, samplesPerSecond = 10, 5 * time.Second, 40
+)
+
+// meter measures the nodes, and this process, from its making until report.
+type meter struct {
+	nodes  []cluster.Node
+	before []scrape.Metrics
+	began  time.Time
+	ownCPU time.Duration
+	memory [][]float64 // by sample and node
+}
+
+func newMeter(ctx context.Context, nodes []cluster.Node) *meter {
+	m := &meter{nodes: nodes, before: scrapeAll(ctx, nodes), began: time.Now()}
+	m.ownCPU, _ = ownUsage()
+	return m
+}
+
+func ownUsage() (cpu time.Duration, memoryMiB float64) {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on a wrong argument
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), float64(u.Maxrss) / 1024
+}
+
+// watch samples the nodes' memory during the load, one node after another at an even pace.
+func (m *meter) watch(ctx context.Context, start time.Time, duration time.Duration) error {
+	gap := max(leastSampleGap, time.Duration(len(m.nodes))*time.Second/samplesPerSecond)
+	samples := min(int(duration/gap), maxMemorySamples)
+	var scrapes sync.WaitGroup
+	defer scrapes.Wait()
+	for sample := range samples {
+		memory := make([]float64, len(m.nodes))
+		m.memory = append(m.memory, memory)
+		for i, node := range m.nodes {
+			due := duration / time.Duration(samples*len(m.nodes)) * time.Duration(sample*len(m.nodes)+i)
+			if !pipe.Sleep(ctx, time.Until(start.Add(due))) {
+				return nil
+			}
+			scrapes.Go(func() { memory[i] = scrape.Node(ctx, node)[scrape.Memory] })
+		}
+	}
+	return nil
+}
+
+func scrapeAll(ctx context.Context, nodes []cluster.Node) []scrape.Metrics {
+	all := make([]scrape.Metrics, len(nodes))
+	var scrapes errgroup.Group
+	scrapes.SetLimit(256)
+	for i, node := range nodes {
+		scrapes.Go(func() error {
+			all[i] = scrape.Node(ctx, node)
+			return nil
+		})
+	}
+	scrapes.Wait()
+	return all
+}
+
+func (m *meter) report(ctx context.Context, txs int, r *Report) {
+	cpu, memory := ownUsage()
+	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(txs), memory}
+	elapsed, before, after := time.Since(m.began), m.before, scrapeAll(ctx, m.nodes)
+	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host} {
+		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Counters: map[string]float64{}}
+		for i, node := range m.nodes {
+			if node.Role != role {
+				continue
+			}
+			for sample, memory := range m.memory {
+				u.MemoryMiB[sample] = max(u.MemoryMiB[sample], int(memory[i])>>20)
+			}
+			if before[i] == nil || after[i] == nil {
+				u.LeftOut++
+				continue
+			}
+			restarted := after[i][scrape.Started] != before[i][scrape.Started]
+			for name, value := range after[i] {
+				if strings.HasPrefix(name, "weft_") && strings.HasSuffix(name, "_total") {
+					if u.Counters[name] += value; !restarted {
+						u.Counters[name] -= before[i][name]
+					}
+				}
+			}
+			if restarted {
+				u.LeftOut++
+				continue
+			}
+			grown := func(name string) float64 { return after[i][name] - before[i][name] }
+			u.Nodes++
+			u.CPUMicrosPerTx += grown(scrape.CPU) * 1e6 / float64(txs)
+			u.SentBytesPerTx += grown(scrape.Sent) / float64(txs)
+			u.MostSentPerTx = max(u.MostSentPerTx, grown(scrape.Sent)/float64(txs))
+			u.MeanConnections += (after[i][scrape.Connections] - u.MeanConnections) / float64(u.Nodes)
+			u.MostConnections = max(u.MostConnections, after[i][scrape.Connections])
+			u.BusiestCores = max(u.BusiestCores, grown(scrape.CPU)/elapsed.Seconds())
+			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][scrape.Memory]/(1<<20))
+		}
+		if u.Nodes > 0 {
+			r.Usage = append(r.Usage, u)
+		}
+	}
+}
+
+func (r *Report) printUsage(w io.Writer) {
+	if len(r.Usage) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "role\tnodes\tleft out\tCPU µs/tx\tbusiest, cores\tsent B/tx\tmost by one\tconnections in\tmost\tlargest, MiB\t  over time")
+	for _, u := range r.Usage {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t  %v\n", u.Role, u.Nodes, u.LeftOut, u.CPUMicrosPerTx, u.BusiestCores,
+			u.SentBytesPerTx, u.MostSentPerTx, u.MeanConnections, u.MostConnections, u.LargestMemoryMiB, u.MemoryMiB)
+	}
+	fmt.Fprintln(table)
+	table.Flush()
+	labelled(w)("counted", "%.0f void attempts, %.0f entries recomputed", r.counted("weft_gateway_voids_total"), r.counted("weft_host_recomputed_total"))
+}
+
+func (r *Report) counted(counter string) (sum float64) {
+	for _, u := range r.Usage {
+		sum += u.Counters[counter]
+	}
+	return sum
+}

@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// Counts show that a run reached the rare paths. They are a little low: a node
+// is asked for its own just before it is ended.
+type Counts struct {
+	Voids, Leases, Adopted, Recomputed, LeaderChanges int
+}
+
+// Add adds another run's.
+func (c *Counts) Add(other Counts) {
+	c.Voids, c.Leases, c.Adopted = c.Voids+other.Voids, c.Leases+other.Leases, c.Adopted+other.Adopted
+	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
+}
+
+func (c Counts) String() string {
+	return fmt.Sprintf("%d voids, %d leases, %d orphans adopted, %d recomputed, %d leader changes", c.Voids, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges)
+}
+
+type counter struct {
+	mu sync.Mutex
+	Counts
+}
+
+var scraper = &http.Client{Timeout: 300 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// page returns one of a node's ops port, or nothing if it does not answer.
+func page(n cluster.Node, path string) []byte {
+	response, err := scraper.Get("http://" + n.Ops + path)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // what came will do
+	return text
+}
+
+// dump keeps what each node is doing beside its log, for whoever studies a failure.
+func (s *stage) dump() {
+	for _, n := range s.File.Nodes {
+		text := slices.Concat(page(n, "/readyz"), page(n, "/metrics"), page(n, "/debug/pprof/goroutine?debug=1"))
+		_ = os.WriteFile(filepath.Join(s.dir, "logs", n.Name+".state"), text, 0o644) // the failure is reported anyway
+	}
+}
+
+func scrape(n cluster.Node) map[string]int {
+	metrics := map[string]int{}
+	for line := range strings.Lines(string(page(n, "/metrics"))) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if number, err := strconv.ParseFloat(value, 64); err == nil {
+			metrics[name] = int(number)
+		}
+	}
+	return metrics
+}
+
+// collect adds the counts of nodes that are about to end.
+func (c *counter) collect(file *cluster.File, names []string) {
+	var scrapes sync.WaitGroup
+	defer scrapes.Wait()
+	for _, n := range file.Nodes {
+		if !slices.Contains(names, n.Name) || n.Role != cluster.Host && n.Role != cluster.Gateway {
+			continue
+		}
+		scrapes.Go(func() {
+			m := scrape(n)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.Add(Counts{
+				Voids: m["weft_gateway_voids_total"], Leases: m["weft_gateway_leases_total"],
+				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
+			})
+		})
+	}
+}
+
+var newLeader = regexp.MustCompile(`a sequencer leads.* term=(\d+)`)
+
+// leaderChanges goes by the sequencers' logs, which outlast their processes.
+func leaderChanges(dir string) int {
+	terms := map[string]bool{}
+	logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
+	for _, path := range logs {
+		text, _ := os.ReadFile(path) // no log, no leaders
+		for _, match := range newLeader.FindAllSubmatch(text, -1) {
+			terms[string(match[1])] = true
+		}
+	}
+	return max(len(terms)-1, 0)
+}

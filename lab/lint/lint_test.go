@@ -1,0 +1,119 @@
+// Package lint has only tests: they hold the code to the layers that its folders show.
+package lint
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const internal = "weft.dev/weft/internal/"
+
+var root = os.DirFS("../..")
+
+type source struct {
+	*ast.File
+	path    string
+	owner   string // the folder directly under internal
+	imports []string
+}
+
+// sources returns all the files under internal, except tests.
+func sources(t *testing.T) (all []source) {
+	err := fs.WalkDir(root, "internal", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), "../../"+name, nil, parser.SkipObjectResolution)
+		if err != nil {
+			return err
+		}
+		s := source{File: file, path: name, owner: strings.Split(name, "/")[1]}
+		for _, spec := range file.Imports {
+			s.imports = append(s.imports, strings.Trim(spec.Path.Value, `"`))
+		}
+		all = append(all, s)
+		return nil
+	})
+	if err != nil || len(all) == 0 {
+		t.Fatalf("found %d files: %v", len(all), err)
+	}
+	return all
+}
+
+func (s source) uses(owner string) bool {
+	return slices.ContainsFunc(s.imports, func(i string) bool { return strings.HasPrefix(i+"/", internal+owner+"/") })
+}
+
+// in reports whether the file lies in one of these folders of internal.
+func (s source) in(folders ...string) bool {
+	return slices.ContainsFunc(folders, func(f string) bool { return strings.HasPrefix(s.path, "internal/"+f+"/") })
+}
+
+func TestTheProductDoesNotImportTheLaboratory(t *testing.T) {
+	for _, s := range sources(t) {
+		if slices.ContainsFunc(s.imports, func(i string) bool { return strings.HasPrefix(i, "weft.dev/weft/lab/") }) {
+			t.Errorf("%s imports the laboratory", s.path)
+		}
+	}
+}
+
+func TestSharedCodeImportsNoRole(t *testing.T) {
+	for _, s := range sources(t) {
+		shared := s.in("model", "platform") || s.in("evm") && !s.in("evm/execute")
+		if shared && slices.ContainsFunc([]string{"gateway", "sequencer", "relay", "host", "ops"}, s.uses) {
+			t.Errorf("%s imports a role", s.path)
+		}
+	}
+}
+
+func TestOnlyTheAdapterAndTheOracleImportTheEVM(t *testing.T) {
+	for _, s := range sources(t) {
+		if !s.in("evm", "ops/verify") && slices.Contains(s.imports, "github.com/ethereum/go-ethereum/core/vm") {
+			t.Errorf("%s imports core/vm", s.path)
+		}
+	}
+}
+
+func TestOracleSharesNoExecutionCode(t *testing.T) {
+	for _, s := range sources(t) {
+		if s.in("ops/verify") && slices.ContainsFunc([]string{"evm", "host/schedule", "gateway"}, s.uses) {
+			t.Errorf("%s imports code that it is meant to check", s.path)
+		}
+	}
+}
+
+func TestCoresHaveNoIOAndNoClock(t *testing.T) {
+	checked := 0
+	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
+	for _, s := range sources(t) {
+		if !s.in("sequencer/order", "sequencer/consensus", "host/schedule", "evm") {
+			continue
+		}
+		checked++
+		for _, i := range s.imports {
+			if top, _, _ := strings.Cut(i, "/"); top == "net" || top == "os" || top == "syscall" || i == internal+"platform/peers" {
+				t.Errorf("%s imports %s", s.path, i)
+			}
+		}
+		for node := range ast.Preorder(s.File) {
+			switch n := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", s.path)
+			case *ast.SelectorExpr:
+				if x, ok := n.X.(*ast.Ident); ok && x.Name == "time" && slices.Contains(clocks, n.Sel.Name) {
+					t.Errorf("%s uses time.%s", s.path, n.Sel.Name)
+				}
+			}
+		}
+	}
+	if checked == 0 {
+		t.Error("found no cores")
+	}
+}

@@ -1,0 +1,54 @@
+// Package scrape reads a node's metrics from its ops port.
+package scrape
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// The metrics of any node's process.
+const (
+	CPU         = "process_cpu_seconds_total"
+	Memory      = "process_resident_memory_bytes"
+	Started     = "process_start_time_seconds"
+	Sent        = "weft_wire_sent_bytes_total"
+	Connections = "weft_wire_connections"
+)
+
+// Metrics is one node's counters and gauges, each summed over its labels.
+type Metrics map[string]float64
+
+// Node returns nil for a node that does not answer soon.
+func Node(ctx context.Context, node cluster.Node) Metrics {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Ops+"/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	request.Close = true
+	request.Header.Set("Accept-Encoding", "identity") // a compressor would add to the node's memory
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	if err != nil {
+		return nil
+	}
+	m := Metrics{}
+	for name, family := range families {
+		for _, metric := range family.Metric {
+			m[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return m
+}

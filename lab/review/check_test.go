@@ -1,0 +1,248 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+)
+
+// spoil changes the last digit of a field's first value, or of a bare value.
+func spoil(text json.RawMessage, field string) json.RawMessage {
+	if field != "" {
+		field = `"` + field + `":`
+	}
+	text = bytes.Clone(text)
+	digit := &text[regexp.MustCompile(field + `"0x[0-9a-f]+`).FindIndex(text)[1]-1]
+	if *digit == '0' {
+		*digit = '1'
+	} else {
+		*digit = '0'
+	}
+	return text
+}
+
+func last[T any](all []T, wanted func(T) bool) T {
+	for _, one := range slices.Backward(all) {
+		if wanted(one) {
+			return one
+		}
+	}
+	panic("the record has nothing to mutate")
+}
+
+func lastCall(h *history, method, holding string) *call {
+	return last(h.calls, func(c *call) bool {
+		return c.Method == method && c.found() && bytes.Contains(c.Result, []byte(holding))
+	})
+}
+
+func lastRan(h *history) *story {
+	return last(h.ran, func(s *story) bool { return s.submissions[0].found() && s.submissions[0].Method == sendSync })
+}
+
+// rewrite changes all of a transaction's receipts alike.
+func rewrite(s *story, change func(json.RawMessage) json.RawMessage) {
+	for _, c := range s.receipts() {
+		c.Result = change(c.Result)
+	}
+}
+
+func moveTo(s *story, position uint64) {
+	rewrite(s, func(text json.RawMessage) json.RawMessage {
+		return bytes.ReplaceAll(text, fmt.Appendf(nil, `"position":"%#x"`, s.position()), fmt.Appendf(nil, `"position":"%#x"`, position))
+	})
+}
+
+func spoilGas(text json.RawMessage) json.RawMessage { return spoil(text, "gasUsed") }
+
+func refuse(c *call) { c.Result, c.Code, c.Error = nil, 5, "no" }
+
+// turnAway has the first submission of a new account's transfer that ran told to try again.
+func turnAway(h *history, why string) {
+	s := last(h.ran, isTransfer)
+	c := new(*s.submissions[0])
+	c.Result, c.Code, c.Error = nil, 5, why+": try again later"
+	h.calls = append(h.calls, c)
+}
+
+// again repeats a call after the record's end.
+func again(h *history, c *call) *call {
+	later := *c
+	later.Began = h.calls[len(h.calls)-1].Ended + 1
+	later.Ended = later.Began + 1
+	h.calls = append(h.calls, &later)
+	return &later
+}
+
+// mutations has, for each check, a change to a good record that it must notice.
+var mutations = []struct {
+	check  string
+	mutate func(h *history)
+}{
+	{"receipts equal to the first", func(h *history) { c := again(h, lastRan(h).submissions[0]); c.Result = spoilGas(c.Result) }},
+	{"receipts still there", func(h *history) { again(h, lastRan(h).lookups[0]).Result = []byte("null") }},
+	{"positions after all heard of before the send", func(h *history) { moveTo(lastRan(h), 1) }},
+	{"positions distinct, with blocks and time in order", func(h *history) { moveTo(h.ran[9], h.ran[8].position()) }},
+	{"blocks unchanged", func(h *history) {
+		c := again(h, lastCall(h, "eth_getBlockByNumber", ""))
+		c.Result = spoilGas(c.Result)
+	}},
+	{"saved without a receipt, and ran", func(h *history) {
+		c := last(h.stories, func(s *story) bool { return s.receipt == nil }).submissions[0]
+		c.Code, c.Error = 4, "is saved but has no receipt yet"
+	}},
+	{"receipts equal to the replay", func(h *history) { rewrite(h.ran[0], spoilGas) }},
+	{"receipts equal to the replay", func(h *history) {
+		s := last(h.ran, func(s *story) bool { return len(s.receipt.Logs) > 0 && len(s.receipt.Logs[0].Data) > 0 })
+		rewrite(s, func(text json.RawMessage) json.RawMessage { return spoil(text, "data") })
+	}},
+	{"reads of state", func(h *history) { c := lastCall(h, "eth_call", ""); c.Result = spoil(c.Result, "") }},
+	{"reads of state", func(h *history) { // once true, but stale
+		c := again(h, lastCall(h, "eth_getTransactionCount", ""))
+		c.Params, c.Result = []json.RawMessage{must(json.Marshal(lastRan(h).from)), []byte(`"latest"`)}, []byte(`"0x0"`)
+	}},
+	{"reads of state", func(h *history) { // one position early
+		c, s := again(h, lastCall(h, "eth_getTransactionCount", "")), lastRan(h)
+		c.Params = []json.RawMessage{must(json.Marshal(s.from)), must(json.Marshal(atPosition{s.receipt.Position - 1}))}
+		c.Result = must(json.Marshal(hexutil.Uint64(s.Nonce() + 1)))
+	}},
+	{"reads of state", func(h *history) { // in another block than the receipt's
+		c := last(h.calls, func(c *call) bool {
+			return c.Method == "eth_call" && c.found() && bytes.Equal(decode[callArgs](c.Params[0]).Data, almanac)
+		})
+		c.Result = spoil(c.Result, "")
+	}},
+	{"positions known everywhere once told", func(h *history) {
+		c := again(h, lastCall(h, "eth_getBalance", ""))
+		c.Params = []json.RawMessage{c.Params[0], must(json.Marshal(atPosition{lastRan(h).receipt.Position}))}
+		c.Result, c.Code, c.Error = nil, -32000, "beyond the end of the log"
+	}},
+	{"subscriptions without a gap", func(h *history) {
+		c := last(h.calls, func(c *call) bool { return c.Method == subscribe && len(decode[[]event](c.Result)) > 2 })
+		c.Result = must(json.Marshal(slices.Delete(decode[[]json.RawMessage](c.Result), 1, 2)))
+	}},
+	{"reads answered while another group was down", func(h *history) {
+		last(h.calls, func(c *call) bool { return c.Method == "eth_getLogs" && subject(c) != common.Address{} }).Ended += instant(time.Hour)
+	}},
+	{"ends of the log", func(h *history) { lastCall(h, "weft_position", "").Result = []byte(`"0x1"`) }},
+	{"blocks equal to the receipts", func(h *history) {
+		c := lastCall(h, "eth_getBlockByNumber", lastRan(h).Hash().Hex())
+		c.Result = bytes.Replace(c.Result, []byte(`"transactions"`), []byte(`"lost"`), 1)
+	}},
+	{"ranges of logs equal to the receipts", func(h *history) {
+		c := lastCall(h, "eth_getLogs", "topics")
+		c.Result = must(json.Marshal(decode[[]json.RawMessage](c.Result)[1:]))
+	}},
+	{"only refused, and never ran", func(h *history) {
+		for _, c := range lastRan(h).submissions {
+			refuse(c)
+		}
+	}},
+	{"duplicates not refused", func(h *history) { refuse(again(h, lastRan(h).submissions[0])) }},
+	{"duplicates not refused", func(h *history) { // it was called saved, and no receipt had come
+		first := lastRan(h).submissions[0]
+		saved, refused := again(h, first), again(h, first)
+		saved.Ended, saved.Result, saved.Code, saved.Error = first.Began+1, nil, 4, "is saved but has no receipt yet"
+		saved.Began, refused.Began = first.Began, first.Began+2
+		refuse(refused)
+	}},
+	{"duplicates not refused", func(h *history) { // only later positions had been heard of
+		s := last(h.ran[:len(h.ran)/2], func(s *story) bool { return len(s.submissions) == 1 && s.submissions[0].found() })
+		refuse(again(h, s.submissions[0]))
+		for _, c := range s.receipts() {
+			c.Ended += instant(time.Hour)
+		}
+	}},
+	{"subscriptions that did not fall silent", func(h *history) {
+		last(h.calls, func(c *call) bool { return c.Owed != 0 }).Result = []byte("[]")
+	}},
+	{"subscriptions that did not fall silent", func(h *history) { // after its first log
+		c := last(h.calls, func(c *call) bool {
+			return c.Owed != 0 && uint64(decode[[]event](c.Result)[0].Position) < c.Owed
+		})
+		c.Result = must(json.Marshal(decode[[]json.RawMessage](c.Result)[:1]))
+	}},
+	{"others not refused", func(h *history) { turnAway(h, "a contract that this transaction uses is overloaded") }},
+	{"others not refused", func(h *history) { // and it never ran
+		s := last(h.ran, isTransfer)
+		h.calls = slices.DeleteFunc(h.calls, func(c *call) bool { return slices.Contains(s.receipts(), c) })
+		turnAway(h, "group 99 is down")
+	}},
+	{"refusals that name the group that is down", func(h *history) { turnAway(h, "the gateway is full") }},
+	{"refusals that blame a group which is needed", func(h *history) { turnAway(h, "group 98 is down") }},
+	{"nonces used once and in order", func(h *history) { moveTo(h.ran[5], 1<<40) }},
+	{"runs in which everything finished", func(h *history) { again(h, h.calls[0]).Method = gaveUp }},
+	{"finished while another group was down", func(h *history) {
+		for _, c := range last(h.ran, isTransfer).receipts() {
+			c.Ended += instant(time.Hour)
+		}
+	}},
+	{"cycles across groups equal to the replay", func(h *history) {
+		rewrite(last(h.ran, func(s *story) bool { return h.isCycle(s.calls) }), spoilGas)
+	}},
+	{"digests equal to a replica's", func(h *history) { c := lastCall(h, "weft_digests", ""); c.Result = spoil(c.Result, "digest") }},
+	{"hosts caught up at the end", func(h *history) {
+		c := lastCall(h, "weft_digests", "")
+		c.Result = bytes.Replace(c.Result, []byte(`"digest"`), []byte(`"error"`), 1)
+	}},
+	{"runs that ended with digests", func(h *history) { refuse(lastCall(h, "weft_digests", "")) }},
+}
+
+func isTransfer(s *story) bool {
+	return s.Nonce() == 0 && len(s.submissions) == 1 && s.submissions[0].Method == sendSync && string(s.submissions[0].Params[1]) == "8000" &&
+		bytes.HasPrefix(s.Data(), token.ABI.Methods["transfer"].ID)
+}
+
+func TestEveryCheckCanFail(t *testing.T) {
+	dir := t.TempDir()
+	binary := must(devnet.Build(t.Context(), dir))
+	network, err := devnet.Start(t.Context(), devnet.Config{Dir: filepath.Join(dir, "net"), Binary: binary, Shape: cluster.Shape{Gateways: 2, Groups: 3, Replicas: 2}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(dir, "record.gz")
+	err = load(path, network.URLs(), 200, flood{40, 6000}, 3*time.Second)
+	if network.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	good := must(readRecord(path))
+	// No group has this number, so everything avoids it.
+	outages := []outage{{group: 99, from: good[0].Began, to: good[len(good)-1].Ended + outageSlack}}
+	if v := check(good, outages); len(v.broken()) > 0 {
+		var report strings.Builder
+		v.print(&report)
+		t.Fatal(&report)
+	}
+	for _, group := range []int{99, noGroup} {
+		mild := []outage{{group: group, from: outages[0].from, to: outages[0].to, full: true}}
+		if broken := check(good, mild).broken(); !slices.Equal(broken, []string{"outages that filled a gateway"}) {
+			t.Errorf("%v and nothing turned away broke %q", mild[0], broken)
+		}
+	}
+	for _, m := range mutations {
+		t.Run(m.check, func(t *testing.T) {
+			var calls []*call
+			for _, c := range good {
+				calls = append(calls, new(*c))
+			}
+			h := newHistory(calls)
+			h.replay(newVerdicts()) // it finds each transaction's calls
+			m.mutate(h)
+			if broken := check(h.calls, outages).broken(); !slices.Contains(broken, m.check) {
+				t.Errorf("the mutation broke only %q", broken)
+			}
+		})
+	}
+}

@@ -1,0 +1,247 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+const (
+	// An outage must delay no other group's entries for longer than this (P5).
+	outageDelay = time.Second
+	// maxOutageDepth bounds recomputation when one group stops and all else is well.
+	maxOutageDepth = 32
+)
+
+// A scenario is the kind of trouble that a seed has.
+type scenario int
+
+const (
+	healthy scenario = iota // none, so nothing may be recomputed
+	outage                  // one whole group pauses, and nothing else
+	storm                   // anything
+)
+
+func scenarioOf(seed uint64) scenario {
+	return [...]scenario{healthy, outage, outage, storm, storm, storm, storm, storm}[seed%8]
+}
+
+func (w *world) planFaults() {
+	switch scenarioOf(w.report.Seed) {
+	case outage:
+		w.outage(entry.Position(1 + w.rand.IntN(100)))
+	case storm:
+		// As with transactions, each seed has only some kinds.
+		kinds := slices.DeleteFunc([]func(){
+			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
+			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
+		}, func(func()) bool { return w.chance(0.4) })
+		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
+		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
+			w.schedule(at, pick(w, kinds))
+		}
+		for range 3 {
+			w.schedule(w.between(0, busyTime), w.backUp)
+		}
+	}
+}
+
+// heal ends every fault. Clocks stay as wrong as they are.
+func (w *world) heal() {
+	w.weather = weather{}
+	for _, n := range w.nodes {
+		n.side = 0
+		n.resume()
+		n.start()
+	}
+}
+
+// later ends a fault: often at once, sometimes after the sequencer has forgotten who wrote what.
+func (w *world) later(undo func()) {
+	w.schedule(w.between(0, pick(w, []time.Duration{20 * ms, 500 * ms, 500 * ms, 4 * time.Second})), undo)
+}
+
+func (w *world) crash(what string, nodes ...*node) {
+	w.mark("fault: crash of "+what, nodes)
+	for _, n := range nodes {
+		n.crash()
+		w.later(n.start)
+	}
+	// The others may notice that its connections have closed.
+	for _, dead := range w.sequencers {
+		for _, s := range w.sequencers {
+			if s.up && slices.Contains(nodes, dead.node) && w.chance(0.7) {
+				s.after(usualDelay, func() { s.raft.Disconnected(dead.id) })
+			}
+		}
+	}
+}
+
+func (w *world) pause(what string, nodes ...*node) {
+	w.mark("fault: pause of "+what, nodes)
+	for _, n := range nodes {
+		n.paused = n.up
+		w.later(n.resume)
+	}
+}
+
+func (w *world) leader() *node {
+	return slices.MaxFunc(w.sequencers, func(a, b *sequencer) int { return int(a.leads) - int(b.leads) }).node
+}
+
+func nodesOf(hosts []*host) (nodes []*node) {
+	for _, h := range hosts {
+		nodes = append(nodes, h.node)
+	}
+	return nodes
+}
+
+func (w *world) crashOne()     { w.crash("a node", pick(w, w.nodes)) }
+func (w *world) crashLeader()  { w.crash("the leader", w.leader()) }
+func (w *world) crashGroup()   { w.crash("a group", nodesOf(pick(w, w.groups))...) }
+func (w *world) crashGateway() { w.crash("a gateway", pick(w, w.gateways).node) }
+func (w *world) crashAll()     { w.crash("everything", w.nodes...) }
+func (w *world) pauseOne()     { w.pause("a node", pick(w, w.nodes)) }
+func (w *world) pauseLeader()  { w.pause("the leader", w.leader()) }
+func (w *world) pauseGroup()   { w.pause("a group", nodesOf(pick(w, w.groups))...) }
+
+// slowHost lets a host run for a tenth of the time.
+func (w *world) slowHost() {
+	h := pick(w, pick(w, w.groups))
+	w.mark("fault: a host is ten times slower", h)
+	for at, end := time.Duration(0), min(w.between(0, 2*time.Second), busyTime-w.now); at < end; at += 50 * ms {
+		w.schedule(at, func() { h.paused = h.up })
+		w.schedule(at+45*ms, h.resume)
+	}
+}
+
+func (w *world) partition() {
+	w.split(func(*node) bool { return w.chance(0.3) })
+}
+
+func (w *world) isolateLeader() {
+	leader := w.leader()
+	w.split(func(n *node) bool { return n == leader })
+}
+
+// split cuts some nodes off from the rest, perhaps only in one direction.
+func (w *world) split(cutOff func(*node) bool) {
+	w.weather.oneWay = w.chance(0.4)
+	side := pick(w, []int{-1, 1})
+	var away []*node
+	for _, n := range w.nodes {
+		if n.side = 0; cutOff(n) {
+			n.side, away = side, append(away, n)
+		}
+	}
+	w.mark("fault: partition", away, "side", side, "one way", w.weather.oneWay)
+	w.later(func() {
+		for _, n := range away {
+			n.side = 0
+		}
+	})
+}
+
+func (w *world) spoilWeather() {
+	w.weather.loss, w.weather.duplication, w.weather.lateness = w.rand.Float64()/5, w.rand.Float64()/5, w.rand.Float64()/5
+	w.mark("fault: lost, repeated and late messages", w.weather)
+	w.later(func() { w.weather = weather{oneWay: w.weather.oneWay, notes: w.weather.notes} })
+}
+
+func (w *world) spoilSettlements() {
+	often := func() float64 { return pick(w, []float64{0, 0.3, 1}) }
+	w.weather.notes = spoilage{lost: often(), late: often(), bare: often()}
+	w.mark("fault: lost, late and bare settlements", w.weather.notes)
+	w.later(func() { w.weather.notes = spoilage{} })
+}
+
+func (w *world) jumpClock() {
+	n := pick(w, []*node{w.leader(), pick(w, w.gateways).node})
+	n.skew += w.between(-time.Minute, time.Minute)
+	w.mark("fault: clock jump", n, n.skew)
+}
+
+func (w *world) backUp() {
+	for _, s := range w.sequencers {
+		s.disk.backUp()
+	}
+	for _, h := range slices.Concat(w.groups...) {
+		h.disk.backUp()
+	}
+}
+
+// strandEntries leaves saved entries on none but a node that is cut off. The leader commits
+// them with a bare quorum; then it is isolated, and those who acknowledged forget as many as may.
+func (w *world) strandEntries() {
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.sequencers), func(s *sequencer) bool { return s.node == leader })
+	w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	quorum, laggards := others[:len(others)/2], others[len(others)/2:]
+	w.split(func(n *node) bool {
+		return slices.ContainsFunc(laggards, func(s *sequencer) bool { return s.node == n })
+	})
+	w.schedule(w.between(20*ms, 250*ms), func() {
+		if w.now < busyTime {
+			w.mark("fault: the only holder of saved entries is cut off", leader)
+			w.split(func(n *node) bool { return n == leader })
+			for _, s := range quorum {
+				w.forget(s)
+			}
+		}
+	})
+}
+
+func (w *world) forgetSequencer() { w.forget(pick(w, w.sequencers)) }
+
+// forget stays within what can be survived: only a minority lacks what it once acknowledged.
+func (w *world) forget(victim *sequencer) {
+	forgetful := 1
+	for _, s := range w.sequencers {
+		if s.forgetful && s != victim {
+			forgetful++
+		}
+	}
+	if forgetful <= len(w.sequencers)/2 {
+		w.crash("a node", victim.node)
+		victim.forgetful = true
+		victim.disk.forget(victim.node, "sequencer")
+	}
+}
+
+// forgetHosts may take every disk of a group: the log can make them again.
+func (w *world) forgetHosts() {
+	hosts := pick(w, w.groups)
+	for _, h := range hosts[w.rand.IntN(len(hosts)):] {
+		w.crash("a node", h.node)
+		h.disk.forget(h.node, "host")
+	}
+}
+
+// outage waits for the log to reach a position, and pauses the newest entry's group until the healing.
+func (w *world) outage(at entry.Position) {
+	if w.log.last() < at {
+		if w.now < busyTime-2*outageDelay {
+			w.schedule(ms, func() { w.outage(at) })
+		}
+		return
+	}
+	stopped := w.log.entries[w.log.last()-1].Groups[0]
+	w.mark("fault: outage of a group", stopped)
+	for _, h := range w.groups[stopped] {
+		h.paused = true
+	}
+	for wait := time.Duration(0); w.now+wait+outageDelay < busyTime; wait += 100 * ms {
+		w.schedule(wait, func() { w.demandOthersRun(stopped, w.log.last()) })
+	}
+}
+
+func (w *world) demandOthersRun(stopped entry.Group, saved entry.Position) {
+	w.schedule(outageDelay, func() {
+		for _, h := range slices.Concat(w.groups...) {
+			if h.group != stopped && h.stored() < saved {
+				failf("P5: with group %d paused, %v is still at %d, %v after %d was saved", stopped, h, h.stored(), outageDelay, saved)
+			}
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"slices"
+
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	standbyAfter              = 100 * ms
+	shortestRest, longestRest = 40 * ms, 200 * ms
+	// maxUnsettled is small, so that some settlements have to wait for their turn.
+	maxUnsettled = 16
+)
+
+// follow takes the group's entries, and the settlements of those that it holds.
+func (h *host) follow() {
+	for ; ; h.rest() {
+		after, wanted := h.graph.Mark(), h.graph.Unsettled(maxUnsettled)
+		head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
+		if s != answered {
+			continue
+		}
+		h.placement, h.currentUntil = h.w.log.placements[head.Placements], h.w.now+currentFor
+		for _, p := range wanted {
+			h.settle(h.w.log.settlement(p, head))
+		}
+		for _, e := range h.w.log.entries[after:head.Position] {
+			if !e.Involves(h.group) {
+				continue
+			}
+			t := h.graph.Hold(e, nil)
+			if !e.Exact() {
+				h.settle(h.w.log.settlement(e.Position, head))
+			}
+			if e.Groups[0] == h.group && !h.standingBy() {
+				h.graph.Urge(t)
+			}
+		}
+		h.graph.Advance(head.Position)
+		h.work()
+	}
+}
+
+func (h *host) standingBy() bool { return !h.first && h.w.now >= h.wantedUntil }
+
+// rest waits until it is time to ask a relay again.
+func (h *host) rest() {
+	if !h.standingBy() || !h.current() {
+		h.sleep(h.w.followEvery)
+		return
+	}
+	h.w.report.Marks["host stands by"]++ // too often for the trace
+	h.w.wait(func(wake func()) {
+		h.rouse = wake
+		h.after(h.w.between(shortestRest, longestRest), wake)
+	})
+	h.rouse = nil
+}
+
+// called notes that somebody is waiting for this host.
+func (h *host) called() {
+	if h.wantedUntil = h.w.now + standbyAfter; h.rouse != nil {
+		h.w.mark("host that stands by is called", h)
+		h.after(0, h.rouse)
+		h.rouse = nil
+	}
+}
+
+// settle takes a settlement from the log, if there is one.
+func (h *host) settle(note *entry.Settlement) {
+	if note == nil {
+		return
+	}
+	t := h.graph.Task(note.Position)
+	switch {
+	case t == nil:
+	case h.w.chance(h.w.weather.notes.late):
+		h.w.mark("settlement is late", h, note.Position)
+	case h.graph.Settle(note):
+		h.w.mark("host has inputs from the log", h, note.Position)
+		if ready, _ := h.work(); !slices.Contains(ready, t) {
+			h.w.mark("host prefers its own run to a settlement", h, note.Position)
+		}
+	case len(note.Inputs) == 0 && t.Inputs == nil && t.Outcome == nil:
+		h.w.mark("host has a settlement without inputs", h, note.Position)
+	}
+}
+
+// urge hurries the entry at p or, if that has run or is not the group's, all before it.
+func (h *host) urge(p entry.Position) {
+	if t := h.graph.Task(p); t != nil && t.Outcome == nil {
+		h.graph.Urge(t)
+	} else if p <= h.graph.Mark() {
+		h.graph.UrgeThrough(p)
+	}
+	h.work()
+}
+
+func (h *host) forget() {
+	h.graph.Forget()
+	if _, urged := h.work(); len(urged) > 0 {
+		h.w.mark("host gives up on the log", h, urged[0].Entry.Position)
+	}
+}
+
+// work starts whatever a change to the graph has uncovered.
+func (h *host) work() (ready, urged []*schedule.Task) {
+	ready, urged = h.graph.Ready(nil), h.graph.Urged()
+	for _, t := range urged {
+		h.spawn(func() { h.askLead(t) })
+	}
+	for _, need := range h.graph.Needs() {
+		h.spawn(func() { h.meet(need) })
+	}
+	for _, t := range ready {
+		h.spawn(func() { h.execute(t) })
+	}
+	return ready, urged
+}
+
+func (h *host) askOutcome(g entry.Group, p entry.Position) (*entry.Outcome, bool) {
+	return askGroup(h.node, g, func(peer *host) (*entry.Outcome, status) { return peer.outcome(p) })
+}
+
+func (h *host) askLead(t *schedule.Task) {
+	e := t.Entry
+	if o, ok := h.askOutcome(e.Groups[0], e.Position); ok {
+		if note := protocol.InputsPart.Of(o).Settlement(e.Sender, e.Nonce); h.graph.Settle(&note) {
+			h.w.mark("host has inputs from the lead", h, e.Position)
+		}
+	}
+	if h.graph.Start(t) {
+		h.w.mark("host does without the lead", h, e.Position)
+	}
+	h.work()
+}
+
+// meet gets an input from its writer's lead, or else its group, or else another participant, or else the log.
+func (h *host) meet(need schedule.Need) {
+	learn := func(g entry.Group) (met bool) {
+		if o, ok := h.askOutcome(g, need.Position); ok {
+			h.graph.Learn(protocol.StatePart.Of(o))
+			h.work()
+		}
+		return !h.graph.Lacks(need)
+	}
+	if learn(need.Lead) || need.Group != need.Lead && learn(need.Group) {
+		return
+	}
+	e, note := h.fetchSettled(need.Position)
+	others := slices.DeleteFunc(slices.Clone(e.Groups), func(g entry.Group) bool { return g == need.Group || g == h.group })
+	if len(others) > 0 && note == nil && !e.Exact() && learn(pick(h.w, others)) {
+		h.w.mark("host has an input from another participant", h, need.Position)
+	} else if h.graph.Lacks(need) {
+		h.rerun(e, note)
+	}
+}
+
+// fetchSettled returns an entry, and its settlement if the relay has that.
+func (h *host) fetchSettled(p entry.Position) (*entry.Entry, *entry.Settlement) {
+	note := insist(h.node, h.w.sequencers, relay(p, func(head protocol.Head) *entry.Settlement { return h.w.log.settlement(p, head) }))
+	return h.w.log.entries[p-1], note
+}
+
+// rerun has an entry recomputed here.
+func (h *host) rerun(e *entry.Entry, note *entry.Settlement) {
+	if note != nil && len(note.Inputs) > 0 && h.graph.Task(e.Position) == nil {
+		h.w.mark("host recomputes an entry from its settlement", h, e.Position)
+	}
+	h.graph.Recompute(e, note, nil)
+	h.work()
+}

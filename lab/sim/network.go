@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+const (
+	leastDelay, usualDelay = 50 * time.Microsecond, ms
+	longestDelay           = 400 * ms
+	// patience is how long a node may take to answer from memory before the next is asked.
+	patience = 10 * ms
+	// pollEvery stands in for the requests that real nodes keep open.
+	pollEvery = 5 * ms
+)
+
+// The weather is what the network does to messages. Even at its best it reorders them.
+type weather struct {
+	loss, duplication, lateness float64
+	notes                       spoilage
+	oneWay                      bool // the partition stops only what goes from a lower side to a higher
+}
+
+// A spoilage is how often a settlement leaves the relays' memory before any host has asked
+// for it, is held back in one reply, or comes from a gateway that was not told the inputs.
+type spoilage struct{ lost, late, bare float64 }
+
+// send runs deliver on another node, in whichever life that is by then.
+func (n *node) send(to *node, deliver func()) {
+	w := n.w
+	if n.side < to.side || n.side > to.side && !w.weather.oneWay {
+		return
+	}
+	copies := 1
+	if w.chance(w.weather.loss) {
+		copies = 0
+	} else if w.chance(w.weather.duplication) {
+		copies = 2
+	}
+	for range copies {
+		delay := w.between(leastDelay, usualDelay)
+		if w.chance(w.weather.lateness) {
+			delay = w.between(usualDelay, longestDelay)
+		}
+		w.schedule(delay, func() { to.run(deliver) })
+	}
+}
+
+// A status says how a question went. Higher is better.
+type status int
+
+const (
+	silent status = iota // no reply, or a node that is of no use now
+	busy                 // it will have the answer: ask again
+	answered
+)
+
+// call runs serve on another node, and waits for its reply or the time-out.
+func call[T any](from, to *node, timeout time.Duration, serve func(reply func(T, status))) (value T, s status) {
+	life, over := from.life, false
+	from.w.wait(func(wake func()) {
+		from.after(timeout, wake)
+		from.send(to, func() {
+			serve(func(v T, got status) {
+				to.send(from, func() {
+					if from.life == life && !over {
+						value, s = v, got
+						wake()
+					}
+				})
+			})
+		})
+	})
+	over = true
+	return value, s
+}
+
+// A server is a role that others ask.
+type server interface{ machine() *node }
+
+func (n *node) machine() *node { return n }
+
+// ask tries each of the servers once, until one answers.
+func ask[S server, T any](from *node, among []S, answer func(S) (T, status)) (value T, best status) {
+	first := from.w.rand.IntN(len(among))
+	for i := 0; i < len(among) && best != answered; i++ {
+		to := among[(first+i)%len(among)]
+		v, s := call(from, to.machine(), patience, func(reply func(T, status)) { reply(answer(to)) })
+		value, best = v, max(best, s)
+	}
+	return value, best
+}
+
+// askWhileBusy goes on until one of the servers answers, or all are silent.
+func askWhileBusy[S server, T any](from *node, among []S, answer func(S) (T, status)) (T, bool) {
+	for {
+		if value, s := ask(from, among, answer); s != busy {
+			return value, s == answered
+		}
+		from.sleep(pollEvery)
+	}
+}
+
+// askGroup is askWhileBusy in the order of a group's hosts. It seldom passes over one that is busy, so the others can stand by.
+func askGroup[T any](from *node, g entry.Group, answer func(*host) (T, status)) (value T, ok bool) {
+	for ; ; from.sleep(pollEvery) {
+		best := silent
+		for _, h := range from.w.groups[g] {
+			v, s := call(from, h.node, patience, func(reply func(T, status)) { reply(answer(h)) })
+			if s == answered {
+				return v, true
+			}
+			if best = max(best, s); s == busy && !from.w.chance(0.05) {
+				break
+			}
+		}
+		if best == silent {
+			return value, false
+		}
+	}
+}
+
+// insist goes on until one of the servers answers.
+func insist[S server, T any](from *node, among []S, answer func(S) (T, status)) T {
+	for {
+		if value, ok := askWhileBusy(from, among, answer); ok {
+			return value
+		}
+		from.sleep(4 * pollEvery)
+	}
+}

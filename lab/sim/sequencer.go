@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftlog"
+)
+
+const (
+	epoch          = 1_800_000_000 * time.Second
+	leaderPatience = 150 * ms
+)
+
+// A sequencer drives a consensus.Node, its raftlog and an order.Machine.
+type sequencer struct {
+	*node
+	id   uint64
+	disk disk
+	// forgetful is set from the loss of a disk until what it held is durable again.
+	forgetful bool
+
+	log     *raftlog.Log
+	raft    *consensus.Node
+	order   *order.Machine // nil until the first record
+	unsaved []*consensus.Write
+	leads   uint64 // the term that it leads, or 0
+	inbox   []submit
+	rounds  map[protocol.LogEnd][]submit
+	reads   map[uint64]func()
+	token   uint64
+}
+
+type submit struct {
+	request *protocol.SubmitRequest
+	reply   func(*protocol.SubmitReply, status)
+}
+
+func newSequencer(w *world, id uint64) *sequencer {
+	s := &sequencer{id: id, disk: newDisk()}
+	s.node = w.newNode(fmt.Sprint("sequencer-", id), s)
+	return s
+}
+
+func (s *sequencer) boot() {
+	log, stored, err := raftlog.Open(s.disk.fs, "raft", silentLog)
+	must(err)
+	config := consensus.Config{ID: s.id, Rand: rand.New(rand.NewPCG(s.w.rand.Uint64(), 0)), Log: silentLog}
+	for _, peer := range s.w.sequencers {
+		config.Seeds = append(config.Seeds, peer.id)
+	}
+	*s = sequencer{node: s.node, id: s.id, disk: s.disk, forgetful: s.forgetful, log: log}
+	s.raft, err = consensus.New(config, stored)
+	must(err)
+	s.every(consensus.TickInterval, func() { s.raft.Tick(); s.flush() })
+	s.every(entry.BlockInterval, s.propose)
+	s.flush()
+}
+
+func (s *sequencer) halt() {
+	s.disk.losePower()
+	s.log.Close()
+	s.leads = 0
+}
+
+// flush does the work that Raft has left.
+func (s *sequencer) flush() {
+	out := s.raft.Output()
+	for _, m := range out.Messages {
+		s.transmit(m)
+	}
+	if len(s.unsaved) == 0 && len(out.Writes) > 0 {
+		s.after(s.w.syncTime(), s.save)
+	}
+	s.unsaved = append(s.unsaved, out.Writes...)
+	for _, record := range out.Committed {
+		s.apply(record)
+	}
+	for _, token := range out.Reads {
+		if read := s.reads[token]; read != nil {
+			read()
+		}
+	}
+	status, leads := s.raft.Status(), uint64(0)
+	if s.raft.Leading() {
+		leads = status.Term
+	}
+	if leads != s.leads {
+		s.leads, s.inbox, s.rounds, s.reads = leads, nil, map[protocol.LogEnd][]submit{}, map[uint64]func(){}
+		if leads != 0 {
+			s.w.mark("sequencer takes the lead", s, "term", leads)
+		}
+	}
+	if s.forgetful && status.Recovered && len(s.unsaved) == 0 {
+		s.forgetful = false
+		s.w.mark("sequencer has recovered from a lost disk", s)
+	}
+}
+
+func (s *sequencer) save() {
+	writes := s.unsaved
+	s.unsaved = nil
+	must(s.log.Write(writes))
+	for _, w := range writes {
+		s.raft.Saved(w)
+	}
+	s.flush()
+}
+
+func (s *sequencer) transmit(m consensus.Message) {
+	if m.Raft = proto.CloneOf(m.Raft); m.Raft.GetType() == pb.MsgSnap {
+		m.Raft.Snapshot = s.readSnapshot(m.Raft.Snapshot.Metadata.GetIndex())
+		s.after(patience, func() { s.raft.SnapshotSent(m.To, m.Raft.Snapshot != nil) })
+		if m.Raft.Snapshot == nil {
+			return
+		}
+		s.w.mark("sequencer sends a snapshot", s, "to", m.To)
+	}
+	peer := s.w.sequencers[m.To-1]
+	if !peer.up {
+		s.after(usualDelay, func() { s.raft.Unreachable(m.To) })
+	}
+	s.send(peer.node, func() {
+		own := m
+		own.Raft = proto.CloneOf(m.Raft) // it may arrive twice, and Step may change it
+		peer.raft.Step(own)
+		peer.flush()
+	})
+}
+
+// readSnapshot returns nil if the snapshot is not on the disk yet, or any more.
+func (s *sequencer) readSnapshot(index uint64) *pb.Snapshot {
+	file, err := s.log.ReadSnapshot(index, 0) // these are all smaller than one piece
+	if err != nil {
+		return nil
+	}
+	snapshot, err := raftlog.Decode(file)
+	must(err)
+	return snapshot
+}
+
+func (s *sequencer) apply(record consensus.Record) {
+	switch {
+	case record.Kind == consensus.Restored && len(record.Data) == 0:
+		s.order = order.New(s.w.file)
+	case record.Kind == consensus.Restored:
+		var err error
+		s.order, err = order.Restore(s.w.file, record.Data)
+		must(err)
+		s.w.mark("sequencer restores a snapshot", s)
+	case len(record.Data) > 0:
+		batch, replies := s.order.Apply(decodeProposal(record.Data))
+		s.w.logged(s, record.Data, batch)
+		for i, call := range s.rounds[record.LogEnd] {
+			call.reply(replies[i], answered)
+		}
+		if encode := s.order.Snapshot(); encode != nil && s.w.chance(0.7) {
+			s.after(s.w.syncTime(), func() {
+				must(s.log.SaveSnapshot(&pb.Snapshot{Metadata: record.Metadata(), Data: encode()}))
+				s.raft.Compact(record, s.w.rand.IntN(4096))
+			})
+		}
+	}
+}
+
+func decodeProposal(data []byte) *protocol.Proposal {
+	p := new(protocol.Proposal)
+	_, err := p.UnmarshalMsg(data)
+	must(err)
+	return p
+}
+
+func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, status)) {
+	if s.inbox = append(s.inbox, submit{request, reply}); len(s.inbox) == 1 {
+		s.after(s.w.between(0, ms), s.propose)
+	}
+}
+
+func (s *sequencer) propose() {
+	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds()}, s.inbox
+	for _, call := range calls {
+		proposal.Requests = append(proposal.Requests, call.request)
+	}
+	data, err := proposal.MarshalMsg(nil)
+	must(err)
+	if end, err := s.raft.Propose(data); err == nil && s.leads != 0 {
+		s.rounds[end] = calls
+	}
+	s.inbox = nil
+	s.flush()
+}
+
+func (n *node) wall() time.Duration { return epoch + n.w.now + n.skew }
+
+// askLeader calls the sequencers in turn until one that thinks it leads has answered.
+func askLeader[T any](from *node, serve func(s *sequencer, reply func(T, status))) T {
+	for i := from.w.rand.IntN(len(from.w.sequencers)); ; i++ {
+		s := from.w.sequencers[i%len(from.w.sequencers)]
+		timeout := leaderPatience
+		if !s.up {
+			timeout = patience // the connection is refused
+		}
+		value, got := call(from, s.node, timeout, func(reply func(T, status)) {
+			if s.leads == 0 {
+				reply(*new(T), silent)
+			} else {
+				serve(s, reply)
+			}
+		})
+		if got == answered {
+			return value
+		}
+		from.sleep(pollEvery / 2)
+	}
+}
+
+// readLeader answers from a machine that a quorum has confirmed to be the latest.
+func readLeader[T any](from *node, answer func(*order.Machine) T) T {
+	return askLeader(from, func(s *sequencer, reply func(T, status)) {
+		s.token++
+		s.reads[s.token] = func() { reply(answer(s.order), answered) }
+		s.raft.Read(s.token)
+		s.flush()
+	})
+}

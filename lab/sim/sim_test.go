@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	summary := Sweep(t.Context(), 1, 64, min(runtime.GOMAXPROCS(0), 8), func(r Report) {
+		if r.Err != nil {
+			t.Errorf("weft sim --trace --seed %d: %v", r.Seed, r.Err)
+		}
+	})
+	for _, what := range []string{
+		"entry chained to the sender's previous", "entry reverts",
+		"gateway adopts an orphan", "gateway has an outcome from a bystander", "gateway retries a void attempt",
+		"host catches up by results", "host gets an empty disk", "host gets an old disk",
+		"host has an input from another participant", "host recomputes an entry", "host tells an outcome from its disk",
+		"host voids an entry because of the sender's previous", "lease is denied", "lease is granted",
+		"move is cancelled", "move mirrors a transaction", "move switches", "host is asked for a key that has moved",
+		"sequencer gets an empty disk", "sequencer gets an old disk", "sequencer has recovered from a lost disk",
+		"fault: the only holder of saved entries is cut off", "sequencer restores a snapshot", "sequencer sends a snapshot",
+		"host has inputs from the log", "host has inputs from the lead", "host does without the lead", "host gives up on the log",
+		"host prefers its own run to a settlement", "host has a settlement without inputs", "host recomputes an entry from its settlement",
+		"host stands by", "host that stands by is called", "settlement is late", "settlement is lost",
+		"gateway has an outcome from another participant than the lead",
+		"submission is a duplicate", "submission is refused", "submission needs its code",
+		"submission waits for a lease", "submission waits for a silent group",
+	} {
+		if summary.Marks[what] == 0 {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(100); seed < 108; seed++ {
+		var first, second strings.Builder
+		a, b := Run(seed, &first), Run(seed, &second)
+		if a.Fingerprint != b.Fingerprint || first.String() != second.String() || !maps.Equal(a.Marks, b.Marks) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
+
+// played returns a finished run that has not been checked.
+func played(t *testing.T, seed uint64) *world {
+	w := newWorld(seed, nil)
+	t.Cleanup(w.close)
+	if err := catch(w.play); err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// Every seed checks this too.
+func TestOneLogGivesTheSameResultOn1And3And16Groups(t *testing.T) {
+	t.Parallel()
+	w := played(t, 8)
+	if w.report.Marks["gateway retries a void attempt"] == 0 {
+		t.Error("the log has no void entry")
+	}
+	for _, groups := range []int{1, 3, 16} {
+		if err := catch(func() { w.replayOnGroups(groups) }); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestCheckFindsPlantedErrors(t *testing.T) {
+	t.Parallel()
+	committed := func(w *world) *receipt {
+		for _, r := range w.history.receipts {
+			if r.outcome != nil && r.outcome.Verdict == entry.Committed {
+				return r
+			}
+		}
+		panic("nothing committed")
+	}
+	for want, plant := range map[string]func(*world){
+		"P1: the log notes": func(w *world) { w.log.settled[0].GasUsed++ },
+		"P2: position":      func(w *world) { w.history.outcomes[committed(w).outcome.Position].GasUsed++ },
+		"P2: the inputs": func(w *world) {
+			inputs := w.log.settled[slices.IndexFunc(w.log.settled, func(s entry.Settlement) bool { return len(s.Inputs) > 0 })].Inputs
+			inputs[len(inputs)-1]++
+		},
+		"P2: the state": func(w *world) { w.groups[0][0].store = w.groups[1][0].store },
+		"P3, P7":        func(w *world) { w.history.told[0].value[0]++ },
+		"P4: a refused": func(w *world) { committed(w).outcome = nil },
+	} {
+		w := played(t, 8)
+		own := w.groups[0][0].store
+		plant(w)
+		if err := catch(w.check); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+		w.groups[0][0].store = own
+	}
+}

@@ -1,0 +1,92 @@
+package workload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/verify"
+)
+
+// memory is the least state that an EVM can run on.
+type memory struct {
+	values map[entry.Key]common.Hash
+	code   map[common.Hash][]byte
+}
+
+func (m *memory) Get(key entry.Key) (common.Hash, bool)                  { return m.values[key], true }
+func (m *memory) Code(_ common.Address, hash common.Hash) ([]byte, bool) { return m.code[hash], true }
+
+func (m *memory) run(machine *evm.Machine, tx *Tx, time uint64) {
+	result := machine.Run(evm.Env{Time: time}, &evm.Message{From: tx.From.Address, To: tx.To, Nonce: tx.Nonce, Gas: tx.Gas, Data: tx.Data}, m)
+	for _, access := range result.Accesses {
+		if access.After != access.Before {
+			m.values[access.Key] = access.After
+		}
+	}
+	for _, code := range result.Code {
+		m.code[crypto.Keccak256Hash(code)] = code
+	}
+}
+
+// timeLoad times run on b.N transactions, at 10,000 to a second of the clock.
+func timeLoad(b *testing.B, plan *Plan, run func(tx *Tx, time uint64)) {
+	stream, load := plan.Stream(), make([]*Drawn, b.N)
+	for i := range load {
+		load[i] = stream.Next()
+	}
+	b.ResetTimer()
+	for i, d := range load {
+		run(&d.Tx, uint64(1+i/10_000))
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
+}
+
+func fullSize(config Config) Config {
+	config.Senders, config.Contracts, config.Duration = 100_000, 1000, time.Hour
+	return config
+}
+
+// BenchmarkBareEVM runs the hot pool's swaps on one core, with their state in a map and
+// nothing else to do. No host can run that pool faster.
+func BenchmarkBareEVM(b *testing.B) {
+	forEachPool(b, "swaps", func(b *testing.B, config Config) {
+		plan, _ := setUp(b, fullSize(config))
+		machine, state := evm.NewMachine(1), &memory{map[entry.Key]common.Hash{}, map[common.Hash][]byte{}}
+		for _, stage := range plan.Setup {
+			for i := range stage {
+				state.run(machine, &stage[i], 0)
+			}
+		}
+		timeLoad(b, plan, func(tx *Tx, time uint64) { state.run(machine, tx, time) })
+	})
+}
+
+func BenchmarkOracle(b *testing.B) {
+	for _, name := range []string{"steady", "hot-pool"} {
+		forEachPool(b, name, func(b *testing.B, config Config) {
+			plan, oracle := setUp(b, fullSize(config))
+			timeLoad(b, plan, func(tx *Tx, time uint64) {
+				if _, err := oracle.Apply(tx.Message(), verify.Block{Time: time}); err != nil {
+					b.Fatal(err)
+				}
+			})
+		})
+	}
+}
+
+func BenchmarkDrawAndSign(b *testing.B) {
+	plan, _ := setUp(b, fullSize(small("hot-pool")))
+	stream := plan.Stream()
+	var batch []*Drawn
+	for b.Loop() {
+		if batch = append(batch, stream.Next()); len(batch) == 128 {
+			SignAll(batch, 1, nil)
+			batch = batch[:0]
+		}
+	}
+}
