@@ -4,13 +4,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
-	"net/netip"
 	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
 )
 
@@ -35,33 +35,34 @@ type clients struct {
 	byKey  map[string]*client
 
 	mu        sync.Mutex
-	byAddress lru.BasicLRU[netip.Addr, *client]
+	byAddress lru.BasicLRU[string, *client]
 }
 
 func newClients(limits cluster.Limits) *clients {
-	c := &clients{limits: limits, byKey: map[string]*client{}, byAddress: lru.NewBasicLRU[netip.Addr, *client](rememberedAddresses)}
+	c := &clients{limits: limits, byKey: map[string]*client{}, byAddress: lru.NewBasicLRU[string, *client](rememberedAddresses)}
 	for digest, callsPerSecond := range limits.Keys {
 		c.byKey[strings.ToLower(digest)] = newClient(callsPerSecond)
 	}
 	return c
 }
 
-func (c *clients) identify(r *http.Request) (*client, error) {
-	if key := keyOf(r); key != "" && len(c.byKey) > 0 {
+// identify returns the name of the request's client, and its allowance.
+func (c *clients) identify(r *http.Request) (string, *client, error) {
+	if key := identity.Key(r); key != "" && len(c.byKey) > 0 {
 		digest := sha256.Sum256([]byte(key))
 		known, ok := c.byKey[hex.EncodeToString(digest[:])]
 		if !ok {
-			return nil, Errorf(Failed, "unknown API key")
+			return "", nil, Errorf(Failed, "unknown API key")
 		}
-		return known, nil
+		return "key-" + hex.EncodeToString(digest[:4]), known, nil
 	}
 	if c.limits.RequireKey {
-		return nil, Errorf(Failed, "this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
+		return "", nil, Errorf(Failed, "this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
 	}
+	address := identity.Address(r, c.limits.TrustedProxies)
 	if c.limits.CallsPerSecond <= 0 {
-		return nil, nil
+		return address, nil, nil
 	}
-	address := subscriber(r.RemoteAddr)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	known, ok := c.byAddress.Get(address)
@@ -69,22 +70,5 @@ func (c *clients) identify(r *http.Request) (*client, error) {
 		known = newClient(c.limits.CallsPerSecond)
 		c.byAddress.Add(address, known)
 	}
-	return known, nil
-}
-
-func keyOf(r *http.Request) string {
-	if key, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok || r.URL.RawQuery == "" {
-		return key
-	}
-	return r.URL.Query().Get("key")
-}
-
-// subscriber returns an IPv4 address, or an IPv6 address's /64, all of which one client may own.
-func subscriber(remote string) netip.Addr {
-	parsed, _ := netip.ParseAddrPort(remote) // all that are not IP share the zero address
-	address := parsed.Addr().Unmap()
-	if address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().Addr()
-	}
-	return address
+	return address, known, nil
 }

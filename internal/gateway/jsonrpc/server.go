@@ -28,6 +28,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
 )
 
@@ -123,7 +124,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Max-Age", "600")
 		return
 	}
-	from, err := s.clients.identify(r)
+	name, from, err := s.clients.identify(r)
+	r = r.WithContext(identity.With(r.Context(), name))
 	switch {
 	case err != nil:
 		s.limited.WithLabelValues("key").Inc()

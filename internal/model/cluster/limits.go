@@ -1,6 +1,9 @@
 package cluster
 
-import "cmp"
+import (
+	"cmp"
+	"net/netip"
+)
 
 // Limits bound what clients may ask of each gateway. Gas is free, so nothing
 // else does. A zero takes the default, except for the rates, where it means no limit.
@@ -24,6 +27,8 @@ type Limits struct {
 	// Keys maps the SHA-256 of each API key, in hex, to its calls a second.
 	Keys       map[string]float64 `json:"keys,omitempty"`
 	RequireKey bool               `json:"requireKey,omitempty"`
+	// TrustedProxies are the networks, such as "10.0.0.0/8", whose X-Forwarded-For header names the client.
+	TrustedProxies []netip.Prefix `json:"trustedProxies,omitempty"`
 }
 
 // WithDefaults returns the limits that are in force.

@@ -1,0 +1,83 @@
+// Package identity names the client behind a request, so that limits and fair
+// shares have something to count by. A sender's address is no use for that,
+// since a new one costs nothing.
+//
+// A client that shows an API key is named by its team, such as "payments". Any
+// other is named by its network address, such as "192.0.2.7". A team's name has
+// no dot or colon, so the two cannot be confused.
+package identity
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+type contextKey struct{}
+
+// With returns a context that names its client.
+func With(ctx context.Context, client string) context.Context {
+	return context.WithValue(ctx, contextKey{}, client)
+}
+
+// Of returns the client whose request the context belongs to, over HTTP or
+// WebSocket. It is empty for work that no client asked for.
+func Of(ctx context.Context) string {
+	client, _ := ctx.Value(contextKey{}).(string)
+	return client
+}
+
+// IsTeam reports whether the client showed an API key.
+func IsTeam(client string) bool { return client != "" && !strings.ContainsAny(client, ".:") }
+
+// Key returns the request's API key, if any: a bearer token, or ?key=… in the URL.
+func Key(r *http.Request) string {
+	if key, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
+		return key
+	}
+	if r.URL.RawQuery == "" {
+		return ""
+	}
+	return r.URL.Query().Get("key")
+}
+
+// Address names a client without a key: its IPv4 address, or its IPv6 address's
+// /64, all of which one client may own.
+//
+// Each proxy appends its peer to X-Forwarded-For, and the client may have written
+// anything before that. So the header is read from its end, and only for as long
+// as the address in hand is that of a trusted proxy.
+func Address(r *http.Request, trustedProxies []netip.Prefix) string {
+	address, ok := parse(r.RemoteAddr)
+	if !ok {
+		address = netip.IPv4Unspecified()
+	}
+	trusted := func() bool {
+		return slices.ContainsFunc(trustedProxies, func(p netip.Prefix) bool { return p.Contains(address) })
+	}
+	if trusted() {
+		hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
+		for _, hop := range slices.Backward(hops) {
+			previous, ok := parse(strings.TrimSpace(hop))
+			if !ok || !trusted() {
+				break
+			}
+			address = previous
+		}
+	}
+	if address.Is6() {
+		return netip.PrefixFrom(address, 64).Masked().String()
+	}
+	return address.String()
+}
+
+// parse reads an IP address, with or without a port.
+func parse(text string) (netip.Addr, bool) {
+	if withPort, err := netip.ParseAddrPort(text); err == nil {
+		return withPort.Addr().Unmap().WithZone(""), true
+	}
+	address, err := netip.ParseAddr(text)
+	return address.Unmap().WithZone(""), err == nil
+}
