@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/ops/devnet/devtest"
+	"weft.dev/weft/internal/ops/roles/rolestest"
 )
 
 func TestEveryMetricExists(t *testing.T) {
-	c := devtest.Start(t, cluster.Shape{Gateways: 1})
+	c := rolestest.Start(t, cluster.Shape{Gateways: 1})
 	// One limit has to be met for its counter to appear.
 	if response, err := http.Post(c.File.URLs()[0], "application/json", strings.NewReader(strings.Repeat(" ", 6<<20))); err == nil {
 		response.Body.Close()

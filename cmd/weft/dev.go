@@ -32,6 +32,7 @@ func devCommand() *cobra.Command {
 	shapeFlags(cmd, &config.Shape)
 	flags.IntVar(&config.Port, "port", 8545, "the first gateway's port, for HTTP and WebSocket; the others follow (0: any)")
 	retentionFlag(cmd, &config.Retention)
+	flags.StringVar(&config.Binary, "binary", "", "run the nodes from this program: another version of weft, or weft-lab (default: this one)")
 	withDemo := flags.Bool("demo", false, "open a small exchange and trade on it; a new network gets 12 groups")
 	cmd.AddCommand(controlCommands(&config.Dir)...)
 

@@ -18,7 +18,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(benchCommand(), verifyCommand(), chaosCommand(), simCommand())
+	root.AddCommand(benchCommand(), verifyCommand())
 	root.AddCommand(devCommand(), initCommand(), certsCommand(), upCommand(), runCommand(), statusCommand())
 	root.AddCommand(backupCommand(), restoreCommand(), moveCommand(), nodeCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -82,7 +82,7 @@ func listMoves(ctx context.Context, w io.Writer, n *peers.Network) error {
 		fmt.Fprintf(w, "%v went to group %d at position %d\n", p.Range, p.Group, p.Since)
 	}
 	for _, move := range moves {
-		fmt.Fprintf(w, "%v to group %d: %s\n", move.Range, move.To, mover.Describe(&move))
+		fmt.Fprintf(w, "%v to group %d: %s\n", move.Range, move.To, move.Describe())
 	}
 	return err
 }
@@ -97,7 +97,7 @@ func watchMove(ctx context.Context, w io.Writer, n *peers.Network, request *prot
 		if move == nil {
 			break
 		}
-		switch now := mover.Describe(move); {
+		switch now := move.Describe(); {
 		case now != shown && time.Since(printed) >= time.Second:
 			fmt.Fprintln(w, now)
 			printed, shown = time.Now(), now

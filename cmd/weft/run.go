@@ -1,27 +1,15 @@
 package main
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/gateway"
-	"weft.dev/weft/internal/host"
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/relay"
-	"weft.dev/weft/internal/sequencer"
 )
-
-var roles = map[cluster.Role]node.Role{
-	cluster.Gateway:   gateway.Run,
-	cluster.Sequencer: sequencer.Run,
-	cluster.Relay:     relay.Run,
-	cluster.Host:      host.Run,
-}
 
 func runCommand() *cobra.Command {
 	var clusterFile, name, dir string
@@ -30,14 +18,11 @@ func runCommand() *cobra.Command {
 		Short: "Run one node of a cluster file",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return node.Run(cmd.Context(), clusterFile, name, dir, func(ctx context.Context, env *node.Env) error {
-				if env.Self.Role != cluster.Sequencer {
-					if err := env.AwaitLog(ctx); err != nil {
-						return err
-					}
-				}
-				return roles[env.Self.Role](ctx, env)
-			})
+			config, err := node.Prepare(cmd.Context(), clusterFile, name, dir)
+			if err != nil {
+				return err
+			}
+			return roles.Serve(cmd.Context(), config)
 		},
 	}
 	clusterFlag(cmd, &clusterFile)

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/ops/health"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 )
 

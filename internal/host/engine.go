@@ -19,7 +19,6 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/cores"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
@@ -212,11 +211,11 @@ func (e *engine) do(chores []chore) {
 }
 
 func run(x *execute.Executor, t *schedule.Task, library execute.Library) *entry.Outcome {
-	if cores.Review(); heavy(t) {
-		cores.Spare()
-		defer cores.Done()
+	if workers.Review(); heavy(t) {
+		workers.Spare()
+		defer workers.EndSpare()
 	}
-	return x.Run(t, t.Data.(*evm.Message), library)
+	return x.Run(&t.Work, t.Data.(*evm.Message), library)
 }
 
 func heavy(t *schedule.Task) bool {

@@ -10,9 +10,9 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/cores"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
@@ -157,7 +157,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	if err != nil {
 		return 0, err
 	}
-	cores.Review()
+	workers.Review()
 	e.follower.deaf.Store(false)
 	e.env.Network.LearnPlacements(reply.Placements)
 	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })

@@ -9,8 +9,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/cores"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 func (h *host) serve() {
@@ -242,8 +242,8 @@ func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*prot
 	if err := e.stored(ctx, request.Last); err != nil {
 		return nil, err
 	}
-	cores.Spare()
-	defer cores.Done()
+	workers.Spare()
+	defer workers.EndSpare()
 	events, err := e.store.Logs(request)
 	return &protocol.LogsReply{Events: events}, err
 }
@@ -252,8 +252,8 @@ func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*prot
 	if err := e.stored(ctx, request.At); err != nil {
 		return nil, err
 	}
-	cores.Spare()
-	defer cores.Done()
+	workers.Spare()
+	defer workers.EndSpare()
 	return e.store.Scan(request)
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/lab/bench/pipe"
-	"weft.dev/weft/lab/probe/scrape"
+	"weft.dev/weft/lab/probe"
 )
 
 // Usage is what the nodes of one role spent during the load, by their own metrics.
@@ -51,7 +51,7 @@ const (
 // meter measures the nodes, and this process, from its making until report.
 type meter struct {
 	nodes  []cluster.Node
-	before []scrape.Metrics
+	before []probe.Metrics
 	began  time.Time
 	ownCPU time.Duration
 	memory [][]float64 // by sample and node
@@ -83,19 +83,19 @@ func (m *meter) watch(ctx context.Context, start time.Time, duration time.Durati
 			if !pipe.Sleep(ctx, time.Until(start.Add(due))) {
 				return nil
 			}
-			scrapes.Go(func() { memory[i] = scrape.Node(ctx, node)[scrape.Memory] })
+			scrapes.Go(func() { memory[i] = probe.Scrape(ctx, node)[probe.MetricMemory] })
 		}
 	}
 	return nil
 }
 
-func scrapeAll(ctx context.Context, nodes []cluster.Node) []scrape.Metrics {
-	all := make([]scrape.Metrics, len(nodes))
+func scrapeAll(ctx context.Context, nodes []cluster.Node) []probe.Metrics {
+	all := make([]probe.Metrics, len(nodes))
 	var scrapes errgroup.Group
 	scrapes.SetLimit(256)
 	for i, node := range nodes {
 		scrapes.Go(func() error {
-			all[i] = scrape.Node(ctx, node)
+			all[i] = probe.Scrape(ctx, node)
 			return nil
 		})
 	}
@@ -120,7 +120,7 @@ func (m *meter) report(ctx context.Context, txs int, r *Report) {
 				u.LeftOut++
 				continue
 			}
-			restarted := after[i][scrape.Started] != before[i][scrape.Started]
+			restarted := after[i][probe.MetricStarted] != before[i][probe.MetricStarted]
 			for name, value := range after[i] {
 				if strings.HasPrefix(name, "weft_") && strings.HasSuffix(name, "_total") {
 					if u.Counters[name] += value; !restarted {
@@ -134,13 +134,13 @@ func (m *meter) report(ctx context.Context, txs int, r *Report) {
 			}
 			grown := func(name string) float64 { return after[i][name] - before[i][name] }
 			u.Nodes++
-			u.CPUMicrosPerTx += grown(scrape.CPU) * 1e6 / float64(txs)
-			u.SentBytesPerTx += grown(scrape.Sent) / float64(txs)
-			u.MostSentPerTx = max(u.MostSentPerTx, grown(scrape.Sent)/float64(txs))
-			u.MeanConnections += (after[i][scrape.Connections] - u.MeanConnections) / float64(u.Nodes)
-			u.MostConnections = max(u.MostConnections, after[i][scrape.Connections])
-			u.BusiestCores = max(u.BusiestCores, grown(scrape.CPU)/elapsed.Seconds())
-			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][scrape.Memory]/(1<<20))
+			u.CPUMicrosPerTx += grown(probe.MetricCPU) * 1e6 / float64(txs)
+			u.SentBytesPerTx += grown(probe.MetricSent) / float64(txs)
+			u.MostSentPerTx = max(u.MostSentPerTx, grown(probe.MetricSent)/float64(txs))
+			u.MeanConnections += (after[i][probe.MetricConnections] - u.MeanConnections) / float64(u.Nodes)
+			u.MostConnections = max(u.MostConnections, after[i][probe.MetricConnections])
+			u.BusiestCores = max(u.BusiestCores, grown(probe.MetricCPU)/elapsed.Seconds())
+			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][probe.MetricMemory]/(1<<20))
 		}
 		if u.Nodes > 0 {
 			r.Usage = append(r.Usage, u)

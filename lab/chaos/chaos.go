@@ -1,5 +1,5 @@
 // Package chaos loads a network of real processes while it breaks them, records all
-// that clients send and get back, and has package promise judge the record.
+// that clients send and get back, and has package checker judge the record.
 //
 // The seed fixes the transactions, the network's shape and the faults, but not how
 // they interleave: a run that is repeated is likely, not sure, to go the same way.
@@ -19,11 +19,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/internal/platform/fault"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/checker"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/fault"
 )
 
 // RecordFile is the record's name in a run's folder.
@@ -35,7 +34,7 @@ type Config struct {
 	Rounds   int
 	Faults   []string // of FaultNames; nil for all
 	Dir      string   // for the network and the record; it must not exist yet
-	Binary   string   // weft; by default, this process's executable
+	Binary   string   // weft-lab; by default, this process's executable
 	Progress io.Writer
 }
 
@@ -43,7 +42,7 @@ type Config struct {
 type Result struct {
 	*checker.Report
 	Counts Counts
-	Faults []record.Fault
+	Faults []checker.Fault
 	// Failure is what went wrong besides: a node crashed or never recovered, or the audit of the hosts failed.
 	Failure error
 }
@@ -95,6 +94,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if s.awaitReady(); s.ctx.Err() != nil {
 		return nil, context.Cause(s.ctx)
 	}
+	if !board.wasCalled() {
+		return nil, fmt.Errorf("the nodes of %s take no faults: run them from weft-lab", config.Binary)
+	}
 	if s.load, err = newLoad(s.ctx, config.Load, s.URLs()); err != nil {
 		return nil, errors.Join(err, context.Cause(s.ctx))
 	}
@@ -103,7 +105,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
-	rec, failure := s.run(s.ctx, func() []record.Fault {
+	rec, failure := s.run(s.ctx, func() []checker.Fault {
 		for i := 0; i < config.Rounds && s.ctx.Err() == nil; i++ {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
 			s.sleep(between(own, 100, 500))
@@ -149,13 +151,13 @@ func (s *stage) audit() error {
 
 // Record loads a network that others run and break. They have the given time, from the
 // call of started, and must have healed it by then. With an error there may be a record too.
-func Record(ctx context.Context, config Load, urls []string, duration time.Duration, started func()) (*record.Record, error) {
+func Record(ctx context.Context, config Load, urls []string, duration time.Duration, started func()) (*checker.Record, error) {
 	l, err := newLoad(ctx, config, urls)
 	if err != nil {
 		return nil, err
 	}
 	defer l.close()
-	return l.run(ctx, func() []record.Fault {
+	return l.run(ctx, func() []checker.Fault {
 		started()
 		pipe.Sleep(ctx, duration)
 		return nil

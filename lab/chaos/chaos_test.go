@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/checker"
-	"weft.dev/weft/lab/checker/record"
 )
 
 func must(t *testing.T, err error) {
@@ -27,7 +26,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestSeeds(t *testing.T) {
-	binary, err := devnet.Build(t.Context(), t.TempDir())
+	binary, err := devnet.BuildLab(t.Context(), t.TempDir())
 	must(t, err)
 	for _, config := range []Config{
 		{Load: Load{Seed: 1}, Rounds: 3},
@@ -50,7 +49,7 @@ func TestSeeds(t *testing.T) {
 // TestARecordAlone records while a fault comes from outside, and then falsifies the record in one way after another.
 func TestARecordAlone(t *testing.T) {
 	dir := t.TempDir()
-	binary, err := devnet.Build(t.Context(), dir)
+	binary, err := devnet.BuildLab(t.Context(), dir)
 	must(t, err)
 	network, err := devnet.Start(t.Context(), devnet.Config{Dir: dir, Binary: binary, Shape: cluster.Shape{Groups: 3, Replicas: 1, Gateways: 2}})
 	must(t, err)
@@ -64,7 +63,7 @@ func TestARecordAlone(t *testing.T) {
 	must(t, honest.Save(path))
 
 	// last returns the last call of a method that has a result which contains some text.
-	last := func(r *record.Record, method, text string) *record.Call {
+	last := func(r *checker.Record, method, text string) *checker.Call {
 		for _, call := range slices.Backward(r.Calls) {
 			if call.Method == method && call.Found() && bytes.Contains(call.Result, []byte(text)) {
 				return call
@@ -75,44 +74,44 @@ func TestARecordAlone(t *testing.T) {
 	for _, lie := range []struct {
 		name   string
 		breaks []checker.Promise
-		tell   func(*record.Record)
+		tell   func(*checker.Record)
 	}{
-		{"none", nil, func(*record.Record) {}},
-		{"a receipt vanishes", []checker.Promise{checker.P1}, func(r *record.Record) {
+		{"none", nil, func(*checker.Record) {}},
+		{"a receipt vanishes", []checker.Promise{checker.P1}, func(r *checker.Record) {
 			again := *last(r, "eth_getTransactionReceipt", "position")
-			again.Start, again.End, again.Result = record.Now(), record.Now(), json.RawMessage("null")
+			again.Start, again.End, again.Result = checker.Now(), checker.Now(), json.RawMessage("null")
 			r.Calls = append(r.Calls, &again)
 		}},
-		{"a receipt that nobody has seen is pruned early", []checker.Promise{checker.P1}, func(r *record.Record) {
+		{"a receipt that nobody has seen is pruned early", []checker.Promise{checker.P1}, func(r *checker.Record) {
 			send, ask := *last(r, "eth_sendRawTransactionSync", "position"), *last(r, "eth_getTransactionReceipt", "position")
-			send.Start, send.End, ask.Start, ask.End = record.Now(), record.Now(), record.Now(), record.Now()
+			send.Start, send.End, ask.Start, ask.End = checker.Now(), checker.Now(), checker.Now(), checker.Now()
 			hash, _ := json.Marshal(crypto.Keccak256Hash([]byte{1}))
 			send.Params, send.Result, send.Error = []json.RawMessage{[]byte(`"0x01"`)}, nil, "timed out"
 			ask.Params, ask.Result, ask.Error = []json.RawMessage{hash}, nil, "pruned"
 			r.Calls = append(r.Calls, &send, &ask)
 		}},
-		{"all receipts agree on a wrong status", []checker.Promise{checker.P2, checker.P6}, func(r *record.Record) {
+		{"all receipts agree on a wrong status", []checker.Promise{checker.P2, checker.P6}, func(r *checker.Record) {
 			for _, call := range r.Calls {
 				call.Result = bytes.ReplaceAll(call.Result, []byte(`"status":"0x1"`), []byte(`"status":"0x0"`))
 			}
 		}},
-		{"a slot is wrong", []checker.Promise{checker.P3}, func(r *record.Record) {
+		{"a slot is wrong", []checker.Promise{checker.P3}, func(r *checker.Record) {
 			last(r, "eth_getStorageAt", "").Result = json.RawMessage(`"0x` + strings.Repeat("5", 64) + `"`)
 		}},
-		{"logs are missing", []checker.Promise{checker.P3}, func(r *record.Record) {
+		{"logs are missing", []checker.Promise{checker.P3}, func(r *checker.Record) {
 			last(r, "eth_getLogs", "topics").Result = json.RawMessage("[]")
 		}},
-		{"a duplicate is refused", []checker.Promise{checker.P4}, func(r *record.Record) {
+		{"a duplicate is refused", []checker.Promise{checker.P4}, func(r *checker.Record) {
 			again := *last(r, "eth_sendRawTransactionSync", "position")
 			again.Result, again.Code, again.Error = nil, 5, "nonce too low"
 			r.Calls = append(r.Calls, &again)
 		}},
-		{"nothing runs after healing", []checker.Promise{checker.P5}, func(r *record.Record) { r.Healed = record.Now() }},
-		{"there are receipts without a quorum", []checker.Promise{checker.P7}, func(r *record.Record) {
-			r.Faults = append(r.Faults, record.Fault{End: record.Now(), Stall: true})
+		{"nothing runs after healing", []checker.Promise{checker.P5}, func(r *checker.Record) { r.Healed = checker.Now() }},
+		{"there are receipts without a quorum", []checker.Promise{checker.P7}, func(r *checker.Record) {
+			r.Faults = append(r.Faults, checker.Fault{End: checker.Now(), Stall: true})
 		}},
 	} {
-		r, err := record.Load(path)
+		r, err := checker.LoadRecord(path)
 		must(t, err)
 		lie.tell(r)
 		report, err := checker.Check(r)

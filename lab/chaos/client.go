@@ -18,7 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/lab/bench/pipe"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/checker"
 )
 
 const (
@@ -31,10 +31,10 @@ const (
 type client struct {
 	gateways []*pipe.Client
 	position atomic.Uint64 // the highest in any receipt
-	waiting  sync.Map      // a *record.Time for each call of insist
+	waiting  sync.Map      // a *checker.Time for each call of insist
 
 	mu    sync.Mutex
-	calls []*record.Call
+	calls []*checker.Call
 	sent  map[common.Hash]status
 }
 
@@ -86,8 +86,8 @@ func (c *client) close() {
 func (c *client) any() int { return rand.IntN(len(c.gateways)) }
 
 // call makes one request.
-func (c *client) call(ctx context.Context, gateway int, wait time.Duration, method string, args ...any) *record.Call {
-	call := &record.Call{Gateway: gateway, Method: method, Params: []json.RawMessage{}}
+func (c *client) call(ctx context.Context, gateway int, wait time.Duration, method string, args ...any) *checker.Call {
+	call := &checker.Call{Gateway: gateway, Method: method, Params: []json.RawMessage{}}
 	for _, arg := range args {
 		param, _ := json.Marshal(arg) // they are all plain values
 		call.Params = append(call.Params, param)
@@ -100,7 +100,7 @@ func (c *client) call(ctx context.Context, gateway int, wait time.Duration, meth
 	answers := make(chan answer, 1)
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	call.Start = record.Now()
+	call.Start = checker.Now()
 	c.gateways[gateway].Go(method, params, func(result []byte, err error) { answers <- answer{slices.Clone(result), err} })
 	var a answer
 	select {
@@ -115,12 +115,12 @@ func (c *client) call(ctx context.Context, gateway int, wait time.Duration, meth
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	call.End, c.calls = record.Now(), append(c.calls, call)
+	call.End, c.calls = checker.Now(), append(c.calls, call)
 	return call
 }
 
 // read asks any gateway, once.
-func (c *client) read(ctx context.Context, method string, args ...any) *record.Call {
+func (c *client) read(ctx context.Context, method string, args ...any) *checker.Call {
 	return c.call(ctx, c.any(), readWait, method, args...)
 }
 
@@ -138,7 +138,7 @@ func (c *client) CallContext(ctx context.Context, result any, method string, arg
 }
 
 // send submits a transaction once, and lets the gateway wait that long for its receipt.
-func (c *client) send(ctx context.Context, gateway int, raw hexutil.Bytes, wait time.Duration) *record.Call {
+func (c *client) send(ctx context.Context, gateway int, raw hexutil.Bytes, wait time.Duration) *checker.Call {
 	call := c.call(ctx, gateway, wait+sendWait/4, "eth_sendRawTransactionSync", raw, wait.Milliseconds())
 	heard := unknown
 	if call.Found() {
@@ -154,14 +154,14 @@ func (c *client) send(ctx context.Context, gateway int, raw hexutil.Bytes, wait 
 }
 
 // positionOf returns that of a call's receipt, or zero if there is none.
-func positionOf(call *record.Call) uint64 {
+func positionOf(call *checker.Call) uint64 {
 	position, _ := hexutil.DecodeUint64(gjson.GetBytes(call.Result, "position").Str)
 	return position
 }
 
 // insist sends a transaction until it has a receipt, or its nonce is another's. It returns the position, or zero.
 func (c *client) insist(ctx context.Context, gateway int, raw []byte) (position uint64) {
-	since := new(record.Now())
+	since := new(checker.Now())
 	c.waiting.Store(since, nil)
 	defer c.waiting.Delete(since)
 	for {
@@ -174,9 +174,9 @@ func (c *client) insist(ctx context.Context, gateway int, raw []byte) (position 
 }
 
 // waitingSince reports whether a transaction from before that time still lacks its receipt.
-func (c *client) waitingSince(t record.Time) bool {
+func (c *client) waitingSince(t checker.Time) bool {
 	for since := range c.waiting.Range {
-		if *since.(*record.Time) < t {
+		if *since.(*checker.Time) < t {
 			return true
 		}
 	}

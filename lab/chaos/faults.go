@@ -9,8 +9,8 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/fault"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/checker"
+	"weft.dev/weft/lab/fault"
 )
 
 // A run has rounds. Each begins with every node ready, and ends with every fault undone.
@@ -116,7 +116,7 @@ func between(r *rand.Rand, leastMs, mostMs int) time.Duration {
 func (s *stage) while(r *rand.Rand) { s.sleep(between(r, 100, 1400)) }
 
 func (s *stage) kill(r *rand.Rand, names []string) {
-	defer s.note(&record.Fault{}, "%v killed", names)()
+	defer s.note(&checker.Fault{}, "%v killed", names)()
 	s.do(launch.Kill, names...)
 	s.while(r)
 	s.do(launch.Start, names...)
@@ -128,7 +128,7 @@ func (s *stage) kill(r *rand.Rand, names []string) {
 }
 
 func (s *stage) pause(r *rand.Rand, names []string) {
-	defer s.note(&record.Fault{}, "%v paused", names)()
+	defer s.note(&checker.Fault{}, "%v paused", names)()
 	s.do(launch.Pause, names...)
 	s.while(r)
 	s.do(launch.Resume, names...)
@@ -136,7 +136,7 @@ func (s *stage) pause(r *rand.Rand, names []string) {
 
 // slow lets nodes run for a tenth of the time.
 func (s *stage) slow(r *rand.Rand, names []string) {
-	defer s.note(&record.Fault{}, "%v ten times slower", names)()
+	defer s.note(&checker.Fault{}, "%v ten times slower", names)()
 	for range 10 + r.IntN(20) {
 		s.do(launch.Pause, names...)
 		s.sleep(45 * time.Millisecond)
@@ -155,7 +155,7 @@ func (s *stage) partition(r *rand.Rand) {
 
 func (s *stage) separate(r *rand.Rand, a, b []string) {
 	way := r.IntN(4)
-	defer s.note(&record.Fault{}, "%v %s %v", a, []string{"not heard by", "deaf to", "cut off from", "cut off from"}[way], b)()
+	defer s.note(&checker.Fault{}, "%v %s %v", a, []string{"not heard by", "deaf to", "cut off from", "cut off from"}[way], b)()
 	if way != 1 {
 		defer s.board.cut(a, b)()
 	}
@@ -167,7 +167,7 @@ func (s *stage) separate(r *rand.Rand, a, b []string) {
 
 func (s *stage) losePower(r *rand.Rand, names []string) {
 	keep := pick(r, []int{0, 0, 50})
-	defer s.note(&record.Fault{}, "%v lose power, keeping %d%% of what is not synced", names, keep)()
+	defer s.note(&checker.Fault{}, "%v lose power, keeping %d%% of what is not synced", names, keep)()
 	s.powerOff(keep, names...)
 	s.while(r)
 	s.do(launch.Start, names...)
@@ -175,7 +175,7 @@ func (s *stage) losePower(r *rand.Rand, names []string) {
 
 // fillDisk lets nodes stop on a full disk, and even try to start on one.
 func (s *stage) fillDisk(r *rand.Rand, names []string) {
-	defer s.note(&record.Fault{}, "%v have a full disk", names)()
+	defer s.note(&checker.Fault{}, "%v have a full disk", names)()
 	s.excuse(names, true)
 	s.board.set(names, func(c *fault.Condition) { c.DiskFull = true })
 	s.while(r)
@@ -191,14 +191,14 @@ func (s *stage) fillDisk(r *rand.Rand, names []string) {
 }
 
 func (s *stage) wipe(r *rand.Rand, names []string) {
-	defer s.note(&record.Fault{Forgot: true}, "%v lose their disks", names)()
+	defer s.note(&checker.Fault{Forgot: true}, "%v lose their disks", names)()
 	s.do(launch.Wipe, names...)
 	s.sleep(between(r, 0, 500))
 	s.do(launch.Start, names...)
 }
 
 func (s *stage) oldDisk(r *rand.Rand, names []string) {
-	defer s.note(&record.Fault{Forgot: true}, "%v get older copies of their disks", names)()
+	defer s.note(&checker.Fault{Forgot: true}, "%v get older copies of their disks", names)()
 	for _, name := range names {
 		s.copyDisk(name)
 	}
@@ -213,7 +213,7 @@ func (s *stage) oldDisk(r *rand.Rand, names []string) {
 func (s *stage) bitFlip(r *rand.Rand, names []string) {
 	name := names[0]
 	s.terminate(name)
-	defer s.note(&record.Fault{Forgot: true}, "%s has a bit flipped in %s", name, s.flipBit(r, name))()
+	defer s.note(&checker.Fault{Forgot: true}, "%s has a bit flipped in %s", name, s.flipBit(r, name))()
 	s.do(launch.Start, name)
 }
 
@@ -226,7 +226,7 @@ func (s *stage) clockJump(r *rand.Rand) {
 	if r.IntN(2) == 0 {
 		names = []string{s.leader()}
 	}
-	defer s.note(&record.Fault{}, "the clocks of %v jump by %v", names, by)()
+	defer s.note(&checker.Fault{}, "the clocks of %v jump by %v", names, by)()
 	s.board.set(names, func(c *fault.Condition) { c.ClockError = by })
 	s.while(r)
 	s.board.set(names, func(c *fault.Condition) { c.ClockError = 0 })

@@ -22,7 +22,6 @@ import (
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/checker"
-	"weft.dev/weft/lab/checker/record"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -55,7 +54,7 @@ type Load struct {
 // A load is the clients of one run.
 type load struct {
 	*client
-	record     record.Record
+	record     checker.Record
 	plan       *workload.Plan
 	signer     types.Signer
 	knots      []common.Address // by group
@@ -85,7 +84,7 @@ func newLoad(ctx context.Context, config Load, urls []string) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &load{client: c, plan: plan, record: record.Record{Retention: config.Retention}}
+	l := &load{client: c, plan: plan, record: checker.Record{Retention: config.Retention}}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := l.setUp(ctx); err != nil {
@@ -160,7 +159,7 @@ func (l *load) sign(tx *workload.Tx) []byte { return tx.Sign(l.signer, new(big.I
 
 // run has clients at work for as long as faults takes. Then it demands that all of
 // them finish, and asks about everything once more. If that fails, there is a record too.
-func (l *load) run(ctx context.Context, faults func() []record.Fault) (*record.Record, error) {
+func (l *load) run(ctx context.Context, faults func() []checker.Fault) (*checker.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l.ctx = ctx
@@ -236,7 +235,7 @@ func (l *load) collect() {
 func (l *load) proveProgress() {
 	// A client that will not insist may have been about to send.
 	pipe.Sleep(l.ctx, askAgain)
-	l.record.Healed = record.Now()
+	l.record.Healed = checker.Now()
 	for gateway := range l.gateways {
 		for _, k := range l.knots {
 			l.clients.Go(func() { l.insist(l.ctx, gateway, l.sign(l.stir(k))) })

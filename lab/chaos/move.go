@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/mover"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/checker"
 )
 
 // move takes a busy contract to another group and home again, each time amid
@@ -38,7 +38,7 @@ func (s *stage) move(r *rand.Rand) {
 }
 
 func (s *stage) moveOnce(r *rand.Rand, operator *peers.Network, request *protocol.MoveRequest) {
-	defer s.note(&record.Fault{}, "%v moves to group %d", request.Range, request.To)()
+	defer s.note(&checker.Fault{}, "%v moves to group %d", request.Range, request.To)()
 	ctx, cancel := context.WithTimeout(s.ctx, 2*patience)
 	defer cancel()
 	s.check(mover.Request(ctx, operator, request))

@@ -16,14 +16,14 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/checker"
 )
 
 // replace puts a new node in place of a sequencer, the leader or a host, which may have died for good.
 func (s *stage) replace(r *rand.Rand) {
 	old := pick(r, []string{s.leader(), pick(r, s.role(cluster.Sequencer)), pick(r, s.role(cluster.Host))})
 	heir, dead := cluster.Node{Name: fmt.Sprintf("heir-%d", r.Uint32())}, r.IntN(2) == 0
-	defer s.note(&record.Fault{Forgot: true}, "%s (dead: %t) is replaced by %s", old, dead, heir.Name)()
+	defer s.note(&checker.Fault{Forgot: true}, "%s (dead: %t) is replaced by %s", old, dead, heir.Name)()
 	if dead {
 		s.do(launch.Wipe, old)
 	}
@@ -43,7 +43,7 @@ func (s *stage) replace(r *rand.Rand) {
 func (s *stage) restore(r *rand.Rand) {
 	g := r.IntN(len(s.knots))
 	hosts := s.group(g)
-	defer s.note(&record.Fault{Forgot: true}, "group %d is backed up, loses all its disks, and is restored", g)()
+	defer s.note(&checker.Fault{Forgot: true}, "group %d is backed up, loses all its disks, and is restored", g)()
 	operator, err := node.Dial(s.ClusterFile)
 	if s.check(err); err != nil {
 		return

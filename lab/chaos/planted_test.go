@@ -61,7 +61,7 @@ func TestPlantedBugs(t *testing.T) {
 	if os.Getenv("WEFT_PLANTED") == "" {
 		t.Skip("it takes minutes: set WEFT_PLANTED=1")
 	}
-	_, err := devnet.Build(t.Context(), t.TempDir()) // so that the result depends on all of weft's sources
+	_, err := devnet.BuildLab(t.Context(), t.TempDir()) // so that the result depends on all of weft's sources
 	must(t, err)
 	for _, bug := range planted {
 		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
@@ -114,7 +114,7 @@ func buildWith(t *testing.T, dir string, edits []edit) (binary string) {
 	overlay, _ := json.Marshal(map[string]any{"Replace": edited(t, dir, edits)})
 	binary, overlayFile := filepath.Join(dir, "weft"), filepath.Join(dir, "overlay.json")
 	must(t, os.WriteFile(overlayFile, overlay, 0o644))
-	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "weft.dev/weft/cmd/weft").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "weft.dev/weft/cmd/weft-lab").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	return binary

@@ -9,7 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -39,8 +39,8 @@ const (
 )
 
 // Outage describes one that somebody else has caused.
-func Outage(group int, from, to record.Time) record.Fault {
-	return record.Fault{What: "the group was down", Start: from, End: to, Outage: &record.Outage{Group: group, Judged: to.Add(-outageGrace)}}
+func Outage(group int, from, to checker.Time) checker.Fault {
+	return checker.Fault{What: "the group was down", Start: from, End: to, Outage: &checker.Outage{Group: group, Judged: to.Add(-outageGrace)}}
 }
 
 func (s *stage) everything(r *rand.Rand) {
@@ -61,7 +61,7 @@ func (s *stage) calm() {
 	for g := range s.knots {
 		s.commit(g, 2)
 	}
-	since := record.Now()
+	since := checker.Now()
 	for deadline := time.Now().Add(patience); s.waitingSince(since) && s.ctx.Err() == nil; s.sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.fail(errors.New("the backlog of a round did not go away"))
@@ -90,11 +90,11 @@ func (s *stage) takeDown(r *rand.Rand, g int, down func()) {
 	default: // it still answers everybody else
 		defer s.board.part(hosts, s.relays())()
 	}
-	f := &record.Fault{Outage: &record.Outage{Group: g}}
+	f := &checker.Fault{Outage: &checker.Outage{Group: g}}
 	defer s.note(f, "group %d is %s", g, how)()
 	down()
 	s.sleep(outageJudged)
-	f.Outage.Judged = record.Now()
+	f.Outage.Judged = checker.Now()
 	s.sleep(outageGrace)
 	s.commit((g+1)%len(s.knots), roundTrips)
 }
@@ -107,7 +107,7 @@ func (s *stage) loneEntry(r *rand.Rand) {
 	g := r.IntN(len(s.knots))
 	lone, other := s.knots[g], s.knots[(g+1)%len(s.knots)]
 	later := func(tx *workload.Tx) { s.spawn(func() { s.insist(s.load.ctx, s.any(), s.sign(tx)) }) }
-	defer s.note(&record.Fault{}, "group %d hears nothing more of the log", g)()
+	defer s.note(&checker.Fault{}, "group %d hears nothing more of the log", g)()
 	defer s.board.cut(s.relays(), s.group(g))()
 	later(s.stir(lone))
 	s.sleep(30 * time.Millisecond)
@@ -128,7 +128,7 @@ func (s *stage) forget(r *rand.Rand) {
 		s.copyDisk(name)
 	}
 
-	end := s.note(&record.Fault{}, "%v are cut off while %s and %v save entries", behind, leader, forgetful)
+	end := s.note(&checker.Fault{}, "%v are cut off while %s and %v save entries", behind, leader, forgetful)
 	mend := s.board.part(behind, s.except(behind...))
 	s.commit(0, 5)
 	defer s.board.part([]string{leader}, s.except(leader))()
@@ -140,7 +140,7 @@ func (s *stage) forget(r *rand.Rand) {
 		}
 	}
 	end()
-	defer s.note(&record.Fault{Forgot: true, Stall: true}, "%v have forgotten them and %s is cut off", forgetful, leader)()
+	defer s.note(&checker.Fault{Forgot: true, Stall: true}, "%v have forgotten them and %s is cut off", forgetful, leader)()
 	mend()
 	s.do(launch.Start, forgetful...)
 	s.sleep(stallFor)
@@ -152,7 +152,7 @@ func (s *stage) staleHost(r *rand.Rand) {
 	hosts := s.group(r.IntN(len(s.knots)))
 	i := r.IntN(len(hosts))
 	stale, peers := hosts[i], slices.Delete(slices.Clone(hosts), i, i+1)
-	defer s.note(&record.Fault{Forgot: true}, "%s comes back with an old disk, away from the log and its peers", stale)()
+	defer s.note(&checker.Fault{Forgot: true}, "%s comes back with an old disk, away from the log and its peers", stale)()
 	s.terminate(stale)
 	s.do(launch.Start, stale)
 	s.copyDisk(stale)
@@ -184,7 +184,7 @@ func (s *stage) ambush(r *rand.Rand, what, metric string) {
 		s.mintStorm(k, 8)
 		for i, n := range gateways {
 			if scrape(n)[metric] > before[i] {
-				s.note(&record.Fault{}, "%s has just had %s", n.Name, what)()
+				s.note(&checker.Fault{}, "%s has just had %s", n.Name, what)()
 				mishaps[pick(r, []string{"kill", "kill", "pause"})].do(s, r, []string{n.Name})
 				return
 			}

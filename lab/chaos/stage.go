@@ -18,9 +18,9 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/fault"
 	"weft.dev/weft/lab/bench/pipe"
-	"weft.dev/weft/lab/checker/record"
+	"weft.dev/weft/lab/checker"
+	"weft.dev/weft/lab/fault"
 )
 
 // A stage is a network, and the means to do things to its nodes.
@@ -39,7 +39,7 @@ type stage struct {
 	fail context.CancelCauseFunc
 
 	mu     sync.Mutex
-	faults []record.Fault
+	faults []checker.Fault
 	mayEnd map[string]bool // the node has been given a reason to
 }
 
@@ -66,13 +66,13 @@ func (s *stage) excuse(names []string, excused bool) {
 }
 
 // note says that a fault begins, and returns the function that says that it ends.
-func (s *stage) note(f *record.Fault, format string, args ...any) (end func()) {
-	f.What, f.Start = fmt.Sprintf(format, args...), record.Now()
+func (s *stage) note(f *checker.Fault, format string, args ...any) (end func()) {
+	f.What, f.Start = fmt.Sprintf(format, args...), checker.Now()
 	fmt.Fprintf(s.progress, "%v  %s\n", f.Start, f.What)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		f.End = record.Now()
+		f.End = checker.Now()
 		s.faults = append(s.faults, *f)
 	}
 }

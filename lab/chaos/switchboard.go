@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/fault"
+	"weft.dev/weft/lab/fault"
 )
 
 // A switchboard is a proxy on every link between two nodes; package fault has its protocol.
@@ -25,6 +25,7 @@ type switchboard struct {
 	cuts       map[link]int
 	conditions map[string]fault.Condition
 	closed     bool
+	called     bool // a node has asked for its condition
 }
 
 type link struct{ from, to string }
@@ -62,6 +63,12 @@ func (s *switchboard) introduce(nodes []cluster.Node) {
 			s.names[n.Addr] = n.Name
 		}
 	})
+}
+
+func (s *switchboard) wasCalled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.called
 }
 
 func (s *switchboard) close() {
@@ -155,6 +162,7 @@ func (s *switchboard) pass(from io.Reader, to net.Conn, open func() bool) {
 }
 
 func (s *switchboard) control(conn net.Conn, name string) {
+	s.change(func() { s.called = true })
 	var told *fault.Condition
 	for s.await(func() bool {
 		c := s.conditions[name]

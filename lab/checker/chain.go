@@ -8,13 +8,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-
-	"weft.dev/weft/lab/checker/record"
 )
 
 // checkChain holds blocks, logs and the end of the log to the receipts, and replicas to one another.
 func (c *checker) checkChain() error {
-	served := map[hexutil.Uint64]*record.Call{}
+	served := map[hexutil.Uint64]*Call{}
 	for _, call := range c.Calls {
 		var err error
 		switch call.Method {
@@ -36,7 +34,7 @@ func (c *checker) checkChain() error {
 	return nil
 }
 
-func (c *checker) checkEnd(call *record.Call, floor uint64) error {
+func (c *checker) checkEnd(call *Call, floor uint64) error {
 	var got hexutil.Uint64
 	err := decode(call, &got)
 	if call.Found() {
@@ -60,7 +58,7 @@ func (c *checker) foreign(hash common.Hash, position hexutil.Uint64) bool {
 	return t == nil || t.receipt == nil && uint64(position) > c.Through
 }
 
-func (c *checker) checkBlock(call *record.Call, served map[hexutil.Uint64]*record.Call) error {
+func (c *checker) checkBlock(call *Call, served map[hexutil.Uint64]*Call) error {
 	var tag string
 	var block struct {
 		Number, Timestamp, LastPosition hexutil.Uint64
@@ -98,7 +96,7 @@ func (c *checker) checkBlock(call *record.Call, served map[hexutil.Uint64]*recor
 	return nil
 }
 
-func (c *checker) checkLogs(call *record.Call) error {
+func (c *checker) checkLogs(call *Call) error {
 	var filter struct {
 		FromBlock, ToBlock hexutil.Uint64
 		Address            []common.Address
@@ -127,7 +125,7 @@ func (c *checker) checkLogs(call *record.Call) error {
 }
 
 // checkDigests demands that replicas agree.
-func (c *checker) checkDigests(call *record.Call) error {
+func (c *checker) checkDigests(call *Call) error {
 	var hosts []struct {
 		Name, Digest string
 		Group        int

@@ -15,7 +15,6 @@ import (
 
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/checker/record"
 )
 
 // A Promise is one of the seven.
@@ -87,7 +86,7 @@ func (r *Report) Broken() (broken []Promise) {
 }
 
 type checker struct {
-	*record.Record
+	*Record
 	Report
 	signer    types.Signer
 	placement *placement.Map
@@ -98,7 +97,7 @@ type checker struct {
 }
 
 // Check judges a record. An error means that it is malformed.
-func Check(r *record.Record) (*Report, error) {
+func Check(r *Record) (*Report, error) {
 	c := &checker{Record: r, txs: map[common.Hash]*tx{}, signer: types.LatestSignerForChainID(new(big.Int).SetUint64(r.ChainID))}
 	if r.Groups < 1 {
 		return nil, fmt.Errorf("a record of %d groups", r.Groups)
@@ -129,10 +128,10 @@ func (c *checker) expect(p Promise, kept bool, format string, args ...any) bool 
 
 // expectOf is expect for a call's answer. A client can't tell which node an
 // answer came from, so once any has forgotten, each answer tests P7 as well.
-func (c *checker) expectOf(call *record.Call, p Promise, kept bool, format string, args ...any) {
+func (c *checker) expectOf(call *Call, p Promise, kept bool, format string, args ...any) {
 	format, args = "%v: "+format, append([]any{call}, args...)
 	c.expect(p, kept, format, args...)
-	if slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Forgot && f.Start <= call.End }) {
+	if slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Forgot && f.Start <= call.End }) {
 		c.expect(P7, kept, format, args...)
 	}
 }

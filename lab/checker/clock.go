@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-
-	"weft.dev/weft/lab/checker/record"
 )
 
 // A clock bounds the end of the log at any time, by what clients were told.
@@ -16,7 +14,7 @@ type clock struct {
 }
 
 type sighting struct {
-	at    record.Time
+	at    Time
 	value uint64
 }
 
@@ -35,7 +33,7 @@ func (c *clock) seal() {
 	}
 }
 
-func lastBefore(s []sighting, t record.Time) uint64 {
+func lastBefore(s []sighting, t Time) uint64 {
 	if i := sort.Search(len(s), func(i int) bool { return s[i].at >= t }); i > 0 {
 		return s[i-1].value
 	}
@@ -43,10 +41,10 @@ func lastBefore(s []sighting, t record.Time) uint64 {
 }
 
 // floor is the highest position that any client had heard of before t.
-func (c *clock) floor(t record.Time) uint64 { return lastBefore(c.positions, t) }
+func (c *clock) floor(t Time) uint64 { return lastBefore(c.positions, t) }
 
 // forgettable is the highest position that the network may have pruned by t.
-func (c *checker) forgettable(t record.Time) uint64 {
+func (c *checker) forgettable(t Time) uint64 {
 	if c.Retention == 0 {
 		return 0
 	}
@@ -54,10 +52,10 @@ func (c *checker) forgettable(t record.Time) uint64 {
 }
 
 // block is the highest block that any client had heard of before t.
-func (c *clock) block(t record.Time) uint64 { return lastBefore(c.blocks, t) }
+func (c *clock) block(t Time) uint64 { return lastBefore(c.blocks, t) }
 
 // ceiling is the lowest end of the log that a client got by asking after t.
-func (c *clock) ceiling(t record.Time) uint64 {
+func (c *clock) ceiling(t Time) uint64 {
 	if i := sort.Search(len(c.ends), func(i int) bool { return c.ends[i].at > t }); i < len(c.ends) {
 		return c.ends[i].value
 	}

@@ -8,7 +8,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/checker/record"
 )
 
 // groupsOf returns those that hosted the accounts from one position to another.
@@ -22,19 +21,19 @@ func (c *checker) groupsOf(accounts []common.Address, first, last uint64) (set g
 }
 
 // outages returns the faults that are such, by their end.
-func (c *checker) outages() []record.Fault {
-	faults := slices.DeleteFunc(slices.Clone(c.Faults), func(f record.Fault) bool { return f.Outage == nil })
-	slices.SortFunc(faults, func(a, b record.Fault) int { return cmp.Compare(a.End, b.End) })
+func (c *checker) outages() []Fault {
+	faults := slices.DeleteFunc(slices.Clone(c.Faults), func(f Fault) bool { return f.Outage == nil })
+	slices.SortFunc(faults, func(a, b Fault) int { return cmp.Compare(a.End, b.End) })
 	return faults
 }
 
-func judged(f record.Fault, start record.Time) bool {
+func judged(f Fault, start Time) bool {
 	return f.Outage != nil && f.Start <= start && start <= f.Outage.Judged
 }
 
 // foresee runs the transactions that an outage held up on the state at its end. One
 // that would have touched the group then was right to wait, wherever it went later.
-func (c *checker) foresee(f record.Fault, block verify.Block) {
+func (c *checker) foresee(f Fault, block verify.Block) {
 	for _, t := range c.executed {
 		if t.msg != nil && t.first < f.End && t.confirmed() > f.End {
 			_, _ = c.Oracle.Call(*t.msg, block) // a revert has a call tree too
@@ -67,7 +66,7 @@ func (c *checker) checkOutages() {
 func (t *tx) awaited() bool { return t.receipts[0].Method == "eth_sendRawTransactionSync" }
 
 // checkAnswered demands an answer to a read that needed no group that was down.
-func (c *checker) checkAnswered(call *record.Call, needs groups) {
+func (c *checker) checkAnswered(call *Call, needs groups) {
 	for _, f := range c.Faults {
 		if judged(f, call.Start) && !needs.has(f.Outage.Group) {
 			c.expect(P5, call.Error == "" && call.End < f.End, "%v does not touch group %d, but got no answer while %s: %s", call, f.Outage.Group, f.What, call.Error)

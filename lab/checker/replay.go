@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/checker/record"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 
 // A read is a call whose answer must be the state's at some position from first to last.
 type read struct {
-	*record.Call
+	*Call
 	first, last uint64
 	got         string
 	// want returns the answer on the oracle's present state, and the accounts that it needs.

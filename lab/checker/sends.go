@@ -15,21 +15,19 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-
-	"weft.dev/weft/lab/checker/record"
 )
 
 // A tx is a transaction, with every answer about it.
 type tx struct {
 	hash     common.Hash
 	msg      *core.Message // nil if it is invalid
-	first    record.Time   // its first send
-	sends    []*record.Call
-	receipts []*record.Call // that gave one
-	misses   []*record.Call // that found none
-	receipt  *receipt       // the first
-	touched  groups         // by its call tree in the replay
-	foreseen groups         // by the one that it had while it waited for a group
+	first    Time          // its first send
+	sends    []*Call
+	receipts []*Call  // that gave one
+	misses   []*Call  // that found none
+	receipt  *receipt // the first
+	touched  groups   // by its call tree in the replay
+	foreseen groups   // by the one that it had while it waited for a group
 }
 
 func (t *tx) String() string {
@@ -40,7 +38,7 @@ func (t *tx) String() string {
 }
 
 // confirmed is when a client first had its receipt.
-func (t *tx) confirmed() record.Time {
+func (t *tx) confirmed() Time {
 	if t.receipt == nil {
 		return math.MaxInt64
 	}
@@ -64,7 +62,7 @@ type event struct {
 }
 
 // decode fills in a call's first parameters and, if there is one, its result.
-func decode(call *record.Call, result any, params ...any) (err error) {
+func decode(call *Call, result any, params ...any) (err error) {
 	if len(call.Params) < len(params) {
 		return fmt.Errorf("%v: too few parameters", call)
 	}
@@ -105,7 +103,7 @@ func (c *checker) collect() error {
 		if len(t.receipts) == 0 {
 			continue
 		}
-		slices.SortStableFunc(t.receipts, func(a, b *record.Call) int { return cmp.Compare(a.End, b.End) })
+		slices.SortStableFunc(t.receipts, func(a, b *Call) int { return cmp.Compare(a.End, b.End) })
 		if err := decode(t.receipts[0], &t.receipt); err != nil {
 			return err
 		}
@@ -143,7 +141,7 @@ func (c *checker) transaction(raw []byte) *tx {
 	return c.txs[hash]
 }
 
-func (c *checker) note(call *record.Call) (err error) {
+func (c *checker) note(call *Call) (err error) {
 	var number hexutil.Uint64
 	var hash common.Hash
 	switch {

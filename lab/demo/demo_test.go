@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
-	"weft.dev/weft/internal/ops/devnet/devtest"
+	"weft.dev/weft/internal/ops/roles/rolestest"
 )
 
 func TestTheSwapInTheReadme(t *testing.T) {
@@ -19,7 +19,7 @@ func TestTheSwapInTheReadme(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	url := devtest.Start(t, cluster.Shape{Gateways: 1, Groups: Groups}).File.URLs()[0]
+	url := rolestest.Start(t, cluster.Shape{Gateways: 1, Groups: Groups}).File.URLs()[0]
 	for nonce := range uint64(2) { // the second Open finds everything deployed
 		x, err := Open(t.Context(), url)
 		if err != nil {

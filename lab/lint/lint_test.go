@@ -7,6 +7,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"slices"
 	"strings"
@@ -24,10 +25,10 @@ type source struct {
 	imports []string
 }
 
-// sources returns all the files under internal, except tests.
+// sources returns all the files under internal, except tests and their helpers, such as package hosttest.
 func sources(t *testing.T) (all []source) {
 	err := fs.WalkDir(root, "internal", func(name string, _ fs.DirEntry, err error) error {
-		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") || strings.HasSuffix(path.Dir(name), "test") {
 			return err
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), "../../"+name, nil, parser.SkipObjectResolution)
@@ -64,11 +65,45 @@ func TestTheProductDoesNotImportTheLaboratory(t *testing.T) {
 	}
 }
 
-func TestSharedCodeImportsNoRole(t *testing.T) {
+// layer is the height of a folder directly under internal. Any folder that is not named here is a role.
+func layer(owner string) int {
+	switch owner {
+	case "model", "platform":
+		return 0
+	case "evm":
+		return 1
+	case "ops":
+		return 3
+	}
+	return roleLayer
+}
+
+const roleLayer = 2
+
+func TestImportsPointDownAndNeverIntoAnotherRole(t *testing.T) {
 	for _, s := range sources(t) {
-		shared := s.in("model", "platform") || s.in("evm") && !s.in("evm/execute")
-		if shared && slices.ContainsFunc([]string{"gateway", "sequencer", "relay", "host", "ops"}, s.uses) {
-			t.Errorf("%s imports a role", s.path)
+		for _, i := range s.imports {
+			folder, ours := strings.CutPrefix(i, internal)
+			owner, part, _ := strings.Cut(folder, "/")
+			switch {
+			case !ours || owner == s.owner:
+			case layer(owner) > layer(s.owner):
+				t.Errorf("%s imports %s, which lies above it", s.path, folder)
+			case layer(owner) == roleLayer && layer(s.owner) == roleLayer && part != "":
+				t.Errorf("%s imports %s, which is inside another role", s.path, folder)
+			}
+		}
+	}
+}
+
+func TestANormalBuildTakesNoFaults(t *testing.T) {
+	linked, err := exec.Command("go", "list", "-deps", "weft.dev/weft/cmd/weft").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tool := range []string{"fault", "chaos", "sim", "review"} {
+		if slices.Contains(strings.Fields(string(linked)), "weft.dev/weft/lab/"+tool) {
+			t.Errorf("weft links lab/%s, which belongs in weft-lab", tool)
 		}
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"weft.dev/weft/lab/probe/scrape"
 )
 
 // A Rebuild is one life of the host's process, if the probe saw it not ready.
@@ -42,15 +40,15 @@ type timer struct {
 }
 
 func (t *timer) look(ctx context.Context, s *subject) {
-	m := scrape.Node(ctx, s.host.Node)
+	m := Scrape(ctx, s.host.Node)
 	if m == nil {
 		return
 	}
 	now, ready := time.Since(t.began).Seconds(), m["weft_node_ready"] == 1
-	restarted := m[scrape.Started] != t.process && (t.process != 0 || now > hostPatience.Seconds())
+	restarted := m[MetricStarted] != t.process && (t.process != 0 || now > hostPatience.Seconds())
 	snapshots := m["weft_host_snapshots_copied_total"]
 	copied := t.process != 0 && snapshots > t.snapshots // a small state may be rebuilt between two looks
-	t.process, t.snapshots, t.open = m[scrape.Started], snapshots, t.open && !restarted
+	t.process, t.snapshots, t.open = m[MetricStarted], snapshots, t.open && !restarted
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.open && (restarted || !ready || copied) {
@@ -64,7 +62,7 @@ func (t *timer) look(ctx context.Context, s *subject) {
 	if snapshots > r.Snapshots {
 		r.Snapshots, r.Copied = snapshots, elapsed
 	}
-	r.Results, r.PeakMemoryMiB = m["weft_host_adopted_total"], max(r.PeakMemoryMiB, m[scrape.Memory]/(1<<20))
+	r.Results, r.PeakMemoryMiB = m["weft_host_adopted_total"], max(r.PeakMemoryMiB, m[MetricMemory]/(1<<20))
 	if ready && r.Ready == 0 {
 		r.Ready, r.DiskBytes = elapsed, m["weft_host_disk_bytes"]
 	} else if !ready && r.Ready > 0 {

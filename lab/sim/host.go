@@ -126,7 +126,7 @@ func (w *world) execute(t *schedule.Task, library execute.Library) *entry.Outcom
 		must(err)
 		msg = &tx.Message
 	}
-	o := x.Run(t, msg, library)
+	o := x.Run(&t.Work, msg, library)
 	w.executors = append(w.executors, x)
 	return o
 }

@@ -14,7 +14,7 @@ func TestSeeds(t *testing.T) {
 	t.Parallel()
 	summary := Sweep(t.Context(), 1, 64, min(runtime.GOMAXPROCS(0), 8), func(r Report) {
 		if r.Err != nil {
-			t.Errorf("weft sim --trace --seed %d: %v", r.Seed, r.Err)
+			t.Errorf("weft-lab sim --trace --seed %d: %v", r.Seed, r.Err)
 		}
 	})
 	for _, what := range []string{

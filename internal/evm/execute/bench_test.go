@@ -11,7 +11,6 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/lab/workload"
 )
@@ -27,12 +26,12 @@ func (l *ledger) Get(k entry.Key) (common.Hash, bool) { return l.values[k], true
 
 func (l *ledger) Code(_ common.Address, hash common.Hash) ([]byte, bool) { return l.code[hash], true }
 
-func (l *ledger) run(tx *workload.Tx) (*schedule.Task, *evm.Message) {
+func (l *ledger) run(tx *workload.Tx) (*entry.Work, *evm.Message) {
 	msg := &evm.Message{From: tx.From.Address, To: tx.To, Nonce: tx.Nonce, Gas: tx.Gas, Data: tx.Data}
 	if tx.Value != nil {
 		msg.Value.SetFromBig(tx.Value)
 	}
-	t, r := &schedule.Task{Entry: new(entry.Entry)}, l.machine.Trace(evm.Env{}, msg, l, nil)
+	t, r := &entry.Work{Entry: new(entry.Entry)}, l.machine.Trace(evm.Env{}, msg, l, nil)
 	for _, a := range r.Accesses {
 		t.Entry.Claims = append(t.Entry.Claims, entry.Claim{Key: a.Key, Write: a.After != a.Before})
 		t.Inputs, l.values[a.Key] = append(t.Inputs, a.Before), a.After

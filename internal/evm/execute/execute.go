@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -18,7 +17,7 @@ import (
 // gives up, the run yields no outcome.
 type Library func(common.Hash) ([]byte, bool)
 
-// An Executor runs one task at a time.
+// An Executor runs one entry at a time.
 type Executor struct {
 	machine *evm.Machine
 	state   state
@@ -28,9 +27,9 @@ type Executor struct {
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
 
-// Run returns the outcome of a ready task, or nil if the library gave up.
+// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up.
 // msg is the entry's transaction; an entry that holds none is void.
-func (x *Executor) Run(t *schedule.Task, msg *evm.Message, library Library) *entry.Outcome {
+func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.Outcome {
 	e := t.Entry
 	s := &x.state
 	s.reset(t, library)
@@ -91,7 +90,7 @@ type state struct {
 	after   []common.Hash
 }
 
-func (s *state) reset(t *schedule.Task, library Library) {
+func (s *state) reset(t *entry.Work, library Library) {
 	*s = state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library, after: s.after[:0]}
 	if claims := t.Entry.Claims; len(claims) > 48 {
 		s.index = make(map[entry.Key]int, len(claims))

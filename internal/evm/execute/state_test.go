@@ -272,7 +272,7 @@ func (n *network) execute(e *entry.Entry) (outcome *entry.Outcome, err error) {
 	for _, g := range e.Groups {
 		graph := schedule.New(g, 0)
 		graph.Add(e, nil)
-		o := executor.Run(graph.Ready(nil)[0], &tx.Message, func(hash common.Hash) ([]byte, bool) { return n.log[hash], n.log[hash] != nil })
+		o := executor.Run(&graph.Ready(nil)[0].Work, &tx.Message, func(hash common.Hash) ([]byte, bool) { return n.log[hash], n.log[hash] != nil })
 		if o == nil || outcome != nil && o.Digest != outcome.Digest {
 			return nil, fmt.Errorf("group %d lacks code, or disagrees", g)
 		}

@@ -15,7 +15,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/ops/health"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 )
 

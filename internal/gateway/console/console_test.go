@@ -18,7 +18,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/ops/devnet/devtest"
+	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -86,7 +86,7 @@ func (b browser) sees(selector string, texts ...string) {
 
 func TestTheDemoInABrowser(t *testing.T) {
 	b := newBrowser(t)
-	c := devtest.Start(t, cluster.Shape{Gateways: 2, Groups: demo.Groups})
+	c := rolestest.Start(t, cluster.Shape{Gateways: 2, Groups: demo.Groups})
 	exchange, err := demo.Open(t.Context(), c.File.URLs()[0])
 	if err != nil {
 		t.Fatal(err)

@@ -14,9 +14,9 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/sequencer/order"
 )
 
 // One submission waits for a nonce gap at gateway-0. A second is handed to gateway-1, which freezes, and so joins the
@@ -37,7 +37,7 @@ func TestASubmissionInDoubtSharesNoRefusal(t *testing.T) {
 		t.Fatal(err)
 	}
 	key, _ := crypto.GenerateKey()
-	for order.Home(crypto.PubkeyToAddress(key.PublicKey), []string{"gateway-0", "gateway-1"}) != "gateway-1" {
+	for placement.Home(crypto.PubkeyToAddress(key.PublicKey), []string{"gateway-0", "gateway-1"}) != "gateway-1" {
 		key, _ = crypto.GenerateKey()
 	}
 	sign := func(nonce uint64) *types.Transaction {

@@ -9,10 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/order"
 )
 
 const (
@@ -103,7 +103,7 @@ func (h *homes) neighbour(name string) *neighbour {
 
 // of returns the sender's home, or nil if that is here.
 func (h *homes) of(sender common.Address) *neighbour {
-	return h.neighbour(order.Home(sender, h.live.Load().names))
+	return h.neighbour(placement.Home(sender, h.live.Load().names))
 }
 
 // mustGoHome is asked once for each transaction, so a scattered sender stays so while it keeps sending.

@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/dryrun"
-	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -118,7 +117,7 @@ func (s *sender) runExact(j *job, place entry.Place, claims entry.Claims) *entry
 	if j.cost > lightRun {
 		return nil
 	}
-	t := &schedule.Task{Entry: &entry.Entry{Place: place, Attempt: entry.Attempt{Claims: claims}}, Inputs: make([]common.Hash, len(claims))}
+	t := &entry.Work{Entry: &entry.Entry{Place: place, Attempt: entry.Attempt{Claims: claims}}, Inputs: make([]common.Hash, len(claims))}
 	for i := range claims {
 		t.Inputs[i] = claims[i].Value
 	}

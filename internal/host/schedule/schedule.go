@@ -22,12 +22,9 @@ import (
 
 // A Task is an entry on its way to an outcome. Once ready, its inputs are fixed.
 type Task struct {
-	Entry  *entry.Entry
-	Inputs []common.Hash // for each claim, the key's value just before the entry
-	Code   [][]byte      // code that came with the inputs
-	Doomed bool          // the sender's previous attempt was void
-	Depth  int           // 0 for the group's own entries; else how far recomputation has gone
-	Data   any           // the caller's
+	entry.Work
+	Depth int // 0 for the group's own entries; else how far recomputation has gone
+	Data  any // the caller's
 
 	Outcome *entry.Outcome // nil until Finish
 	slot    *slot
@@ -108,7 +105,7 @@ func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
 	if s.task != nil {
 		return
 	}
-	t := &Task{Entry: e, Data: data, Depth: 1, slot: s, stage: urged}
+	t := &Task{Work: entry.Work{Entry: e}, Data: data, Depth: 1, slot: s, stage: urged}
 	s.task = t
 	for _, w := range s.waiters {
 		t.Depth = max(t.Depth, w.task.Depth+1)

@@ -28,7 +28,7 @@ func (g *Graph) Hold(e *entry.Entry, data any) *Task {
 		return nil
 	}
 	g.mark = e.Position
-	t := &Task{Entry: e, Data: data, slot: g.slot(e.Position), since: g.generation}
+	t := &Task{Work: entry.Work{Entry: e}, Data: data, slot: g.slot(e.Position), since: g.generation}
 	t.slot.task = t
 	g.own = append(g.own, t)
 	for i := range e.Claims {

@@ -117,3 +117,16 @@ func (m *Map) GroupsOf(r entry.Range) []entry.Group {
 	slices.Sort(groups)
 	return slices.Compact(groups)
 }
+
+// Home returns the gateway that looks after a sender whose transactions arrive
+// through several, or are orphaned. Few senders move when a gateway comes or goes.
+func Home(sender common.Address, gateways []string) string {
+	var home string
+	var best uint64
+	for _, name := range gateways {
+		if score := xxhash.Sum64(append(sender[:], name...)); score >= best {
+			home, best = name, score
+		}
+	}
+	return home
+}

@@ -210,7 +210,7 @@ func (r *replayer) settle(graph *schedule.Graph) error {
 			if tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender); err == nil {
 				message = &tx.Message
 			}
-			outcome := r.executor.Run(t, message, r.library)
+			outcome := r.executor.Run(&t.Work, message, r.library)
 			if outcome == nil {
 				return fmt.Errorf("the archive lacks code for position %d", t.Entry.Position)
 			}

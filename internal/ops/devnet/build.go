@@ -11,19 +11,25 @@ import (
 	"strings"
 )
 
-const mainPackage = "weft.dev/weft/cmd/weft"
+const commands = "weft.dev/weft/cmd/"
 
 // Build compiles weft into a folder and returns its path, for a test's Config.Binary.
 //
 // go test reuses a result until a file changes that the test's own process looked at
 // while its tests ran. So Build looks at weft's sources, and TestMain may not call it.
-func Build(ctx context.Context, dir string) (string, error) {
+func Build(ctx context.Context, dir string) (string, error) { return build(ctx, dir, "weft") }
+
+// BuildLab is Build for weft-lab, whose nodes take faults from a switchboard.
+func BuildLab(ctx context.Context, dir string) (string, error) { return build(ctx, dir, "weft-lab") }
+
+func build(ctx context.Context, dir, command string) (string, error) {
+	mainPackage := commands + command
 	if !flag.Parsed() { // as m.Run does first
 		return "", errors.New("build weft from a test, not from TestMain: go test would reuse the result after weft has changed")
 	}
 	looked := make(chan error, 1)
-	go func() { looked <- lookAtSources(ctx) }()
-	binary := filepath.Join(dir, "weft")
+	go func() { looked <- lookAtSources(ctx, mainPackage) }()
+	binary := filepath.Join(dir, command)
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, mainPackage).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
@@ -36,7 +42,7 @@ const listSources = `{{if and .Module .Module.Main}}{{println .Module.GoMod}}{{p
 {{- range .CgoFiles}}{{$.Dir}}/{{println .}}{{end}}
 {{- range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}{{end}}`
 
-func lookAtSources(ctx context.Context) error {
+func lookAtSources(ctx context.Context, mainPackage string) error {
 	paths, err := exec.CommandContext(ctx, "go", "list", "-deps", "-f", listSources, mainPackage).Output()
 	if err != nil {
 		return fmt.Errorf("go list: %w", err)

@@ -25,7 +25,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/ports"
+	"weft.dev/weft/internal/platform/node"
 )
 
 // DefaultShape is what a new network is like where its Config is silent.
@@ -75,7 +75,7 @@ func Launch(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	var reserved ports.Reservation
+	var reserved node.Ports
 	n := &Network{stop: func() { launcher.Stop(); reserved.Release() }}
 	if n.File, err = prepare(path, config, &reserved); err == nil {
 		n.Control, err = launcher.Start()
@@ -107,7 +107,7 @@ func (n *Network) Stop() { n.stop() }
 func (n *Network) URLs() []string { return n.File.URLs() }
 
 // prepare writes the cluster file and the certificates, or brings them up to date.
-func prepare(path string, config Config, reserved *ports.Reservation) (*cluster.File, error) {
+func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, error) {
 	file, err := cluster.Load(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -169,17 +169,17 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 func awaitPorts(nodes []cluster.Node) {
 	deadline := time.Now().Add(3 * time.Second)
 	for _, n := range nodes {
-		for n.Addr != "" && !ports.Free(n.Addr) && time.Now().Before(deadline) {
+		for n.Addr != "" && !node.PortIsFree(n.Addr) && time.Now().Before(deadline) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
 }
 
-func assignPorts(nodes []cluster.Node, port int, reserved *ports.Reservation) error {
+func assignPorts(nodes []cluster.Node, port int, reserved *node.Ports) error {
 	asked := map[int]string{}
 	for i := range nodes {
 		if nodes[i].Role == cluster.Gateway && port != 0 {
-			nodes[i].RPC = ports.Loopback(port + len(asked))
+			nodes[i].RPC = node.Loopback(port + len(asked))
 			asked[i] = nodes[i].RPC
 		}
 	}
@@ -187,7 +187,7 @@ func assignPorts(nodes []cluster.Node, port int, reserved *ports.Reservation) er
 		return err
 	}
 	for i, addr := range asked {
-		if nodes[i].RPC != addr && !ports.Free(addr) {
+		if nodes[i].RPC != addr && !node.PortIsFree(addr) {
 			return fmt.Errorf("cannot listen on %s: choose another --port, or 0 for any", addr)
 		}
 		nodes[i].RPC = addr

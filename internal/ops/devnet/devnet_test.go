@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -26,7 +25,11 @@ var small = cluster.Shape{Groups: 2, Replicas: 2}
 func TestMain(m *testing.M) {
 	switch append(os.Args, "")[1] {
 	case "run":
-		fmt.Println(node.Run(context.Background(), os.Args[3], os.Args[5], os.Args[7], standIn))
+		config, err := node.Prepare(context.Background(), os.Args[3], os.Args[5], os.Args[7])
+		if err == nil {
+			err = node.Serve(context.Background(), config, standIn)
+		}
+		fmt.Println(err)
 	case "dev":
 		_, err := Start(context.Background(), Config{Dir: os.Args[2], Shape: small})
 		fmt.Println(err)
@@ -141,7 +144,7 @@ func TestNodesDieWithTheLauncher(t *testing.T) {
 	_ = launcher.Wait()
 	deadline := time.Now().Add(time.Minute)
 	for _, member := range n.File.Nodes {
-		for !ports.Free(member.Addr) {
+		for !node.PortIsFree(member.Addr) {
 			if time.Now().After(deadline) {
 				t.Fatalf("%s outlived the launcher", member.Name)
 			}

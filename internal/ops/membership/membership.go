@@ -22,7 +22,6 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -40,7 +39,7 @@ type Editor struct {
 	out      io.Writer
 	network  *peers.Network
 	dev      *launch.Control // nil unless a launcher here runs every node
-	reserved ports.Reservation
+	reserved node.Ports
 }
 
 // Open connects to the network of a cluster file, and tells out what happens.

@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/platform/cores"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 // Options returns options to be tuned further. damaged may be called from any goroutine.
@@ -36,10 +36,10 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 		MaxManifestFileSize:         4 << 20,
 		MaxOpenFiles:                4096,
 		EventListener: &pebble.EventListener{
-			FlushBegin:      func(pebble.FlushInfo) { cores.Spare() },
-			FlushEnd:        func(pebble.FlushInfo) { cores.Done() },
-			CompactionBegin: func(pebble.CompactionInfo) { cores.Spare() },
-			CompactionEnd:   func(pebble.CompactionInfo) { cores.Done() },
+			FlushBegin:      func(pebble.FlushInfo) { workers.Spare() },
+			FlushEnd:        func(pebble.FlushInfo) { workers.EndSpare() },
+			CompactionBegin: func(pebble.CompactionInfo) { workers.Spare() },
+			CompactionEnd:   func(pebble.CompactionInfo) { workers.EndSpare() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) {

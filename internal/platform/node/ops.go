@@ -6,14 +6,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -40,15 +38,6 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 			metrics <- prometheus.MustNewConstMetric(calls, prometheus.CounterValue, float64(n), method)
 		}
 	}))
-
-	count := func(name, help string, n *atomic.Uint64) {
-		env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
-	}
-	count("weft_program_hits_total", "Calls that a straight-line program finished.", &evm.Programs.Hits)
-	count("weft_program_misses_total", "Calls that took a path without a program.", &evm.Programs.Misses)
-	count("weft_program_recorded_total", "Paths recorded as programs.", &evm.Programs.Recorded)
-	count("weft_program_checked_total", "Hits that were checked against the interpreter.", &evm.Programs.Checked)
-	count("weft_program_faults_total", "Checks that failed. The first turns programs off.", &evm.Programs.Faults)
 }
 
 // serveOps serves metrics, profiles and health until the context ends.

@@ -14,10 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/fault"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -28,56 +26,29 @@ const LockName = "node.lock"
 // A Role is the work of one kind of node. See Env.
 type Role func(context.Context, *Env) error
 
-// Run makes this process the named node, until the context ends or the role fails.
+// Prepare makes this process the named node's, and returns what Serve needs to run it.
 // WEFT_LOG sets the level of its log: debug, info, warn or error.
-// WEFT_PROGRAMS=off leaves every run to go-ethereum's interpreter.
-func Run(ctx context.Context, clusterFile, name, dir string, role Role) error {
+func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error) {
 	file, err := cluster.Load(clusterFile)
 	if err != nil {
-		return err
+		return Config{}, err
 	}
 	self, err := file.Node(name)
 	if err != nil {
-		return err
+		return Config{}, err
 	}
 	var level slog.Level
 	if text := os.Getenv("WEFT_LOG"); text != "" {
 		if err := level.UnmarshalText([]byte(text)); err != nil {
-			return fmt.Errorf("WEFT_LOG: %w", err)
+			return Config{}, fmt.Errorf("WEFT_LOG: %w", err)
 		}
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
-	switch text := os.Getenv("WEFT_PROGRAMS"); text {
-	case "", "on":
-	case "off":
-		evm.Programs.TurnOff()
-	default:
-		return fmt.Errorf("WEFT_PROGRAMS is %q, and must be on or off", text)
-	}
 	shareCores(ctx, self, file)
 	paceCollector(self.Role)
 	go shrinkWhenQuiet(ctx)
-	go evm.Record(ctx.Done())
-	config := Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}
-	if switchboard := os.Getenv(fault.Variable); switchboard != "" {
-		if err := config.submitTo(switchboard); err != nil {
-			return fmt.Errorf("%s: %w", fault.Variable, err)
-		}
-	}
-	return Serve(ctx, config, role)
-}
-
-// submitTo puts the node's links, disk and clock in the hands of a fault test.
-func (c *Config) submitTo(switchboard string) error {
-	if c.Cluster.ChainID != cluster.DevChainID {
-		return errors.New("only a dev network takes faults")
-	}
-	machine, err := fault.Connect(switchboard, c.Self.Name, c.Dir)
-	if err == nil {
-		c.FS, c.ClockError, rpc.Dial = machine.FS(), machine.ClockError, machine.Dial
-	}
-	return err
+	return Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}, nil
 }
 
 // A Config is what Serve makes an Env from.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/cores"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -99,6 +98,6 @@ func shareCores(ctx context.Context, self cluster.Node, file *cluster.File) {
 			hosts++
 		}
 	}
-	cores.Govern(ctx, max(2, 4*runtime.GOMAXPROCS(0)/hosts))
-	afterEachCollection(cores.Review)
+	workers.Govern(ctx, max(2, 4*runtime.GOMAXPROCS(0)/hosts))
+	afterEachCollection(workers.Review)
 }

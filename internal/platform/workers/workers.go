@@ -1,7 +1,4 @@
-// Package workers runs functions on goroutines that have run others before.
-//
-// A new goroutine starts with a small stack, and the EVM or a Pebble lookup makes
-// it double and copy that several times. That was a tenth of a host's CPU.
+// Package workers is a process's pool of goroutines, and decides on how many cores they run.
 package workers
 
 import (
@@ -16,7 +13,10 @@ var idle struct {
 
 const maxIdle = 512
 
-// Go is the go statement: it never waits, and sets no limit.
+// Go is the go statement, on a goroutine that has run other functions before. It never waits, and sets no limit.
+//
+// A new goroutine starts with a small stack, and the EVM or a Pebble lookup makes
+// it double and copy that several times. That was a tenth of a host's CPU.
 func Go(f func()) {
 	idle.Lock()
 	n := len(idle.hands)

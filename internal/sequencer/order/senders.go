@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -122,7 +122,7 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	gateways := m.liveGateways()
 	var addresses []common.Address
 	for address, pending := range m.senders.pending {
-		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || Home(address, gateways) == request.Gateway) {
+		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || placement.Home(address, gateways) == request.Gateway) {
 			addresses = append(addresses, address)
 		}
 	}
@@ -137,19 +137,6 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 		}
 	}
 	return reply
-}
-
-// Home returns the gateway that looks after a sender whose transactions arrive
-// through several, or are orphaned. Few senders move when a gateway comes or goes.
-func Home(sender common.Address, gateways []string) string {
-	var home string
-	var best uint64
-	for _, name := range gateways {
-		if score := xxhash.Sum64(append(sender[:], name...)); score >= best {
-			home, best = name, score
-		}
-	}
-	return home
 }
 
 // nonces maps each sender to its first nonce that is not settled. It is split in

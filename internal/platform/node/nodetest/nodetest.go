@@ -21,7 +21,6 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/ports"
 )
 
 // Dir is every node's folder on its own disk.
@@ -53,7 +52,7 @@ func New(t testing.TB, shape cluster.Shape) *Cluster {
 		Path: filepath.Join(t.TempDir(), cluster.FileName),
 		t:    t, disks: map[string]vfs.FS{}, running: map[string]func(){},
 	}
-	var reserved ports.Reservation
+	var reserved node.Ports
 	t.Cleanup(func() {
 		for _, n := range c.File.Nodes {
 			c.Stop(n.Name)

@@ -1,4 +1,4 @@
-package cores
+package workers
 
 import (
 	"runtime"
@@ -48,6 +48,6 @@ func TestAnIdleProcessKeepsOneCoreUnlessOneIsSpared(t *testing.T) {
 	if Review(); runtime.GOMAXPROCS(0) != 3 {
 		t.Errorf("with a core spared it has %d", runtime.GOMAXPROCS(0))
 	}
-	Done()
+	EndSpare()
 	awaitOne()
 }

@@ -9,7 +9,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/mover"
 )
 
 const (
@@ -69,7 +68,7 @@ func (m *Monitor) moves() (moves []Move) {
 	defer cancel()
 	states, _ := m.network.Moves(ctx) // the report will say if no sequencer leads
 	for i := range states {
-		moves = append(moves, Move{states[i].Range.String(), states[i].To, mover.Describe(&states[i])})
+		moves = append(moves, Move{states[i].Range.String(), states[i].To, states[i].Describe()})
 	}
 	return moves
 }

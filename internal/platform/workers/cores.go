@@ -1,11 +1,4 @@
-// Package cores fits the number of cores that a process uses to its load.
-//
-// With a core to spare, Go wakes a second thread whenever one goroutine hands work to
-// another, and that thread usually finds nothing to do. So a quiet process keeps to one
-// core, on which a message costs one wake-up. Work that would hold that core up calls Spare.
-//
-// Nothing here has any effect until the process calls Govern.
-package cores
+package workers
 
 import (
 	"context"
@@ -67,7 +60,12 @@ var process struct {
 	used     time.Duration
 }
 
-// Govern sets GOMAXPROCS until the context ends, never above what it was.
+// Govern fits GOMAXPROCS to the load until the context ends, never above what it was. Until it is called,
+// Review and Spare have no effect.
+//
+// With a core to spare, Go wakes a second thread whenever one goroutine hands work to
+// another, and that thread usually finds nothing to do. So a quiet process keeps to one
+// core, on which a message costs one wake-up. Work that would hold that core up calls Spare.
 func Govern(ctx context.Context, share int) {
 	p := &process
 	p.Lock()
@@ -102,7 +100,7 @@ func Review() {
 	}
 }
 
-// Spare keeps more than one core in use until Done, for work that takes milliseconds or waits for a disk.
+// Spare keeps more than one core in use until EndSpare, for work that takes milliseconds or waits for a disk.
 func Spare() {
 	p := &process
 	p.Lock()
@@ -112,8 +110,8 @@ func Spare() {
 	}
 }
 
-// Done ends one Spare. The cores go at the next review.
-func Done() {
+// EndSpare ends one Spare. The cores go at the next review.
+func EndSpare() {
 	process.Lock()
 	defer process.Unlock()
 	process.spares--

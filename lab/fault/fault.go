@@ -1,8 +1,8 @@
 // Package fault is a node's side of a fault test: links that can be cut, a disk
 // that can fill or lose power, and a clock that can be wrong.
 //
-// It does nothing unless the environment names a switchboard, which only a dev
-// network's nodes accept. The switchboard is a TCP server. Each connection to it
+// It is linked into weft-lab only, and does nothing unless the environment names a
+// switchboard. The switchboard is a TCP server. Each connection to it
 // begins with a line, "NODE TARGET". If TARGET is an address, the rest is passed
 // on to there and back. If it is Control, the switchboard sends a Condition in
 // JSON at once, and another whenever that changes.
@@ -19,6 +19,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -35,6 +39,23 @@ type Condition struct {
 	// PowerOff ends the process, and leaves on the disk what was synced and KeepPercent of the rest.
 	PowerOff    bool
 	KeepPercent int
+}
+
+// Attach puts a node's links, disk and clock in the hands of the switchboard that the environment names, if any.
+func Attach(c *node.Config) error {
+	switchboard := os.Getenv(Variable)
+	if switchboard == "" {
+		return nil
+	}
+	if c.Cluster.ChainID != cluster.DevChainID {
+		return fmt.Errorf("%s: only a dev network takes faults", Variable)
+	}
+	m, err := Connect(switchboard, c.Self.Name, c.Dir)
+	if err != nil {
+		return fmt.Errorf("%s: %w", Variable, err)
+	}
+	c.FS, c.ClockError, rpc.Dial = m.FS(), m.ClockError, m.Dial
+	return nil
 }
 
 // A Machine is what a node under test has in place of the real one.

@@ -16,7 +16,6 @@ import (
 
 	"weft.dev/weft/lab/chaos"
 	"weft.dev/weft/lab/checker"
-	"weft.dev/weft/lab/checker/record"
 )
 
 func loadFlags(cmd *cobra.Command, load *chaos.Load) {
@@ -121,7 +120,7 @@ func (c *campaign) runSeed(ctx context.Context, seed uint64) {
 }
 
 func repeatCommand(c chaos.Config) string {
-	command := fmt.Sprintf("weft chaos --seed %d --rounds %d --rate %g", c.Seed, c.Rounds, c.Rate)
+	command := fmt.Sprintf("weft-lab chaos --seed %d --rounds %d --rate %g", c.Seed, c.Rounds, c.Rate)
 	if c.Workload != "" {
 		command += " --workload " + c.Workload
 	}
@@ -165,7 +164,7 @@ func recordCommand() *cobra.Command {
 			})
 			if r != nil {
 				err = errors.Join(err, r.Save(args[0]))
-				fmt.Fprintf(cmd.OutOrStdout(), "%d calls recorded; next: weft chaos check %s\n", len(r.Calls), args[0])
+				fmt.Fprintf(cmd.OutOrStdout(), "%d calls recorded; next: weft-lab chaos check %s\n", len(r.Calls), args[0])
 			}
 			return err
 		},
@@ -184,12 +183,12 @@ func checkCommand() *cobra.Command {
 		Short: "Only check a record against each promise",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			r, err := record.Load(args[0])
+			r, err := checker.LoadRecord(args[0])
 			if err != nil {
 				return err
 			}
 			if forgot {
-				r.Faults = append(r.Faults, record.Fault{What: "a node lost its disk", Forgot: true})
+				r.Faults = append(r.Faults, checker.Fault{What: "a node lost its disk", Forgot: true})
 			}
 			for _, text := range outages {
 				var group int
@@ -197,7 +196,7 @@ func checkCommand() *cobra.Command {
 				if _, err := fmt.Sscanf(text, "%d:%f:%f", &group, &from, &to); err != nil || group < 0 {
 					return fmt.Errorf("--outage %s: want GROUP:FROM:TO", text)
 				}
-				r.Faults = append(r.Faults, chaos.Outage(group, record.Time(from*1e6), record.Time(to*1e6)))
+				r.Faults = append(r.Faults, chaos.Outage(group, checker.Time(from*1e6), checker.Time(to*1e6)))
 			}
 			report, err := checker.Check(r)
 			if err != nil {

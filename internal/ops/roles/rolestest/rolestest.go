@@ -1,27 +1,24 @@
-// Package devtest runs every role of a network inside a test's process, which is
+// Package rolestest runs every role of a network inside a test's process, which is
 // quicker than building the binary for devnet.
-package devtest
+package rolestest
 
 import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/gateway"
-	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/internal/relay"
-	"weft.dev/weft/internal/sequencer"
 )
 
 // Start returns a network whose nodes are all ready.
 func Start(t testing.TB, shape cluster.Shape) *nodetest.Cluster {
 	t.Helper()
 	c := nodetest.New(t, shape)
-	envs := c.StartAll(cluster.Sequencer, sequencer.Run)
-	envs = append(envs, c.StartAll(cluster.Relay, relay.Run)...)
-	envs = append(envs, c.StartAll(cluster.Host, host.Run)...)
-	envs = append(envs, c.StartAll(cluster.Gateway, gateway.Run)...)
+	envs := c.StartAll(cluster.Sequencer, roles.Run)
+	envs = append(envs, c.StartAll(cluster.Relay, roles.Run)...)
+	envs = append(envs, c.StartAll(cluster.Host, roles.Run)...)
+	envs = append(envs, c.StartAll(cluster.Gateway, roles.Run)...)
 	deadline := time.Now().Add(time.Minute)
 	for _, env := range envs {
 		for env.NotReady() != "" {

@@ -1,10 +1,4 @@
-// Package ports reserves loopback ports for networks that share a machine.
-//
-// A port from the kernel will not do: while its node is down, an outgoing
-// connection may take it. So ports come from below the ephemeral range, in
-// blocks, and a block is held by binding its first number for UDP. That leaves
-// the TCP ports free for the nodes, and ends by itself with the holder's process.
-package ports
+package node
 
 import (
 	"errors"
@@ -17,16 +11,21 @@ import (
 )
 
 const (
-	first     = 10240
-	blockSize = 32
-	blocks    = (32768 - first) / blockSize
+	firstPort  = 10240
+	blockSize  = 32
+	portBlocks = (32768 - firstPort) / blockSize
 	// A search starts at random in the lower blocks, so that a stopped network
 	// is likely to find its ports unused.
 	lowerBlocks = 256
 )
 
-// A Reservation holds ports until it is released. The zero value holds none.
-type Reservation struct {
+// Ports reserves loopback ports for networks that share a machine. The zero value holds none.
+//
+// A port from the kernel will not do: while its node is down, an outgoing
+// connection may take it. So ports come from below the ephemeral range, in
+// blocks, and a block is held by binding its first number for UDP. That leaves
+// the TCP ports free for the nodes, and ends by itself with the holder's process.
+type Ports struct {
 	held  map[int]net.PacketConn // by block
 	spare []string
 }
@@ -34,15 +33,15 @@ type Reservation struct {
 // Loopback returns the address of a port.
 func Loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-// Free reports whether nobody listens on the address.
-func Free(addr string) bool {
+// PortIsFree reports whether nobody listens on the address.
+func PortIsFree(addr string) bool {
 	listener, err := net.Listen("tcp", addr)
 	return err == nil && listener.Close() == nil
 }
 
 // Assign reserves the nodes' addresses. It fills in those that are empty, and
 // replaces those that somebody else now has.
-func (r *Reservation) Assign(nodes []cluster.Node) error {
+func (r *Ports) Assign(nodes []cluster.Node) error {
 	var lacking []*string
 	for i := range nodes {
 		n := &nodes[i]
@@ -66,18 +65,18 @@ func (r *Reservation) Assign(nodes []cluster.Node) error {
 }
 
 // Next reserves one more address.
-func (r *Reservation) Next() (string, error) {
+func (r *Ports) Next() (string, error) {
 	start := rand.IntN(lowerBlocks)
 	for i := 0; len(r.spare) == 0; i++ {
-		if i == blocks {
+		if i == portBlocks {
 			return "", errors.New("no free ports are left on this machine")
 		}
-		block := (start + i) % blocks
+		block := (start + i) % portBlocks
 		if r.held[block] != nil || !r.hold(block) {
 			continue
 		}
 		for offset := range blockSize {
-			if addr := Loopback(first + block*blockSize + offset); Free(addr) {
+			if addr := Loopback(firstPort + block*blockSize + offset); PortIsFree(addr) {
 				r.spare = append(r.spare, addr)
 			}
 		}
@@ -88,25 +87,25 @@ func (r *Reservation) Next() (string, error) {
 }
 
 // Release gives up every port.
-func (r *Reservation) Release() {
+func (r *Ports) Release() {
 	for _, conn := range r.held {
 		conn.Close()
 	}
-	*r = Reservation{}
+	*r = Ports{}
 }
 
 // keep tries to reserve a given address.
-func (r *Reservation) keep(addr string) bool {
+func (r *Ports) keep(addr string) bool {
 	var port int
 	if _, err := fmt.Sscanf(addr, "127.0.0.1:%d", &port); err != nil {
 		return false
 	}
-	block := (port - first) / blockSize
-	return (port < first || block >= blocks || r.held[block] != nil || r.hold(block)) && Free(addr)
+	block := (port - firstPort) / blockSize
+	return (port < firstPort || block >= portBlocks || r.held[block] != nil || r.hold(block)) && PortIsFree(addr)
 }
 
-func (r *Reservation) hold(block int) bool {
-	conn, err := net.ListenPacket("udp", Loopback(first+block*blockSize))
+func (r *Ports) hold(block int) bool {
+	conn, err := net.ListenPacket("udp", Loopback(firstPort+block*blockSize))
 	if err != nil {
 		return false
 	}

@@ -1,11 +1,11 @@
-// Command review is a second opinion on Weft's promises. It shares no code with the network, nor with weft chaos.
+// Package review is a second opinion on Weft's promises. It shares no code with the network, nor with weft-lab chaos.
 //
-//	go run ./review load run.gz --rpc http://a:8545,http://b:8545 --rate 1000 --duration 90s
-//	go run ./review check run.gz --down 2:1799078400.5:1799078410.5
+//	weft-lab review load run.gz --rpc http://a:8545,http://b:8545 --rate 1000 --duration 90s
+//	weft-lab review check run.gz --down 2:1799078400.5:1799078410.5
 //
 // Load uses a network with the dev accounts, through JSON-RPC only, and records every call. Break things meanwhile,
 // and mend them before it ends. Check judges the record alone, against plain go-ethereum. See docs/review.md.
-package main
+package review
 
 import (
 	"errors"
@@ -16,16 +16,10 @@ import (
 	"time"
 )
 
-func main() {
-	if err := run(os.Args[1:]); err != nil {
-		fmt.Fprintln(os.Stderr, "review:", err)
-		os.Exit(1)
-	}
-}
-
-func run(args []string) error {
+// Main runs the command line that follows "weft-lab review".
+func Main(args []string) error {
 	if len(args) < 2 || args[0] != "load" && args[0] != "check" {
-		return errors.New("usage: review load|check RECORD [flags]")
+		return errors.New("usage: weft-lab review load|check RECORD [flags]")
 	}
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	if args[0] == "load" {

@@ -1,8 +1,4 @@
-// Package record is what clients sent to a network and got back, with the faults
-// of the time. A record is all that package promise needs to judge a run.
-//
-// In a file it is JSON: the Record on the first line, then one Call on each.
-package record
+package checker
 
 import (
 	"bufio"
@@ -31,7 +27,10 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
 
 func (t Time) String() string { return time.UnixMicro(int64(t)).Format("15:04:05.000") }
 
-// A Record covers some accounts and contracts that nobody else uses, from their first transaction on.
+// A Record is what clients sent to a network and got back, with the faults of the time. It is all that Check needs.
+// It covers some accounts and contracts that nobody else uses, from their first transaction on.
+//
+// In a file it is JSON: the Record on the first line, then one Call on each.
 type Record struct {
 	ChainID uint64 `json:"chainId"`
 	Groups  int    `json:"groups"`
@@ -115,8 +114,8 @@ func (r *Record) Save(path string) error {
 	return errors.Join(err, buffer.Flush(), file.Close())
 }
 
-// Load reads a file that Save wrote.
-func Load(path string) (*Record, error) {
+// LoadRecord reads a file that Save wrote.
+func LoadRecord(path string) (*Record, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func simCommand() *cobra.Command {
 			done := 0
 			summary := sim.Sweep(cmd.Context(), seed, seeds, parallel, func(r sim.Report) {
 				if r.Err != nil {
-					fmt.Fprintf(out, "FAILED weft sim --trace --seed %d: %v\n", r.Seed, r.Err)
+					fmt.Fprintf(out, "FAILED weft-lab sim --trace --seed %d: %v\n", r.Seed, r.Err)
 				}
 				if done++; done%500 == 0 {
 					fmt.Fprintf(cmd.ErrOrStderr(), "%d of %d seeds\n", done, seeds)

@@ -1,5 +1,4 @@
-// Package scrape reads a node's metrics from its ops port.
-package scrape
+package probe
 
 import (
 	"context"
@@ -14,18 +13,18 @@ import (
 
 // The metrics of any node's process.
 const (
-	CPU         = "process_cpu_seconds_total"
-	Memory      = "process_resident_memory_bytes"
-	Started     = "process_start_time_seconds"
-	Sent        = "weft_wire_sent_bytes_total"
-	Connections = "weft_wire_connections"
+	MetricCPU         = "process_cpu_seconds_total"
+	MetricMemory      = "process_resident_memory_bytes"
+	MetricStarted     = "process_start_time_seconds"
+	MetricSent        = "weft_wire_sent_bytes_total"
+	MetricConnections = "weft_wire_connections"
 )
 
 // Metrics is one node's counters and gauges, each summed over its labels.
 type Metrics map[string]float64
 
-// Node returns nil for a node that does not answer soon.
-func Node(ctx context.Context, node cluster.Node) Metrics {
+// Scrape reads a node's metrics from its ops port. It returns nil for a node that does not answer soon.
+func Scrape(ctx context.Context, node cluster.Node) Metrics {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Ops+"/metrics", nil)

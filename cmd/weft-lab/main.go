@@ -1,0 +1,64 @@
+// Command weft-lab has the tools that test Weft itself: fault injection, the simulation and a second checker.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/fault"
+	"weft.dev/weft/lab/review"
+)
+
+func main() {
+	root := &cobra.Command{Use: "weft-lab", Short: "Break, simulate and check Weft", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(chaosCommand(), simCommand(), reviewCommand(), runCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "weft-lab:", err)
+		os.Exit(1)
+	}
+}
+
+func reviewCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                "review load|check RECORD",
+		Short:              "Load a network and judge its answers, with code that shares nothing with chaos",
+		DisableFlagParsing: true,
+		RunE: func(_ *cobra.Command, args []string) error {
+			signal.Reset() // it takes no context, so Ctrl-C has to end the process
+			return review.Main(args)
+		},
+	}
+}
+
+func runCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run --cluster FILE --name NODE --dir FOLDER",
+		Short: "Run one node as weft run does, taking faults from the switchboard at $" + fault.Variable,
+		Args:  cobra.NoArgs,
+	}
+	clusterFile := cmd.Flags().String("cluster", "", "the cluster file")
+	name := cmd.Flags().String("name", "", "the node's name in it")
+	dir := cmd.Flags().String("dir", "", "the node's own folder")
+	cmd.MarkFlagsOneRequired("cluster")
+	cmd.MarkFlagsRequiredTogether("cluster", "name", "dir")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := node.Prepare(cmd.Context(), *clusterFile, *name, *dir)
+		if err == nil {
+			err = fault.Attach(&config)
+		}
+		if err != nil {
+			return err
+		}
+		return roles.Serve(cmd.Context(), config)
+	}
+	return cmd
+}
