@@ -206,7 +206,7 @@ func (tw twins) shakeRandomContracts(seed uint64) {
 		if i == 0 {
 			tw.sweepGas(r, Env{}, *msg, state, 20)
 		}
-		state.apply(tw.shake(r, Env{r.Uint64(), r.Uint64()}, msg, state, 8))
+		state.apply(tw.shake(r, Env{Block: r.Uint64(), Time: r.Uint64()}, msg, state, 8))
 		deploy(r.IntN(len(contracts)))
 		tw.run(Env{}, msg, state, 0)
 	}

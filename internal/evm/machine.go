@@ -18,6 +18,7 @@
 package evm
 
 import (
+	"math"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,8 +51,16 @@ type State interface {
 	Code(address common.Address, hash common.Hash) ([]byte, bool)
 }
 
-// Env is the block that a message runs in.
-type Env struct{ Block, Time uint64 }
+// Env is the block that a message runs in, and how much work the caller will wait for.
+type Env struct {
+	Block, Time uint64
+	// Budget, unless it is zero, stops a run as soon as its PeakGas is sure to be higher.
+	// Contracts can't see it: their gas is the message's.
+	Budget uint64
+}
+
+// NoLimit is a Budget that stops no run.
+const NoLimit = math.MaxUint64
 
 // A Message is what the EVM needs of a transaction or a call.
 type Message struct {
@@ -78,6 +87,12 @@ type Result struct {
 	// Aborted means that State refused an input. Only Accesses is set, and it
 	// does not include the key that Get refused.
 	Aborted bool
+	// OverBudget means that the run needs more than Env.Budget. Nothing else is set.
+	OverBudget bool
+	// ReadNumber and ReadTime are false if a finished run never executed NUMBER or BLOCKHASH,
+	// and TIMESTAMP. Only a run with a Budget keeps track: without one, both are true.
+	ReadNumber, ReadTime bool
+
 	Err     error // nil is success
 	GasUsed uint64
 	PeakGas uint64 // before refunds
@@ -118,6 +133,7 @@ func NewMachine(chainID uint64) *Machine {
 		Random:      new(common.Hash),
 	}, &m.world, ChainConfig(chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
+	m.evm.SetPrecompiles(precompiles)
 	return m
 }
 
@@ -132,17 +148,26 @@ func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 
 // Trace is Run on the interpreter, observed by one of go-ethereum's tracers
 // unless hooks is nil. After an aborted run the tracer's output means nothing.
+// A run with a tracer has no budget.
 func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
 	m.evm.Context.BlockNumber.SetUint64(env.Block)
 	m.evm.Context.Time = env.Time
+	var meter *meter
+	if hooks == nil && env.Budget > 0 {
+		meter = newMeter(msg.Gas, env.Budget)
+		hooks = meter.hooks()
+	}
 	m.evm.Config.Tracer = hooks
 	m.world.reset(msg, state, hooks)
 	defer func() {
-		if r := recover(); r != nil {
-			if r != (abort{}) {
-				panic(r)
-			}
+		switch r := recover(); r {
+		case nil:
+		case abort{}:
 			result = &Result{Aborted: true, Accesses: m.world.copyAccesses()}
+		case overBudget{}:
+			result = &Result{OverBudget: true}
+		default:
+			panic(r)
 		}
 	}()
 
@@ -157,6 +182,10 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 	if hooks != nil && hooks.OnTxEnd != nil {
 		hooks.OnTxEnd(&types.Receipt{GasUsed: result.GasUsed}, invalid)
 	}
+	if meter != nil && result.PeakGas > env.Budget {
+		return &Result{OverBudget: true}
+	}
+	result.ReadNumber, result.ReadTime = meter == nil || meter.readNumber, meter == nil || meter.readTime
 	m.world.finish(result)
 	return result
 }

@@ -23,7 +23,7 @@ var Programs = compiled.NewCache(compiled.Careful)
 // it takes, and otherwise on the interpreter. Neither the Result nor the
 // questions that state is asked depend on which.
 func (m *Machine) Run(env Env, msg *Message, state State) *Result {
-	if !m.programs.On() || !m.shortcut.prepare(env, msg) {
+	if env.Budget > 0 || !m.programs.On() || !m.shortcut.prepare(env, msg) {
 		return m.Trace(env, msg, state, nil)
 	}
 	s, answers := &m.shortcut, &m.answers
@@ -173,7 +173,7 @@ func (m *Machine) runProgram(msg *Message) (result *Result, check bool) {
 	}
 	peak := msg.Gas - exit.GasLeft
 	used := peak - min(w.refund, peak/params.RefundQuotientEIP3529)
-	result = &Result{GasUsed: max(used, s.floorGas), PeakGas: max(peak, s.floorGas), Output: exit.Output}
+	result = &Result{GasUsed: max(used, s.floorGas), PeakGas: max(peak, s.floorGas), Output: exit.Output, ReadNumber: true, ReadTime: true}
 	if exit.Reverted {
 		result.Err = ErrExecutionReverted
 	}

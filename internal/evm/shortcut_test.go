@@ -166,7 +166,7 @@ func (tw twins) shake(r *rand.Rand, env Env, msg *Message, state *memory, times 
 	tw.run(env, msg, state, 1+r.IntN(len(ran.Accesses)+2))
 	for range times {
 		mutant, changed := mutate(r, *msg, state, ran)
-		tw.run(Env{env.Block + r.Uint64N(2), env.Time + r.Uint64N(2)}, mutant, changed, 0)
+		tw.run(Env{Block: env.Block + r.Uint64N(2), Time: env.Time + r.Uint64N(2)}, mutant, changed, 0)
 	}
 	return ran
 }
@@ -233,7 +233,7 @@ func BenchmarkPrograms(b *testing.B) {
 			var quick, plain time.Duration
 			for b.Loop() {
 				d := stream.Next()
-				env, msg, start := Env{1, uint64(d.At.Seconds())}, messageOf(&d.Tx), time.Now()
+				env, msg, start := Env{Block: 1, Time: uint64(d.At.Seconds())}, messageOf(&d.Tx), time.Now()
 				result := machine.Run(env, msg, state)
 				between := time.Now()
 				machine.Trace(env, msg, state, nil)
@@ -252,7 +252,7 @@ func TestProgramsOnWorkloads(t *testing.T) {
 	forEachWorkload(t, 150, func(t *testing.T, state *memory, stream *workload.Stream) {
 		tw, r := newTwins(t, compiled.NewCache(reckless)), rand.New(rand.NewPCG(1, 1))
 		for d := stream.Next(); d != nil; d = stream.Next() {
-			env, msg := Env{1, uint64(d.Index / 4)}, messageOf(&d.Tx)
+			env, msg := Env{Block: 1, Time: uint64(d.Index / 4)}, messageOf(&d.Tx)
 			if d.Index%25 == 0 {
 				tw.sweepGas(r, env, *msg, state, 100)
 			}
@@ -272,7 +272,7 @@ func TestMachinesShareProgramsUnderANodesPolicy(t *testing.T) {
 			var results [2]*Result
 			var both sync.WaitGroup
 			for i, tw := range machines {
-				both.Go(func() { results[i] = tw.quick.Run(Env{1, uint64(d.Index / 500)}, messageOf(&d.Tx), state) })
+				both.Go(func() { results[i] = tw.quick.Run(Env{Block: 1, Time: uint64(d.Index / 500)}, messageOf(&d.Tx), state) })
 			}
 			if both.Wait(); !reflect.DeepEqual(results[0], results[1]) || !programs.On() {
 				t.Fatalf("transaction %d: %+v and %+v", d.Index, results[0], results[1])
@@ -323,8 +323,8 @@ func TestProgramsOnStateTests(t *testing.T) {
 			for _, c := range test.Post.Cancun {
 				if tx, err := Decode(c.TxBytes, test.Transaction.Sender); err == nil {
 					tx.Gas = min(tx.Gas, 2_000_000) // some spin until it is gone
-					tw.shake(r, Env{1, 1000}, &tx.Message, state, 20)
-					tw.sweepGas(r, Env{1, 1000}, tx.Message, state, 10)
+					tw.shake(r, Env{Block: 1, Time: 1000}, &tx.Message, state, 20)
+					tw.sweepGas(r, Env{Block: 1, Time: 1000}, tx.Message, state, 10)
 					cases++
 				}
 			}

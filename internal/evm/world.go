@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm/compiled"
@@ -89,12 +88,6 @@ type snapshot struct {
 
 // abort is the panic that unwinds the EVM, whose state interface can't fail.
 type abort struct{}
-
-var precompiles = vm.ActivePrecompiles(osaka)
-
-func isPrecompile(a common.Address) bool {
-	return [18]byte(a[:18]) == [18]byte{} && slices.Contains(precompiles, a)
-}
 
 func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.state, w.hooks = state, hooks

@@ -1,0 +1,70 @@
+package evm
+
+import (
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/vm"
+)
+
+// overBudget is the panic that stops the interpreter.
+type overBudget struct{}
+
+// A meter watches the interpreter opcode by opcode. It stops the run before the work
+// that would pass the budget, and notes what the run reads of its block.
+type meter struct {
+	// floor is the least gas that all frames together may have left.
+	floor uint64
+	// waiting has, for each frame, the gas that its callers hold.
+	waiting []uint64
+	left    uint64 // in the running frame, once its opcode has been paid for
+
+	readNumber, readTime bool
+}
+
+func newMeter(gas, budget uint64) *meter { return &meter{floor: gas - min(gas, budget)} }
+
+func (m *meter) hooks() *tracing.Hooks {
+	return &tracing.Hooks{OnEnter: m.onEnter, OnOpcode: m.onOpcode, OnExit: m.onExit}
+}
+
+func (m *meter) check(gas uint64) {
+	if m.waiting[len(m.waiting)-1]+gas < m.floor {
+		panic(overBudget{})
+	}
+}
+
+func (m *meter) onEnter(depth int, kind byte, _, to common.Address, input []byte, gas uint64, _ *big.Int) {
+	op, waiting := vm.OpCode(kind), uint64(0)
+	if depth > 0 {
+		// A call's cost includes the gas that it passes on. A creation's does not.
+		if waiting = m.waiting[depth-1] + m.left; op == vm.CREATE || op == vm.CREATE2 {
+			waiting -= gas
+		}
+	}
+	m.waiting = append(m.waiting[:depth], waiting)
+	m.check(gas)
+	// A call that its caller can't fund runs nothing, but is not worth telling apart.
+	if precompile := precompiles[to]; precompile != nil && op != vm.SELFDESTRUCT {
+		m.check(gas - min(gas, precompile.RequiredGas(input)))
+	}
+}
+
+func (m *meter) onExit(depth int, _ []byte, _ uint64, _ error, _ bool) { m.waiting = m.waiting[:depth] }
+
+func (m *meter) onOpcode(_ uint64, op byte, gas, cost uint64, _ tracing.OpContext, _ []byte, _ int, err error) {
+	if err != nil {
+		return
+	}
+	m.left = gas - cost
+	switch vm.OpCode(op) {
+	case vm.CALL, vm.CALLCODE, vm.DELEGATECALL, vm.STATICCALL:
+		return // checked on entry
+	case vm.NUMBER, vm.BLOCKHASH:
+		m.readNumber = true
+	case vm.TIMESTAMP:
+		m.readTime = true
+	}
+	m.check(m.left)
+}
