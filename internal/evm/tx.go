@@ -10,16 +10,16 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 )
 
 // The limits of one transaction.
 const (
-	MaxTxBytes = 128 << 10
-	MaxTxGas   = params.MaxTxGas
+	MaxTxBytes = limits.TxBytes
+	MaxTxGas   = uint64(limits.TxGas)
 )
 
 // A Tx is a signed message.

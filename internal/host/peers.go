@@ -9,14 +9,12 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 )
 
-const (
-	maxResultsBytes = 2 << 20
-	surveyTimeout   = 500 * time.Millisecond
-)
+const surveyTimeout = 500 * time.Millisecond
 
 // servePeers answers what needs only the store. A host that is catching up does
 // too, so that replicas which restart together reach the furthest of them.
@@ -50,7 +48,7 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 		}
 	}
 	stored := r.position()
-	results, through, err := r.store.Results(request.After, cmp.Or(request.Last, request.Limit), maxResultsBytes)
+	results, through, err := r.store.Results(request.After, cmp.Or(request.Last, request.Limit), limits.PageBytes)
 	if request.Last == 0 && len(results) > 0 && through < stored {
 		r.lent.Store(true)
 	}

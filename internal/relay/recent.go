@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
@@ -290,7 +291,7 @@ func (m *recent) settlement(p entry.Position) *entry.Settlement {
 // firstPage copies the start of a list.
 func firstPage[T any](list []T, sizeOf func(T) int) []T {
 	n := 0
-	for size := 0; n < len(list) && size < logstore.PageBytes; n++ {
+	for size := 0; n < len(list) && size < limits.PageBytes; n++ {
 		size += sizeOf(list[n])
 	}
 	return slices.Clone(list[:n])

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
@@ -17,9 +18,7 @@ import (
 const (
 	// lookupWait is how long a lookup waits for the log to be long enough.
 	lookupWait = 500 * time.Millisecond
-	// maxEntriesBytes bounds a reply that cannot be cut into pages.
-	maxEntriesBytes = 48 << 20
-	maxSources      = 512
+	maxSources = 512
 )
 
 func (r *Relay) serve() {
@@ -96,16 +95,16 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 	reply, size := &protocol.EntriesReply{}, 0
 	positions, listed := slices.Clone(request.Positions), map[entry.Position]bool{0: true}
 	list := func(p entry.Position) {
-		if !listed[p] && len(positions) < maxSources && size < logstore.PageBytes && p > spared && r.recent.entry(p) != nil {
+		if !listed[p] && len(positions) < maxSources && size < limits.PageBytes && p > spared && r.recent.entry(p) != nil {
 			positions, listed[p] = append(positions, p), true
 		}
 	}
-	for i := 0; i < len(positions) && (i < len(request.Positions) || size < logstore.PageBytes); i++ {
+	for i := 0; i < len(positions) && (i < len(request.Positions) || size < limits.PageBytes); i++ {
 		e, note, err := r.entry(positions[i], spared)
 		if err != nil {
 			return nil, err
 		}
-		if size += logstore.EntrySize(e); size > maxEntriesBytes {
+		if size += logstore.EntrySize(e); size > limits.ListBytes {
 			return nil, rpc.Errorf(rpc.Invalid, "%d entries are too many for one reply", len(request.Positions))
 		}
 		switch reply.Entries = append(reply.Entries, e); {

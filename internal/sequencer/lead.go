@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -18,10 +19,8 @@ const (
 	// More and smaller ones would only queue for the same sync.
 	proposalGap = 500 * time.Microsecond
 
-	proposalBytes = 1 << 20 // exceeded only by a single request
-	requestBytes  = 32 << 20
-	openBytes     = 128 << 20 // of requests not yet applied
-	maxReads      = 1 << 16
+	openBytes = 128 << 20 // of requests not yet applied
+	maxReads  = 1 << 16
 )
 
 var (
@@ -88,7 +87,7 @@ func (in *inbox) takeRound() (r *round, more bool) {
 	defer in.mu.Unlock()
 	r = &round{proposal: &protocol.Proposal{}}
 	n := 0
-	for ; n < len(in.submits) && (n == 0 || r.bytes+in.submits[n].bytes <= proposalBytes); n++ {
+	for ; n < len(in.submits) && (n == 0 || r.bytes+in.submits[n].bytes <= limits.PieceBytes); n++ {
 		r.bytes += in.submits[n].bytes
 		r.proposal.Requests = append(r.proposal.Requests, in.submits[n].request)
 	}
@@ -144,8 +143,8 @@ func (s *sequencer) serveClients() {
 // submit calls reply once the request is saved and applied.
 func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
 	call, in := submit{request, request.Msgsize(), reply}, &s.inbox
-	if call.bytes > requestBytes {
-		reply(nil, rpc.Errorf(rpc.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, requestBytes))
+	if call.bytes > limits.SubmitBytes {
+		reply(nil, rpc.Errorf(rpc.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, limits.SubmitBytes))
 	} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
 		reply(nil, err)
 	}

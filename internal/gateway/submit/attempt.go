@@ -270,21 +270,22 @@ func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 		return nil, err
 	}
 	placings := make([]protocol.Placing, len(request.submissions))
-	again, missing := &part{}, map[common.Hash]bool{}
+	again, owners := &part{}, map[common.Hash]common.Address{}
+	var missing []common.Hash
 	var indices []int
 	for i, a := range request.admissions {
 		s := request.submissions[i]
 		placings[i] = protocol.Placing{Claims: s.Attempt.Claims, Admission: a}
-		for _, hash := range a.Missing {
-			k := slices.IndexFunc(s.Attempt.Claims, func(c entry.Claim) bool { return c.Kind == entry.Code && c.Value == hash })
-			if code, err := p.runner.Code(p.ctx, s.Attempt.Claims[k].Address, hash); err == nil && !missing[hash] {
-				again.code, missing[hash] = append(again.code, code), true
-			}
-		}
 		switch {
 		case a.Status == protocol.TooSoon:
 			s.SpacingMs = 0 // the round trip was its wait
-		case a.Status == protocol.UnknownCode && again.code != nil:
+		case a.Status == protocol.UnknownCode:
+			missing = append(missing, a.Missing...)
+			for _, c := range s.Attempt.Claims {
+				if c.Kind == entry.Code {
+					owners[c.Value] = c.Address
+				}
+			}
 		case (a.Status == protocol.NonceGap || a.Status == protocol.Spoiled) && indices != nil:
 		default:
 			continue
@@ -294,6 +295,8 @@ func (p *Pipeline) submit(request *part) ([]protocol.Placing, error) {
 	if indices == nil {
 		return placings, nil
 	}
+	// If some code can't be had now, the sequencer finds it missing again.
+	again.code, _ = p.env.Network.SendCode(p.ctx, missing, func(hash common.Hash) ([]byte, error) { return p.runner.Code(p.ctx, owners[hash], hash) })
 	if err := p.log.send(again); err != nil {
 		return nil, err
 	}

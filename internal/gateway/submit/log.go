@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -160,14 +159,14 @@ func (c *logClient) take() (*protocol.SubmitRequest, []*part) {
 
 func (c *logClient) deliver(request *protocol.SubmitRequest, parts []*part) {
 	sent := time.Now()
-	reply, doubt, err := peers.AskLeader(c.ctx, c.env.Network, protocol.Submit, request)
+	reply, doubt, err := c.env.Network.Submit(c.ctx, request)
 	for err != nil {
 		if c.ctx.Err() != nil {
 			return
 		}
 		c.env.Log.Warn("the sequencer rejects this gateway's requests", "code", rpc.CodeOf(err), "err", err)
 		time.Sleep(time.Second)
-		reply, _, err = peers.AskLeader(c.ctx, c.env.Network, protocol.Submit, request)
+		reply, _, err = c.env.Network.Submit(c.ctx, request)
 		doubt = true
 	}
 	c.mu.Lock() // news must never go back: a refusal may rest on it

@@ -6,6 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/limits"
 )
 
 // Claims are most of the log's bytes, so they have an encoding of their own:
@@ -20,8 +22,8 @@ const (
 	maxClaimBytes = 1 + 20 + 2*3 + 2*33 + 2*10
 )
 
-// MaxClaims bounds an attempt's claims. The gas limit runs out first.
-const MaxClaims = 1 << 15
+// MaxClaims bounds an attempt's claims.
+const MaxClaims = limits.Claims
 
 var errBadClaims = errors.New("entry: malformed claims")
 

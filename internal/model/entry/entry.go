@@ -19,7 +19,6 @@ import (
 //msgp:ignore Claim Claims
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
-//msgp:limit arrays:4194304 maps:1024
 
 // A Position is an entry's place in the log. The first is 1; 0 is genesis.
 type Position uint64

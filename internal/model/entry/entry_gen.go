@@ -7,12 +7,6 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
-// Size limits for msgp deserialization
-const (
-	zd44b10b1limitArrays = 4194304
-	zd44b10b1limitMaps   = 1024
-)
-
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -57,27 +51,11 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Nonce")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
 	if err != nil {
 		err = msgp.WrapError(err, "Raw")
 		return
 	}
-	if zb0002 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Raw == nil || uint32(cap(z.Raw)) < zb0002 {
-		z.Raw = make([]byte, zb0002)
-	} else {
-		z.Raw = z.Raw[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Raw, bts[:zb0002])
-	bts = bts[zb0002:]
 	bts, err = z.Claims.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Claims")
@@ -171,10 +149,6 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entries")
 		return
 	}
-	if zb0003 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Entries) >= int(zb0003) {
 		z.Entries = (z.Entries)[:zb0003]
 	} else {
@@ -204,10 +178,6 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Settled")
 		return
 	}
-	if zb0004 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Settled) >= int(zb0004) {
 		z.Settled = (z.Settled)[:zb0004]
 	} else {
@@ -226,37 +196,17 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Code")
 		return
 	}
-	if zb0005 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Code) >= int(zb0005) {
 		z.Code = (z.Code)[:zb0005]
 	} else {
 		z.Code = make([][]byte, zb0005)
 	}
 	for za0003 := range z.Code {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadBytesHeader(bts)
+		z.Code[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0003])
 		if err != nil {
 			err = msgp.WrapError(err, "Code", za0003)
 			return
 		}
-		if zb0006 > zd44b10b1limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.Code[za0003] == nil || uint32(cap(z.Code[za0003])) < zb0006 {
-			z.Code[za0003] = make([]byte, zb0006)
-		} else {
-			z.Code[za0003] = z.Code[za0003][:zb0006]
-		}
-		if uint32(len(bts)) < zb0006 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.Code[za0003], bts[:zb0006])
-		bts = bts[zb0006:]
 	}
 	o = bts
 	return
@@ -427,10 +377,6 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Moves")
-		return
-	}
-	if zb0005 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Moves) >= int(zb0005) {
@@ -604,10 +550,6 @@ func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Topics")
 		return
 	}
-	if zb0002 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Topics) >= int(zb0002) {
 		z.Topics = (z.Topics)[:zb0002]
 	} else {
@@ -620,35 +562,19 @@ func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadBytesHeader(bts)
+	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
 	if err != nil {
 		err = msgp.WrapError(err, "Data")
 		return
 	}
-	if zb0003 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Data == nil || uint32(cap(z.Data)) < zb0003 {
-		z.Data = make([]byte, zb0003)
-	} else {
-		z.Data = z.Data[:zb0003]
-	}
-	if uint32(len(bts)) < zb0003 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Data, bts[:zb0003])
-	bts = bts[zb0003:]
 	{
-		var zb0004 uint16
-		zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Group")
 			return
 		}
-		z.Group = Group(zb0004)
+		z.Group = Group(zb0003)
 	}
 	o = bts
 	return
@@ -722,10 +648,6 @@ func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if zb0004 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Keys) >= int(zb0004) {
@@ -829,10 +751,6 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Logs")
 		return
 	}
-	if zb0004 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Logs) >= int(zb0004) {
 		z.Logs = (z.Logs)[:zb0004]
 	} else {
@@ -845,41 +763,21 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadBytesHeader(bts)
+	z.Output, bts, err = msgp.ReadBytesBytes(bts, z.Output)
 	if err != nil {
 		err = msgp.WrapError(err, "Output")
 		return
 	}
-	if zb0005 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Output == nil || uint32(cap(z.Output)) < zb0005 {
-		z.Output = make([]byte, zb0005)
-	} else {
-		z.Output = z.Output[:zb0005]
-	}
-	if uint32(len(bts)) < zb0005 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Output, bts[:zb0005])
-	bts = bts[zb0005:]
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Changes")
 		return
 	}
-	if zb0006 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Changes) >= int(zb0006) {
-		z.Changes = (z.Changes)[:zb0006]
+	if cap(z.Changes) >= int(zb0005) {
+		z.Changes = (z.Changes)[:zb0005]
 	} else {
-		z.Changes = make([]Change, zb0006)
+		z.Changes = make([]Change, zb0005)
 	}
 	for za0002 := range z.Changes {
 		bts, err = z.Changes[za0002].UnmarshalMsg(bts)
@@ -888,86 +786,34 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
 		return
 	}
-	if zb0007 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Code) >= int(zb0007) {
-		z.Code = (z.Code)[:zb0007]
+	if cap(z.Code) >= int(zb0006) {
+		z.Code = (z.Code)[:zb0006]
 	} else {
-		z.Code = make([][]byte, zb0007)
+		z.Code = make([][]byte, zb0006)
 	}
 	for za0003 := range z.Code {
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadBytesHeader(bts)
+		z.Code[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0003])
 		if err != nil {
 			err = msgp.WrapError(err, "Code", za0003)
 			return
 		}
-		if zb0008 > zd44b10b1limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.Code[za0003] == nil || uint32(cap(z.Code[za0003])) < zb0008 {
-			z.Code[za0003] = make([]byte, zb0008)
-		} else {
-			z.Code[za0003] = z.Code[za0003][:zb0008]
-		}
-		if uint32(len(bts)) < zb0008 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.Code[za0003], bts[:zb0008])
-		bts = bts[zb0008:]
 	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadBytesHeader(bts)
+	z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
 	if err != nil {
 		err = msgp.WrapError(err, "Inputs")
 		return
 	}
-	if zb0009 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Inputs == nil || uint32(cap(z.Inputs)) < zb0009 {
-		z.Inputs = make([]byte, zb0009)
-	} else {
-		z.Inputs = z.Inputs[:zb0009]
-	}
-	if uint32(len(bts)) < zb0009 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Inputs, bts[:zb0009])
-	bts = bts[zb0009:]
-	var zb0010 uint32
-	zb0010, bts, err = msgp.ReadBytesHeader(bts)
+	z.Outputs, bts, err = msgp.ReadBytesBytes(bts, z.Outputs)
 	if err != nil {
 		err = msgp.WrapError(err, "Outputs")
 		return
 	}
-	if zb0010 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Outputs == nil || uint32(cap(z.Outputs)) < zb0010 {
-		z.Outputs = make([]byte, zb0010)
-	} else {
-		z.Outputs = z.Outputs[:zb0010]
-	}
-	if uint32(len(bts)) < zb0010 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Outputs, bts[:zb0010])
-	bts = bts[zb0010:]
 	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Digest")
@@ -1051,10 +897,6 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if zb0003 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Groups) >= int(zb0003) {
@@ -1273,48 +1115,16 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "GasUsed")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadBytesHeader(bts)
+	z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
 	if err != nil {
 		err = msgp.WrapError(err, "Inputs")
 		return
 	}
-	if zb0004 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Inputs == nil || uint32(cap(z.Inputs)) < zb0004 {
-		z.Inputs = make([]byte, zb0004)
-	} else {
-		z.Inputs = z.Inputs[:zb0004]
-	}
-	if uint32(len(bts)) < zb0004 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Inputs, bts[:zb0004])
-	bts = bts[zb0004:]
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadBytesHeader(bts)
+	z.Outputs, bts, err = msgp.ReadBytesBytes(bts, z.Outputs)
 	if err != nil {
 		err = msgp.WrapError(err, "Outputs")
 		return
 	}
-	if zb0005 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Outputs == nil || uint32(cap(z.Outputs)) < zb0005 {
-		z.Outputs = make([]byte, zb0005)
-	} else {
-		z.Outputs = z.Outputs[:zb0005]
-	}
-	if uint32(len(bts)) < zb0005 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Outputs, bts[:zb0005])
-	bts = bts[zb0005:]
 	o = bts
 	return
 }

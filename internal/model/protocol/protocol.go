@@ -11,7 +11,6 @@ import (
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
 //msgp:replace entry.Group with:uint16
-//msgp:limit arrays:4194304 maps:65536
 //msgp:tuple None
 
 // None is an empty request or reply.

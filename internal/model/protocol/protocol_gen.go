@@ -9,12 +9,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// Size limits for msgp deserialization
-const (
-	za60609bdlimitArrays = 4194304
-	za60609bdlimitMaps   = 65536
-)
-
 // MarshalMsg implements msgp.Marshaler
 func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -98,10 +92,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -115,10 +105,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "NextBlocks")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.NextBlocks) >= int(zb0002) {
@@ -152,10 +138,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GroupRates")
 				return
 			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.GroupRates) >= int(zb0003) {
 				z.GroupRates = (z.GroupRates)[:zb0003]
 			} else {
@@ -175,10 +157,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Contracts")
 				return
 			}
-			if zb0004 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Contracts) >= int(zb0004) {
 				z.Contracts = (z.Contracts)[:zb0004]
 			} else {
@@ -189,10 +167,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Contracts", za0019)
-					return
-				}
-				if zb0005 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0005 > 0 {
@@ -241,10 +215,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Keys")
 				return
 			}
-			if zb0007 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Keys) >= int(zb0007) {
 				z.Keys = (z.Keys)[:zb0007]
 			} else {
@@ -255,10 +225,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Keys", za0020)
-					return
-				}
-				if zb0008 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0008 > 0 {
@@ -305,10 +271,6 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Latest")
-				return
-			}
-			if zb0010 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Latest) >= int(zb0010) {
@@ -381,10 +343,6 @@ func (z *ActivityRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -400,10 +358,6 @@ func (z *ActivityRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Hosts")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Hosts) >= int(zb0002) {
 				z.Hosts = (z.Hosts)[:zb0002]
 			} else {
@@ -414,10 +368,6 @@ func (z *ActivityRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Hosts", za0001)
-					return
-				}
-				if zb0003 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0003 > 0 {
@@ -546,10 +496,6 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Missing")
 		return
 	}
-	if zb0003 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Missing) >= int(zb0003) {
 		z.Missing = (z.Missing)[:zb0003]
 	} else {
@@ -571,10 +517,6 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if zb0004 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Keys) >= int(zb0004) {
@@ -658,10 +600,6 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Silent")
 		return
 	}
-	if zb0004 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Silent) >= int(zb0004) {
 		z.Silent = (z.Silent)[:zb0004]
 	} else {
@@ -727,10 +665,6 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -776,10 +710,6 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Entries")
-				return
-			}
-			if zb0004 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Entries) >= int(zb0004) {
@@ -848,10 +778,6 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -941,10 +867,6 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -1041,10 +963,6 @@ func (z *Candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Alone")
 		return
 	}
-	if zb0003 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Alone) >= int(zb0003) {
 		z.Alone = (z.Alone)[:zb0003]
 	} else {
@@ -1100,10 +1018,6 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1123,10 +1037,6 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Add")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Add) >= int(zb0002) {
@@ -1192,10 +1102,6 @@ func (z *Chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1205,27 +1111,11 @@ func (z *Chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Data":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
 			if err != nil {
 				err = msgp.WrapError(err, "Data")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if z.Data == nil || uint32(cap(z.Data)) < zb0002 {
-				z.Data = make([]byte, zb0002)
-			} else {
-				z.Data = z.Data[:zb0002]
-			}
-			if uint32(len(bts)) < zb0002 {
-				err = msgp.ErrShortBytes
-				return
-			}
-			copy(z.Data, bts[:zb0002])
-			bts = bts[zb0002:]
 		case "Sum":
 			z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1277,10 +1167,6 @@ func (z *ChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -1353,10 +1239,6 @@ func (z *CodeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1366,27 +1248,11 @@ func (z *CodeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Code":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			z.Code, bts, err = msgp.ReadBytesBytes(bts, z.Code)
 			if err != nil {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if z.Code == nil || uint32(cap(z.Code)) < zb0002 {
-				z.Code = make([]byte, zb0002)
-			} else {
-				z.Code = z.Code[:zb0002]
-			}
-			if uint32(len(bts)) < zb0002 {
-				err = msgp.ErrShortBytes
-				return
-			}
-			copy(z.Code, bts[:zb0002])
-			bts = bts[zb0002:]
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1423,10 +1289,6 @@ func (z *CodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -1481,10 +1343,6 @@ func (z *DigestReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1535,10 +1393,6 @@ func (z *DigestRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -1618,10 +1472,6 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1635,10 +1485,6 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Entries")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Entries) >= int(zb0002) {
@@ -1669,10 +1515,6 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settled")
-				return
-			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Settled) >= int(zb0003) {
@@ -1742,10 +1584,6 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1759,10 +1597,6 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Positions")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Positions) >= int(zb0002) {
@@ -1837,10 +1671,6 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -1919,10 +1749,6 @@ func (z *Filter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -1936,10 +1762,6 @@ func (z *Filter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addresses")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Addresses) >= int(zb0002) {
@@ -1961,10 +1783,6 @@ func (z *Filter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Topics")
 				return
 			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Topics) >= int(zb0003) {
 				z.Topics = (z.Topics)[:zb0003]
 			} else {
@@ -1975,10 +1793,6 @@ func (z *Filter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Topics", za0003)
-					return
-				}
-				if zb0004 > za60609bdlimitArrays {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				if cap(z.Topics[za0003]) >= int(zb0004) {
@@ -2036,10 +1850,6 @@ func (z *FindRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -2148,10 +1958,6 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entries")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Entries) >= int(zb0002) {
 		z.Entries = (z.Entries)[:zb0002]
 	} else {
@@ -2199,10 +2005,6 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Placements")
 		return
 	}
-	if zb0005 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Placements) >= int(zb0005) {
 		z.Placements = (z.Placements)[:zb0005]
 	} else {
@@ -2221,10 +2023,6 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Settled")
 		return
 	}
-	if zb0006 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Settled) >= int(zb0006) {
 		z.Settled = (z.Settled)[:zb0006]
 	} else {
@@ -2241,10 +2039,6 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Known")
-		return
-	}
-	if zb0007 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Known) >= int(zb0007) {
@@ -2379,10 +2173,6 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Unsettled")
 		return
 	}
-	if zb0006 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Unsettled) >= int(zb0006) {
 		z.Unsettled = (z.Unsettled)[:zb0006]
 	} else {
@@ -2430,10 +2220,6 @@ func (z *GroupCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -2726,10 +2512,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -2791,10 +2573,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Waits) >= int(zb0003) {
 				z.Waits = (z.Waits)[:zb0003]
 			} else {
@@ -2805,10 +2583,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Waits", za0001)
-					return
-				}
-				if zb0004 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0004 > 0 {
@@ -2859,10 +2633,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if zb0005 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Waiting) >= int(zb0005) {
 				z.Waiting = (z.Waiting)[:zb0005]
 			} else {
@@ -2873,10 +2643,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Waiting", za0002)
-					return
-				}
-				if zb0006 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0006 > 0 {
@@ -2960,10 +2726,6 @@ func (z *Heat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -3035,10 +2797,6 @@ func (z *HoldsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -3052,10 +2810,6 @@ func (z *HoldsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Held) >= int(zb0002) {
@@ -3114,10 +2868,6 @@ func (z *HoldsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -3137,10 +2887,6 @@ func (z *HoldsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Hashes")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Hashes) >= int(zb0002) {
@@ -3194,10 +2940,6 @@ func (z *HostProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -3282,10 +3024,6 @@ func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Writers")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Writers) >= int(zb0002) {
 		z.Writers = (z.Writers)[:zb0002]
 	} else {
@@ -3347,10 +3085,6 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Keys) >= int(zb0002) {
@@ -3476,10 +3210,6 @@ func (z *LogsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -3495,10 +3225,6 @@ func (z *LogsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Events")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Events) >= int(zb0002) {
 				z.Events = (z.Events)[:zb0002]
 			} else {
@@ -3509,10 +3235,6 @@ func (z *LogsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Events", za0001)
-					return
-				}
-				if zb0003 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0003 > 0 {
@@ -3602,10 +3324,6 @@ func (z *LogsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -3706,10 +3424,6 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Voters")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Voters) >= int(zb0002) {
 		z.Voters = (z.Voters)[:zb0002]
 	} else {
@@ -3726,10 +3440,6 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Learners")
-		return
-	}
-	if zb0003 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Learners) >= int(zb0003) {
@@ -3808,10 +3518,6 @@ func (z *MovePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -3855,37 +3561,17 @@ func (z *MovePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Code) >= int(zb0003) {
 				z.Code = (z.Code)[:zb0003]
 			} else {
 				z.Code = make([][]byte, zb0003)
 			}
 			for za0001 := range z.Code {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
 				if err != nil {
 					err = msgp.WrapError(err, "Code", za0001)
 					return
 				}
-				if zb0004 > za60609bdlimitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if z.Code[za0001] == nil || uint32(cap(z.Code[za0001])) < zb0004 {
-					z.Code[za0001] = make([]byte, zb0004)
-				} else {
-					z.Code[za0001] = z.Code[za0001][:zb0004]
-				}
-				if uint32(len(bts)) < zb0004 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				copy(z.Code[za0001], bts[:zb0004])
-				bts = bts[zb0004:]
 			}
 		case "Next":
 			if msgp.IsNil(bts) {
@@ -3979,10 +3665,6 @@ func (z *MoveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4054,10 +3736,6 @@ func (z *MoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -4182,10 +3860,6 @@ func (z *MoveState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4235,10 +3909,6 @@ func (z *MoveState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups")
-				return
-			}
-			if zb0005 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Groups) >= int(zb0005) {
@@ -4330,10 +4000,6 @@ func (z *MovesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4347,10 +4013,6 @@ func (z *MovesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Placements) >= int(zb0002) {
@@ -4370,10 +4032,6 @@ func (z *MovesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
-				return
-			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Moves) >= int(zb0003) {
@@ -4431,10 +4089,6 @@ func (z *MovesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -4495,10 +4149,6 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4518,10 +4168,6 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Free")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Free) >= int(zb0002) {
@@ -4577,10 +4223,6 @@ func (z *NoncesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4594,10 +4236,6 @@ func (z *NoncesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Senders")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Senders) >= int(zb0002) {
@@ -4691,10 +4329,6 @@ func (z *OrphansReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4708,10 +4342,6 @@ func (z *OrphansReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Entries")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Entries) >= int(zb0002) {
@@ -4785,10 +4415,6 @@ func (z *OrphansRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4860,10 +4486,6 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -4877,10 +4499,6 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Results")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Results) >= int(zb0002) {
@@ -4961,10 +4579,6 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -5094,10 +4708,6 @@ func (z *PlaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Placings")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Placings) >= int(zb0002) {
 		z.Placings = (z.Placings)[:zb0002]
 	} else {
@@ -5206,10 +4816,6 @@ func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Candidates")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Candidates) >= int(zb0002) {
 		z.Candidates = (z.Candidates)[:zb0002]
 	} else {
@@ -5226,10 +4832,6 @@ func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "After")
-		return
-	}
-	if zb0003 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.After) >= int(zb0003) {
@@ -5389,10 +4991,6 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Requests")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Requests) >= int(zb0002) {
 		z.Requests = (z.Requests)[:zb0002]
 	} else {
@@ -5476,27 +5074,11 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	z.Raft, bts, err = msgp.ReadBytesBytes(bts, z.Raft)
 	if err != nil {
 		err = msgp.WrapError(err, "Raft")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Raft == nil || uint32(cap(z.Raft)) < zb0002 {
-		z.Raft = make([]byte, zb0002)
-	} else {
-		z.Raft = z.Raft[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Raft, bts[:zb0002])
-	bts = bts[zb0002:]
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -5507,14 +5089,14 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Survey == nil {
 			z.Survey = new(Survey)
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0003 != 1 {
-			err = msgp.ArrayError{Wanted: 1, Got: zb0003}
+		if zb0002 != 1 {
+			err = msgp.ArrayError{Wanted: 1, Got: zb0002}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5580,27 +5162,11 @@ func (z *RaftSnapshotReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
 	if err != nil {
 		err = msgp.WrapError(err, "Data")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Data == nil || uint32(cap(z.Data)) < zb0002 {
-		z.Data = make([]byte, zb0002)
-	} else {
-		z.Data = z.Data[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Data, bts[:zb0002])
-	bts = bts[zb0002:]
 	o = bts
 	return
 }
@@ -5683,10 +5249,6 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Values")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Values) >= int(zb0002) {
 		z.Values = (z.Values)[:zb0002]
 	} else {
@@ -5753,10 +5315,6 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
-	if zb0003 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Keys) >= int(zb0003) {
 		z.Keys = (z.Keys)[:zb0003]
 	} else {
@@ -5812,10 +5370,6 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -5908,10 +5462,6 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -6114,10 +5664,6 @@ func (z *Restart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6202,10 +5748,6 @@ func (z *RestartsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6221,10 +5763,6 @@ func (z *RestartsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Restarts")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Restarts) >= int(zb0002) {
 				z.Restarts = (z.Restarts)[:zb0002]
 			} else {
@@ -6235,10 +5773,6 @@ func (z *RestartsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restarts", za0001)
-					return
-				}
-				if zb0003 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0003 > 0 {
@@ -6362,10 +5896,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6402,10 +5932,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moved")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Moved) >= int(zb0002) {
@@ -6486,10 +6012,6 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6517,10 +6039,6 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Nodes) >= int(zb0002) {
 				z.Nodes = (z.Nodes)[:zb0002]
 			} else {
@@ -6538,10 +6056,6 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Retired")
-				return
-			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Retired) >= int(zb0003) {
@@ -6625,10 +6139,6 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6642,10 +6152,6 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Keys) >= int(zb0002) {
@@ -6665,10 +6171,6 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Values")
-				return
-			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Values) >= int(zb0003) {
@@ -6754,10 +6256,6 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6833,10 +6331,6 @@ func (z *SenderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -6856,10 +6350,6 @@ func (z *SenderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unsettled")
-				return
-			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Unsettled) >= int(zb0002) {
@@ -6926,10 +6416,6 @@ func (z *SenderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -7009,10 +6495,6 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -7042,10 +6524,6 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups")
-				return
-			}
-			if zb0003 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Groups) >= int(zb0003) {
@@ -7114,10 +6592,6 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -7139,10 +6613,6 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Files")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Files) >= int(zb0002) {
 				z.Files = (z.Files)[:zb0002]
 			} else {
@@ -7153,10 +6623,6 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Files", za0001)
-					return
-				}
-				if zb0003 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0003 > 0 {
@@ -7232,10 +6698,6 @@ func (z *SnapshotFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -7292,10 +6754,6 @@ func (z *SnapshotID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -7379,10 +6837,6 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -7470,10 +6924,6 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -7535,10 +6985,6 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tally")
-				return
-			}
-			if zb0005 > za60609bdlimitMaps {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			for zb0005 > 0 {
@@ -7611,10 +7057,6 @@ func (z *StockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -7787,10 +7229,6 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Gateways")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Gateways) >= int(zb0002) {
 		z.Gateways = (z.Gateways)[:zb0002]
 	} else {
@@ -7807,10 +7245,6 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Leases")
-		return
-	}
-	if zb0003 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Leases) >= int(zb0003) {
@@ -7840,10 +7274,6 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Leases", za0002, "Writers")
 			return
 		}
-		if zb0005 > za60609bdlimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
 		if cap(z.Leases[za0002].Writers) >= int(zb0005) {
 			z.Leases[za0002].Writers = (z.Leases[za0002].Writers)[:zb0005]
 		} else {
@@ -7865,10 +7295,6 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Admissions")
-		return
-	}
-	if zb0007 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Admissions) >= int(zb0007) {
@@ -7899,10 +7325,6 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Move")
-			return
-		}
-		if zb0008 > za60609bdlimitMaps {
-			err = msgp.ErrLimitExceeded
 			return
 		}
 		for zb0008 > 0 {
@@ -8023,52 +7445,28 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Code")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Code) >= int(zb0002) {
 		z.Code = (z.Code)[:zb0002]
 	} else {
 		z.Code = make([][]byte, zb0002)
 	}
 	for za0001 := range z.Code {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
 		if err != nil {
 			err = msgp.WrapError(err, "Code", za0001)
 			return
 		}
-		if zb0003 > za60609bdlimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.Code[za0001] == nil || uint32(cap(z.Code[za0001])) < zb0003 {
-			z.Code[za0001] = make([]byte, zb0003)
-		} else {
-			z.Code[za0001] = z.Code[za0001][:zb0003]
-		}
-		if uint32(len(bts)) < zb0003 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.Code[za0001], bts[:zb0003])
-		bts = bts[zb0003:]
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Settled")
 		return
 	}
-	if zb0004 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Settled) >= int(zb0004) {
-		z.Settled = (z.Settled)[:zb0004]
+	if cap(z.Settled) >= int(zb0003) {
+		z.Settled = (z.Settled)[:zb0003]
 	} else {
-		z.Settled = make([]entry.Settlement, zb0004)
+		z.Settled = make([]entry.Settlement, zb0003)
 	}
 	for za0002 := range z.Settled {
 		bts, err = z.Settled[za0002].UnmarshalMsg(bts)
@@ -8077,20 +7475,16 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Leases")
 		return
 	}
-	if zb0005 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Leases) >= int(zb0005) {
-		z.Leases = (z.Leases)[:zb0005]
+	if cap(z.Leases) >= int(zb0004) {
+		z.Leases = (z.Leases)[:zb0004]
 	} else {
-		z.Leases = make([]LeaseRequest, zb0005)
+		z.Leases = make([]LeaseRequest, zb0004)
 	}
 	for za0003 := range z.Leases {
 		bts, err = z.Leases[za0003].UnmarshalMsg(bts)
@@ -8099,20 +7493,16 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Submissions")
 		return
 	}
-	if zb0006 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Submissions) >= int(zb0006) {
-		z.Submissions = (z.Submissions)[:zb0006]
+	if cap(z.Submissions) >= int(zb0005) {
+		z.Submissions = (z.Submissions)[:zb0005]
 	} else {
-		z.Submissions = make([]Submission, zb0006)
+		z.Submissions = make([]Submission, zb0005)
 	}
 	for za0004 := range z.Submissions {
 		bts, err = z.Submissions[za0004].UnmarshalMsg(bts)
@@ -8213,10 +7603,6 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -8250,27 +7636,11 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Raw":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
 			if err != nil {
 				err = msgp.WrapError(err, "Raw")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if z.Raw == nil || uint32(cap(z.Raw)) < zb0002 {
-				z.Raw = make([]byte, zb0002)
-			} else {
-				z.Raw = z.Raw[:zb0002]
-			}
-			if uint32(len(bts)) < zb0002 {
-				err = msgp.ErrShortBytes
-				return
-			}
-			copy(z.Raw, bts[:zb0002])
-			bts = bts[zb0002:]
 		case "Verdict":
 			bts, err = z.Verdict.UnmarshalMsg(bts)
 			if err != nil {
@@ -8374,10 +7744,6 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batches")
-		return
-	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Batches) >= int(zb0002) {
@@ -8488,10 +7854,6 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -8565,10 +7927,6 @@ func (z *TimelineReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > za60609bdlimitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -8584,10 +7942,6 @@ func (z *TimelineReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Steps")
 				return
 			}
-			if zb0002 > za60609bdlimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Steps) >= int(zb0002) {
 				z.Steps = (z.Steps)[:zb0002]
 			} else {
@@ -8598,10 +7952,6 @@ func (z *TimelineReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Steps", za0001)
-					return
-				}
-				if zb0003 > za60609bdlimitMaps {
-					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0003 > 0 {
@@ -8687,27 +8037,11 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sender")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
 	if err != nil {
 		err = msgp.WrapError(err, "Raw")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Raw == nil || uint32(cap(z.Raw)) < zb0002 {
-		z.Raw = make([]byte, zb0002)
-	} else {
-		z.Raw = z.Raw[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Raw, bts[:zb0002])
-	bts = bts[zb0002:]
 	o = bts
 	return
 }
@@ -8812,10 +8146,6 @@ func (z *WitnessReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Witnesses")
 		return
 	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap(z.Witnesses) >= int(zb0002) {
 		z.Witnesses = (z.Witnesses)[:zb0002]
 	} else {
@@ -8877,10 +8207,6 @@ func (z *WitnessRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Wants")
-		return
-	}
-	if zb0002 > za60609bdlimitArrays {
-		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Wants) >= int(zb0002) {

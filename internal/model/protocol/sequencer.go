@@ -123,7 +123,7 @@ type OrphansRequest struct {
 	AgeMs   uint32
 }
 
-// An OrphansReply holds a bounded number of attempts, in nonce order for each sender.
+// An OrphansReply holds a page of attempts, in nonce order for each sender.
 type OrphansReply struct {
 	Entries []*entry.Entry
 }

@@ -31,6 +31,8 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 		func() float64 { return float64(rpc.Traffic.Sent.Load()) })
 	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_received_bytes_total", Help: "Bytes received from other nodes."},
 		func() float64 { return float64(rpc.Traffic.Received.Load()) })
+	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_rejections_total", Help: "Messages without a reply that another node would not take."},
+		func() float64 { return float64(rpc.Rejections.Load()) })
 
 	calls := prometheus.NewDesc("weft_wire_calls_total", "Calls made to other nodes.", []string{"method"}, nil)
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {

@@ -52,6 +52,7 @@ type Network struct {
 	leader    atomic.Pointer[Member]
 	heads     heads
 	verdicts  verdicts
+	code      codeUploads
 	log       atomic.Uint64
 }
 

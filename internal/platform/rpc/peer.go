@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type Peer struct {
 	tls  *tls.Config
 
 	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
+	rejectedAt        atomic.Int64
 
 	mu       sync.Mutex
 	link     *link
@@ -97,7 +99,9 @@ func (p *Peer) Ping(done func(error)) {
 }
 
 func (p *Peer) call(method byte, request msgp.Marshaler, done func([]byte, error)) {
-	if err := p.send(method, request, done); err != nil {
+	if err := p.send(method, request, done); err == errTooLarge {
+		done(nil, Errorf(Invalid, "%s: %v", methodNames[method], err))
+	} else if err != nil {
 		done(nil, Errorf(Unreachable, "%s: %v", p.Name, err))
 	}
 }
@@ -197,6 +201,8 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 		delete(l.open, id)
 		p.mu.Unlock()
 		switch {
+		case done == nil && tag != 0:
+			p.noteRejection(&Error{Code(tag), string(body)})
 		case done == nil: // a ping's answer
 		case tag == 0:
 			done(body, nil)
@@ -205,6 +211,21 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 		}
 	})
 }
+
+// noteRejection reports the failure of a call that nobody waits for, if it would fail again.
+func (p *Peer) noteRejection(err *Error) {
+	if err.Code == NotReady {
+		return
+	}
+	Rejections.Add(1)
+	if now := int64(uptime()); now-p.rejectedAt.Load() > int64(time.Second) {
+		p.rejectedAt.Store(now)
+		slog.Error("a peer rejects this node's messages", "peer", p.Name, "err", err)
+	}
+}
+
+// Rejections counts this process's calls without a reply that their receivers would not take.
+var Rejections atomic.Uint64
 
 // watch ends a link that has gone quiet or is no longer used.
 func (p *Peer) watch(ctx context.Context, l *link) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -96,7 +97,8 @@ func TestErrorsKeepTheirCodeAndTheConnection(t *testing.T) {
 	f := start(t)
 	p := f.peer(f.addr)
 	f.expect(rpc.Pruned, echo, p, "pruned")
-	f.expect(rpc.Failed, echo, p, "huge")
+	f.expect(rpc.Invalid, echo, p, "huge")
+	f.expect(rpc.Invalid, echo, p, string(make([]byte, limits.FrameBytes)))
 	f.expect(rpc.NotReady, unserved, p, "")
 	if _, err := garbled.Call(t.Context(), p, &msgp.Raw{0xdd, 0xff}); rpc.CodeOf(err) != rpc.Invalid {
 		t.Errorf("a malformed request got %v", err)

@@ -114,10 +114,10 @@ func (c *caller) checkLog(s *Server) error {
 
 func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {
 	if failure != nil {
-		body = text(failure.Error())
+		body = errorText{text(failure.Error())}
 	}
 	switch err := c.out.put(id, byte(CodeOf(failure)), body); {
-	case errors.Is(err, errBacklog):
+	case err != nil && failure != nil:
 		c.hangUp()
 	case err != nil:
 		c.reply(id, nil, err)

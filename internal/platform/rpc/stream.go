@@ -3,7 +3,6 @@ package rpc
 import (
 	"bufio"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -11,14 +10,14 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/limits"
 )
 
 // A frame is a body's length (4 bytes), a call's id (8), a tag (1) and the body.
 // A request's tag is its method; a reply's is 0 or an error's Code.
 const (
-	headerBytes   = 13
-	maxFrameBytes = 64 << 20
-	maxQueueBytes = 64 << 20
+	headerBytes = 13
 	// Larger buffers are not kept, so that a quiet connection stays small.
 	keepBufferBytes = 256 << 10
 	pingMethod      = 0
@@ -35,14 +34,18 @@ const pace = 800 * time.Microsecond
 var Traffic struct{ Sent, Received atomic.Uint64 }
 
 var (
-	errBacklog  = errors.New("too much unsent data")
-	errTooLarge = errors.New("message too large")
+	errBacklog  = Errorf(NotReady, "too much unsent data")
+	errTooLarge = Errorf(Invalid, "a message is over the limit of %d bytes", limits.FrameBytes)
 )
 
 // text is a body that needs no encoding.
 type text string
 
 func (t text) MarshalMsg(b []byte) ([]byte, error) { return append(b, t...), nil }
+
+// errorText is the body of a failed call's reply. It gets through a backlog, so that
+// a burst of large replies fails only the last of them, and not the connection.
+type errorText struct{ text }
 
 // An outbox gathers frames for one connection.
 type outbox struct {
@@ -58,7 +61,11 @@ func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	start := len(o.frames)
-	if start > maxQueueBytes {
+	room := limits.QueueBytes
+	if _, ok := body.(errorText); ok {
+		room += 2 * limits.FrameBytes
+	}
+	if start > room {
 		return errBacklog
 	}
 	b := binary.BigEndian.AppendUint64(append(o.frames, 0, 0, 0, 0), id)
@@ -67,7 +74,7 @@ func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
 		return err
 	}
 	size := len(b) - start - headerBytes
-	if size > maxFrameBytes {
+	if size > limits.FrameBytes {
 		return errTooLarge
 	}
 	binary.BigEndian.PutUint32(b[start:], uint32(size))
@@ -118,7 +125,7 @@ func readFrames(r io.Reader, handle func(id uint64, tag byte, body []byte)) erro
 			return err
 		}
 		size := int(binary.BigEndian.Uint32(header[:]))
-		if size > maxFrameBytes {
+		if size > limits.FrameBytes {
 			return errTooLarge
 		}
 		if size > cap(body) {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+
+	"weft.dev/weft/internal/model/limits"
 )
 
 func TestOutboxIsBounded(t *testing.T) {
-	out, body := newOutbox(), text(make([]byte, maxQueueBytes/4))
+	out, body := newOutbox(), text(make([]byte, limits.QueueBytes/4))
 	for range 4 {
 		if err := out.put(1, 1, body); err != nil {
 			t.Fatal(err)

@@ -7,12 +7,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 )
-
-// PageBytes is the size at which a page of entries or batches is full.
-const PageBytes = 2 << 20
 
 // EntrySize estimates an entry's bytes in memory, which is more than on the wire.
 func EntrySize(e *entry.Entry) int { return 256 + len(e.Raw) + 128*len(e.Claims) }
@@ -67,7 +65,7 @@ func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 		return nil, pruned("batch", after+1, oldest)
 	}
 	var page []*entry.Batch
-	for size := 0; size < PageBytes && after < v.Head.Seq; after++ {
+	for size := 0; size < limits.PageBytes && after < v.Head.Seq; after++ {
 		in := v.Eras[v.find(func(e era) bool { return e.Seq > after+1 })]
 		value, ok := v.need(in.table(batches).number(after + 1))
 		if !ok {
@@ -91,7 +89,7 @@ func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry,
 	}
 	size := 0
 	for p := range v.positions(g, after) {
-		if size >= PageBytes {
+		if size >= limits.PageBytes {
 			return page, p - 1, nil
 		}
 		e, err := v.Entry(p)

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -117,7 +118,7 @@ func New(config Config, stored Stored) (*Node, error) {
 		HeartbeatTick:             heartbeatTicks,
 		ElectionTick:              quorumTicks,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             limits.PieceBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          16 << 20,

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -128,11 +130,15 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	}
 	// The start moves, so that senders who wait for a dead group hide no others.
 	slices.SortFunc(addresses, common.Address.Cmp)
-	reply := &protocol.OrphansReply{}
-	for i := 0; i < len(addresses) && len(reply.Entries) < maxOrphans; i++ {
-		for _, a := range m.senders.pending[addresses[(i+int(m.head.Seq))%len(addresses)]] {
+	start := int(uint32(xxhash.Sum64(binary.BigEndian.AppendUint64(nil, m.head.Seq))))
+	reply, size := &protocol.OrphansReply{}, 0
+	for i := range addresses {
+		for _, a := range m.senders.pending[addresses[(start+i)%len(addresses)]] {
+			if size >= limits.OrphansBytes || len(reply.Entries) >= maxOrphans {
+				return reply
+			}
 			if orphaned(a) {
-				reply.Entries = append(reply.Entries, a.Entry)
+				reply.Entries, size = append(reply.Entries, a.Entry), size+a.Entry.Msgsize()
 			}
 		}
 	}

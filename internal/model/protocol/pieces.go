@@ -1,0 +1,36 @@
+package protocol
+
+import "weft.dev/weft/internal/model/limits"
+
+// Pieces cuts a request into ones that the sequencer takes, whatever its size. Applied in
+// order they do what the whole would, except that a submission is Spoiled only by another of its piece.
+func (r *SubmitRequest) Pieces() []*SubmitRequest {
+	if r.Msgsize() <= limits.PieceBytes || r.Move != nil {
+		return []*SubmitRequest{r}
+	}
+	var pieces []*SubmitRequest
+	filled := 0
+	pieceFor := func(bytes int) *SubmitRequest {
+		if filled += bytes; pieces == nil || filled > limits.PieceBytes {
+			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway}), bytes
+		}
+		return pieces[len(pieces)-1]
+	}
+	for _, code := range r.Code {
+		p := pieceFor(len(code))
+		p.Code = append(p.Code, code)
+	}
+	for _, settlement := range r.Settled {
+		p := pieceFor(settlement.Msgsize())
+		p.Settled = append(p.Settled, settlement)
+	}
+	for _, lease := range r.Leases {
+		p := pieceFor(lease.Msgsize())
+		p.Leases = append(p.Leases, lease)
+	}
+	for _, submission := range r.Submissions {
+		p := pieceFor(submission.Msgsize())
+		p.Submissions = append(p.Submissions, submission)
+	}
+	return pieces
+}

@@ -1,0 +1,117 @@
+package peers
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// Submit is AskLeader for a request of any size. A large one goes in pieces, each after the one
+// before has been applied. Unless the context has ended, an error is permanent: don't send the request again.
+func (n *Network) Submit(ctx context.Context, request *protocol.SubmitRequest) (whole *protocol.SubmitReply, doubt bool, err error) {
+	for i, piece := range request.Pieces() {
+		reply, unanswered, err := AskLeader(ctx, n, protocol.Submit, piece)
+		if doubt = doubt || unanswered; err != nil {
+			return nil, doubt || i > 0, err
+		}
+		if whole != nil {
+			reply.Leases, reply.Admissions = append(whole.Leases, reply.Leases...), append(whole.Admissions, reply.Admissions...)
+		}
+		whole = reply
+	}
+	return whole, doubt, nil
+}
+
+// SendCode puts in the log the code that the sequencer found missing. It sends full pieces itself,
+// and returns the rest, which is usually all, to travel with the submissions that need it.
+//
+// A node has one piece on its way at a time, so that other transactions never queue behind more.
+func (n *Network) SendCode(ctx context.Context, missing []common.Hash, codeOf func(common.Hash) ([]byte, error)) (rest [][]byte, err error) {
+	n.code.join()
+	defer n.code.leave()
+	var hashes []common.Hash
+	size, seen := 0, map[common.Hash]bool{}
+	for _, hash := range missing {
+		if seen[hash] || n.code.isSent(hash) {
+			continue
+		}
+		code, err := codeOf(hash)
+		if err != nil {
+			return nil, err
+		}
+		seen[hash], hashes, rest = true, append(hashes, hash), append(rest, code)
+		if size += len(code); size >= limits.CodePieceBytes {
+			if err := n.sendPiece(ctx, hashes, rest); err != nil {
+				return nil, err
+			}
+			size, hashes, rest = 0, nil, nil
+		}
+	}
+	return rest, nil
+}
+
+func (n *Network) sendPiece(ctx context.Context, hashes []common.Hash, codes [][]byte) error {
+	n.code.sending.Lock()
+	defer n.code.sending.Unlock()
+	request := &protocol.SubmitRequest{Gateway: n.self}
+	for i, hash := range hashes {
+		if !n.code.isSent(hash) {
+			request.Code = append(request.Code, codes[i])
+		}
+	}
+	if request.Code == nil {
+		return nil
+	}
+	_, _, err := n.Submit(ctx, request)
+	if err == nil {
+		n.code.noteSent(hashes)
+	}
+	return err
+}
+
+// codeUploads keeps calls of SendCode that overlap from sending the same code.
+type codeUploads struct {
+	sending sync.Mutex
+
+	mu      sync.Mutex
+	callers int
+	sent    map[common.Hash]bool
+}
+
+// maxSentHashes bounds sent while calls keep overlapping.
+const maxSentHashes = 8 * limits.Codes
+
+func (u *codeUploads) join() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.callers++
+}
+
+func (u *codeUploads) leave() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.callers--; u.callers == 0 {
+		u.sent = nil
+	}
+}
+
+func (u *codeUploads) isSent(hash common.Hash) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.sent[hash]
+}
+
+func (u *codeUploads) noteSent(hashes []common.Hash) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.sent == nil || len(u.sent) > maxSentHashes {
+		u.sent = map[common.Hash]bool{}
+	}
+	for _, hash := range hashes {
+		u.sent[hash] = true
+	}
+}
