@@ -18,7 +18,6 @@
 package evm
 
 import (
-	"math"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,17 +49,6 @@ type State interface {
 	// Code returns the code behind the value of a Code key. The hash is never zero.
 	Code(address common.Address, hash common.Hash) ([]byte, bool)
 }
-
-// Env is the block that a message runs in, and how much work the caller will wait for.
-type Env struct {
-	Block, Time uint64
-	// Budget, unless it is zero, stops a run as soon as its PeakGas is sure to be higher.
-	// Contracts can't see it: their gas is the message's.
-	Budget uint64
-}
-
-// NoLimit is a Budget that stops no run.
-const NoLimit = math.MaxUint64
 
 // A Message is what the EVM needs of a transaction or a call.
 type Message struct {
@@ -105,9 +93,10 @@ type Result struct {
 
 // A Machine runs messages one at a time, and reuses its memory between them.
 type Machine struct {
-	chainID uint64
-	evm     *vm.EVM
-	world   world
+	chainID   uint64
+	evm       *vm.EVM
+	world     world
+	ancestors ancestors
 
 	programs *compiled.Cache
 	shortcut shortcut
@@ -124,7 +113,7 @@ func NewMachine(chainID uint64) *Machine {
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
 		Transfer:    core.Transfer,
-		GetHash:     entry.BlockHash,
+		GetHash:     m.ancestors.hashOf,
 		GasLimit:    entry.BlockGasLimit,
 		BlockNumber: new(big.Int),
 		Difficulty:  new(big.Int),
@@ -151,7 +140,7 @@ func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 // A run with a tracer has no budget.
 func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
 	m.evm.Context.BlockNumber.SetUint64(env.Block)
-	m.evm.Context.Time = env.Time
+	m.evm.Context.Time, m.ancestors.wanted = env.Time, env.Ancestry
 	var meter *meter
 	if hooks == nil && env.Budget > 0 {
 		meter = newMeter(msg.Gas, env.Budget)

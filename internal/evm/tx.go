@@ -59,6 +59,9 @@ func Check(raw []byte, chainID uint64) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
+	if sender == entry.SystemAddress {
+		return nil, fmt.Errorf("%w: %v sends only system transactions", txpool.ErrInvalidSender, sender)
+	}
 	// Predicting with the decoder that hosts use means that they can't disagree.
 	tx, err := Decode(raw, sender)
 	if err != nil {

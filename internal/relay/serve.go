@@ -31,6 +31,7 @@ func (r *Relay) serve() {
 	protocol.Find.Handle(s, r.find)
 	protocol.Holds.Handle(s, r.holds)
 	protocol.Block.Handle(s, r.block)
+	protocol.Locate.Handle(s, r.locate)
 	protocol.Sender.Handle(s, r.sender)
 	protocol.Code.Handle(s, r.code())
 	protocol.Restarts.Handle(s, func(context.Context, *protocol.None) (*protocol.RestartsReply, error) {
@@ -187,6 +188,14 @@ func (r *Relay) block(ctx context.Context, request *protocol.BlockRequest) (*pro
 			number = e.Block
 		}
 		return v.Block(number, request.List, request.Raw)
+	})
+}
+
+func (r *Relay) locate(ctx context.Context, request *protocol.FindRequest) (*protocol.LocateReply, error) {
+	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
+	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.LocateReply, error) {
+		block, found := v.Locate(request.Hash)
+		return &protocol.LocateReply{Found: found, Block: block}, nil
 	})
 }
 

@@ -2,17 +2,20 @@ package checker
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"slices"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"weft.dev/weft/internal/ops/verify"
 )
 
 // checkChain holds blocks, logs and the end of the log to the receipts, and replicas to one another.
 func (c *checker) checkChain() error {
-	served := map[hexutil.Uint64]*Call{}
+	served := map[hexutil.Uint64]*servedBlock{}
 	for _, call := range c.Calls {
 		var err error
 		switch call.Method {
@@ -58,12 +61,46 @@ func (c *checker) foreign(hash common.Hash, position hexutil.Uint64) bool {
 	return t == nil || t.receipt == nil && uint64(position) > c.Through
 }
 
-func (c *checker) checkBlock(call *Call, served map[hexutil.Uint64]*Call) error {
-	var tag string
-	var block struct {
-		Number, Timestamp, LastPosition hexutil.Uint64
-		Transactions                    []common.Hash
+type servedBlock struct {
+	call *Call
+
+	Hash, ParentHash                common.Hash
+	Number, Timestamp, LastPosition hexutil.Uint64
+	Transactions                    []common.Hash
+}
+
+// checkLink holds a block to its parent, if both were served.
+func (c *checker) checkLink(parent, child *servedBlock) {
+	if parent == nil || child == nil {
+		return
 	}
+	want := verify.HashOfHeader(parent.Hash, verify.Block{Number: uint64(child.Number), Time: uint64(child.Timestamp)})
+	c.expectOf(child.call, P1, child.ParentHash == parent.Hash && child.Hash == want, "the block does not follow that of %v", parent.call)
+	positions := int(child.LastPosition - parent.LastPosition)
+	c.expectOf(child.call, P3, len(child.Transactions) == 1+positions, "%d transactions for %d positions", len(child.Transactions), positions)
+}
+
+// servedHash answers BLOCKHASH in the replay. checkBlock holds the hashes to their headers.
+func (c *checker) servedHash(number uint64) (common.Hash, error) {
+	if c.hashes == nil {
+		c.hashes = map[uint64]common.Hash{}
+		for _, call := range c.Calls {
+			var block servedBlock
+			if call.Method == "eth_getBlockByNumber" && call.Found() && decode(call, &block) == nil {
+				c.hashes[uint64(block.Number)], c.hashes[uint64(block.Number)-1] = block.Hash, block.ParentHash
+			}
+		}
+	}
+	hash, ok := c.hashes[number]
+	if !ok {
+		return hash, fmt.Errorf("the record lacks block %d, whose hash a contract asked for", number)
+	}
+	return hash, nil
+}
+
+func (c *checker) checkBlock(call *Call, served map[hexutil.Uint64]*servedBlock) error {
+	var tag string
+	block := servedBlock{call: call}
 	if err := decode(call, &block, &tag); err != nil || call.Error != "" {
 		return err
 	}
@@ -77,17 +114,23 @@ func (c *checker) checkBlock(call *Call, served map[hexutil.Uint64]*Call) error 
 		return nil
 	}
 	if first := served[block.Number]; first != nil {
-		c.expectOf(call, P1, bytes.Equal(call.Result, first.Result), "the block differs from that of %v", first)
+		c.expectOf(call, P1, bytes.Equal(call.Result, first.call.Result), "the block differs from that of %v", first.call)
 	} else {
-		served[block.Number] = call
+		served[block.Number] = &block
+		c.checkLink(served[block.Number-1], &block)
+		c.checkLink(&block, served[block.Number+1])
 	}
+	_, err = verify.ParseHeader(call.Result)
+	c.expectOf(call, P3, err == nil, "%v", err)
 	var want []common.Hash
 	fits := uint64(block.Number) == number
 	for _, t := range c.inBlocks(block.Number, block.Number) {
 		want = append(want, t.hash)
-		fits = fits && t.receipt.BlockTimestamp == block.Timestamp && t.receipt.Position <= block.LastPosition
+		fits = fits && t.receipt.BlockTimestamp == block.Timestamp && t.receipt.BlockHash == block.Hash
+		after := hexutil.Uint64(len(block.Transactions)) - 1 - t.receipt.TransactionIndex
+		fits = fits && int(t.receipt.TransactionIndex) < len(block.Transactions) && block.Transactions[t.receipt.TransactionIndex] == t.hash && t.receipt.Position+after == block.LastPosition
 	}
-	got := slices.DeleteFunc(block.Transactions, func(hash common.Hash) bool { return c.foreign(hash, block.LastPosition) })
+	got := slices.DeleteFunc(slices.Clone(block.Transactions), func(hash common.Hash) bool { return c.foreign(hash, block.LastPosition) })
 	c.expectOf(call, P3, fits && slices.Equal(got, want), "block %d, with %d transactions, does not fit the %d receipts of block %d", block.Number, len(got), len(want), number)
 	for _, hash := range got {
 		t := c.txs[hash]

@@ -94,6 +94,7 @@ type checker struct {
 	sent      []*tx // in the order of their first call's end
 	executed  []*tx // by position
 	clock     clock
+	hashes    map[uint64]common.Hash // of the blocks that were served
 }
 
 // Check judges a record. An error means that it is malformed.

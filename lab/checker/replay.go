@@ -100,6 +100,7 @@ func (c *checker) reads() (reads []*read, err error) {
 func (c *checker) replay(reads []*read) {
 	c.Oracle = verify.New(c.ChainID)
 	c.Oracle.Load(c.Funded)
+	c.Oracle.SetBlockHashes(c.servedHash)
 	var block verify.Block
 	var open []*read
 	outages := c.outages()

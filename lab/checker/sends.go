@@ -46,7 +46,8 @@ func (t *tx) confirmed() Time {
 }
 
 type receipt struct {
-	TransactionHash                       common.Hash
+	TransactionHash, BlockHash            common.Hash
+	TransactionIndex                      hexutil.Uint64
 	Position, BlockNumber, BlockTimestamp hexutil.Uint64
 	Status, GasUsed                       hexutil.Uint64
 	ContractAddress                       *common.Address
@@ -54,11 +55,11 @@ type receipt struct {
 }
 
 type event struct {
-	TransactionHash    common.Hash
-	Position, LogIndex hexutil.Uint64
-	Address            common.Address
-	Topics             []common.Hash
-	Data               hexutil.Bytes
+	TransactionHash, BlockHash common.Hash
+	Position, LogIndex         hexutil.Uint64
+	Address                    common.Address
+	Topics                     []common.Hash
+	Data                       hexutil.Bytes
 }
 
 // decode fills in a call's first parameters and, if there is one, its result.

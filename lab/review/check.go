@@ -11,6 +11,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
 // An outage is a time in which one group was down and nothing else was wrong, but perhaps the flood.
@@ -101,18 +104,15 @@ func (h *history) checkChain(v *verdicts) {
 			end := uint64(decode[hexutil.Uint64](c.Result))
 			v.expect(3, "ends of the log", h.floor(c.Began) <= end && end <= h.ceiling(c.Ended), "the log ended at %d, not from %d to %d", end, h.floor(c.Began), h.ceiling(c.Ended))
 		case "eth_getBlockByNumber":
-			block := decode[struct {
-				Number       hexutil.Uint64
-				Transactions []common.Hash
-			}](c.Result)
+			block := decode[servedBlock](c.Result)
 			if first, seen := blocks[block.Number]; seen {
 				v.expect(1, "blocks unchanged", bytes.Equal(first, c.Result), "block %d was %s, then %s", block.Number, first, c.Result)
 			}
 			blocks[block.Number] = c.Result
+			v.expect(1, "hashes of headers", decode[*types.Header](c.Result).Hash() == block.Hash, "block %d is called %s", block.Number, block.Hash)
 			if len(h.ran) > 0 && block.Number > h.ran[0].receipt.BlockNumber { // earlier ones may hold another run's
 				want := h.inBlocks(block.Number, block.Number)
-				v.expect(3, "blocks equal to the receipts", slices.EqualFunc(block.Transactions, want, func(hash common.Hash, s *story) bool { return hash == s.Hash() }),
-					"block %d has %d transactions, and there are %d receipts", block.Number, len(block.Transactions), len(want))
+				v.expect(3, "blocks equal to the receipts", block.holds(want), "block %d has %d transactions, and there are %d receipts", block.Number, len(block.Transactions), len(want))
 			}
 		case "eth_getLogs":
 			asked, want := decode[logRange](c.Params[0]), []event{}
@@ -127,6 +127,31 @@ func (h *history) checkChain(v *verdicts) {
 			v.expect(3, "ranges of logs equal to the receipts", reflect.DeepEqual(got, want), "blocks %d to %d gave %d logs, and the receipts have %d", asked.From, asked.To, len(got), len(want))
 		}
 	}
+	for number, text := range blocks {
+		if parent, ok := blocks[number-1]; ok {
+			v.expect(1, "blocks linked", decode[servedBlock](text).ParentHash == decode[servedBlock](parent).Hash, "block %d does not name its parent", number)
+		}
+	}
+}
+
+type servedBlock struct {
+	Hash, ParentHash     common.Hash
+	Number, LastPosition hexutil.Uint64
+	Transactions         []common.Hash
+}
+
+// holds reports whether the block has these transactions at their indices, and else only system transactions.
+func (b *servedBlock) holds(ran []*story) bool {
+	want := []common.Hash{entry.Opening(uint64(b.Number)).Hash}
+	for left := len(b.Transactions) - 2; left >= 0; left-- {
+		position := uint64(b.LastPosition) - uint64(left)
+		hash := entry.Voided(entry.Position(position)).Hash
+		if len(ran) > 0 && ran[0].position() == position && int(ran[0].receipt.TransactionIndex) == len(want) && ran[0].receipt.BlockHash == b.Hash {
+			hash, ran = ran[0].Hash(), ran[1:]
+		}
+		want = append(want, hash)
+	}
+	return len(ran) == 0 && slices.Equal(b.Transactions, want)
 }
 
 // beyondTheEnd says whether a call was told that its position or block does not exist yet.

@@ -137,6 +137,14 @@ var mutations = []struct {
 		last(h.calls, func(c *call) bool { return c.Method == "eth_getLogs" && subject(c) != common.Address{} }).Ended += instant(time.Hour)
 	}},
 	{"ends of the log", func(h *history) { lastCall(h, "weft_position", "").Result = []byte(`"0x1"`) }},
+	{"hashes of headers", func(h *history) {
+		c := lastCall(h, "eth_getBlockByNumber", "")
+		c.Result = bytes.Replace(c.Result, []byte(`"gasUsed":"0x0"`), []byte(`"gasUsed":"0x1"`), 1)
+	}},
+	{"blocks linked", func(h *history) {
+		c := lastCall(h, "eth_getBlockByNumber", lastRan(h).Hash().Hex())
+		c.Result = bytes.Replace(c.Result, []byte(decode[servedBlock](c.Result).ParentHash.Hex()), []byte(common.Hash{1}.Hex()), 1)
+	}},
 	{"blocks equal to the receipts", func(h *history) {
 		c := lastCall(h, "eth_getBlockByNumber", lastRan(h).Hash().Hex())
 		c.Result = bytes.Replace(c.Result, []byte(`"transactions"`), []byte(`"lost"`), 1)

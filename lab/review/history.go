@@ -17,18 +17,19 @@ import (
 const never = instant(math.MaxInt64)
 
 type receipt struct {
-	TransactionHash                       common.Hash
+	TransactionHash, BlockHash            common.Hash
+	TransactionIndex                      hexutil.Uint64
 	Position, BlockNumber, BlockTimestamp hexutil.Uint64
 	Status, GasUsed                       hexutil.Uint64
 	Logs                                  []event
 }
 
 type event struct {
-	TransactionHash    common.Hash
-	Position, LogIndex hexutil.Uint64
-	Address            common.Address
-	Topics             []common.Hash
-	Data               hexutil.Bytes
+	TransactionHash, BlockHash common.Hash
+	Position, LogIndex         hexutil.Uint64
+	Address                    common.Address
+	Topics                     []common.Hash
+	Data                       hexutil.Bytes
 }
 
 // A story is all that the record says of one transaction.

@@ -151,7 +151,7 @@ func (g *gateway) attempt(jobs []*job, leased map[entry.Key]entry.Position) {
 	now, then := uint64(g.wall()/time.Second), g.head.Time
 	predictions := make([]*dryrun.Prediction, len(jobs))
 	for i, j := range jobs {
-		envs := []evm.Env{{Block: g.head.Block, Time: then}, {Block: g.head.Block + 1, Time: max(now, then+1)}}
+		envs := []evm.Env{evm.Expect(&g.head, g.head.Block, then), evm.Expect(&g.head, g.head.Block+1, max(now, then+1))}
 		predictions[i] = &dryrun.Prediction{Message: &j.tx.Message, Envs: envs, Also: j.also}
 	}
 	must(g.runner.Recent(leased).Predict(context.Background(), predictions, time.Hour))

@@ -36,7 +36,7 @@ func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.
 	o := &entry.Outcome{Position: e.Position, Verdict: entry.Void}
 	after := t.Inputs
 	if !t.Doomed && msg != nil {
-		r := x.machine.Run(evm.Env{Block: e.Block, Time: e.Time}, msg, s)
+		r := x.machine.Run(evm.EnvOf(&e.Place), msg, s)
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
 			o.Verdict, o.GasUsed, o.Logs = entry.Committed, r.GasUsed, r.Logs

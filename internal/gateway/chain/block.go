@@ -5,9 +5,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -23,18 +20,21 @@ const (
 type Span struct {
 	Number      uint64
 	Time        uint64
+	Ancestry    entry.Ancestry
 	First, Last entry.Position
 }
 
 // End is the point after the block.
-func (s *Span) End() Point { return Point{s.Last, s.Number, s.Time} }
+func (s *Span) End() Point { return Point{s.Last, s.Number, s.Time, s.Ancestry} }
 
-// A Block is a span with its transactions. It is shared, and must not be changed.
+func spanOf(b *protocol.BlockReply) Span { return Span{b.Number, b.Time, b.Ancestry, b.First, b.Last} }
+
+// A Block is a span with its transactions, each at its index: the opening system transaction,
+// and then one for each position. It is shared, and must not be changed.
 type Block struct {
 	Span
 	Transactions []protocol.Summary
 	GasUsed      uint64
-	Digest       common.Hash // of the transactions' hashes, in order
 }
 
 // Span returns a block's bounds, once it is sealed. It asks no host.
@@ -49,7 +49,7 @@ func (c *Chain) Span(ctx context.Context, head Head, number uint64) (*Span, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Span{reply.Number, reply.Time, reply.First, reply.Last}, nil
+	return new(spanOf(reply)), nil
 }
 
 // Block returns a block, once it is sealed, without its transactions' signed bytes.
@@ -90,16 +90,25 @@ func (c *Chain) load(ctx context.Context, request *protocol.BlockRequest) (*Bloc
 	if err != nil {
 		return nil, err
 	}
-	block := &Block{Span: Span{reply.Number, reply.Time, reply.First, reply.Last}}
-	if block.Transactions, err = c.settle(ctx, reply.Entries); err != nil {
+	block := &Block{Span: spanOf(reply)}
+	if block.Number == 0 {
+		return block, nil
+	}
+	unnoted, err := c.fillVerdicts(ctx, reply.Entries)
+	if err != nil {
 		return nil, err
 	}
-	digest := crypto.NewKeccakState()
-	for _, tx := range block.Transactions {
-		block.GasUsed += tx.GasUsed
-		digest.Write(tx.Hash[:])
+	if err := c.awaitVoids(ctx, request.Seq, unnoted); err != nil {
+		return nil, err
 	}
-	block.Digest = common.Hash(digest.Sum(nil))
+	opening := entry.Place{Position: block.First - 1, Block: block.Number, Time: block.Time, Ancestry: block.Ancestry}
+	block.Transactions = append(make([]protocol.Summary, 0, 1+len(reply.Entries)), system(entry.Opening(block.Number), opening))
+	for _, s := range reply.Entries {
+		if s.Verdict == entry.Void {
+			s = system(entry.Voided(s.Place.Position), s.Place)
+		}
+		block.Transactions, block.GasUsed = append(block.Transactions, s), block.GasUsed+s.GasUsed
+	}
 	return block, nil
 }
 

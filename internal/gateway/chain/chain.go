@@ -1,6 +1,6 @@
 // Package chain reads the log as a chain of blocks, transactions and events.
 //
-// Everything that it returns is final. Void attempts are left out, a block is
+// Everything that it returns is final. A void attempt shows as a system transaction, a block is
 // described only once it is sealed, and every answer covers all that was saved
 // before the question. Where something does not exist, the answer is nil.
 package chain
@@ -82,10 +82,11 @@ type Point struct {
 	Position entry.Position
 	Block    uint64
 	Time     uint64
+	Ancestry entry.Ancestry
 }
 
 // Point returns the head's.
-func (h Head) Point() Point { return Point{h.Position, h.Number(), h.Time} }
+func (h Head) Point() Point { return Point{h.Position, h.Number(), h.Time, h.Ancestry} }
 
 // PointAt returns the point of a saved position.
 func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point, error) {
@@ -93,16 +94,16 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 	case p == 0 || p > head.Position:
 		return Point{}, head.Has(p)
 	case p > head.Sealed:
-		return Point{p, head.Block, head.Time}, nil
+		return Point{p, head.Block, head.Time, head.Ancestry}, nil
 	}
 	if around, ok := c.network.HeadAround(p); ok {
-		return Point{p, around.Block, around.Time}, nil
+		return Point{p, around.Block, around.Time, around.Ancestry}, nil
 	}
 	block, err := c.describe(ctx, &protocol.BlockRequest{Seq: head.Seq, At: p, Open: true})
 	if err != nil {
 		return Point{}, err
 	}
-	return Point{p, block.Number, block.Time}, nil
+	return Point{p, block.Number, block.Time, block.Ancestry}, nil
 }
 
 // Sent counts an address's transactions up to a position. next is the first
@@ -113,13 +114,14 @@ func (c *Chain) Sent(ctx context.Context, head Head, address common.Address, at 
 	if err != nil {
 		return 0, 0, err
 	}
-	ran, err := c.settle(ctx, sender.Unsettled)
-	if err != nil {
+	if _, err := c.fillVerdicts(ctx, sender.Unsettled); err != nil {
 		return 0, 0, err
 	}
 	sent = sender.Nonce
-	for _, s := range ran {
-		sent = max(sent, s.Nonce+1)
+	for _, s := range sender.Unsettled {
+		if s.Verdict != entry.Void {
+			sent = max(sent, s.Nonce+1)
+		}
 	}
 	return sent, max(sent, sender.Pending), nil
 }
@@ -158,13 +160,17 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary) ([]*entry.Outcome, error) {
 	outcomes := make([]*entry.Outcome, len(entries))
 	return outcomes, each(ctx, len(entries), func(ctx context.Context, i int) (err error) {
+		if s := &entries[i]; s.Sender == entry.SystemAddress {
+			outcomes[i] = &entry.Outcome{Position: s.Place.Position, Verdict: s.Verdict}
+			return nil
+		}
 		outcomes[i], err = c.network.Outcome(ctx, &entries[i].Place)
 		return err
 	})
 }
 
-// settle fills in the verdicts that the log has not noted yet, and drops the void attempts.
-func (c *Chain) settle(ctx context.Context, entries []protocol.Summary) ([]protocol.Summary, error) {
+// fillVerdicts fills in the verdicts that the log has not noted yet, and returns the voids among those.
+func (c *Chain) fillVerdicts(ctx context.Context, entries []protocol.Summary) (voids []entry.Position, _ error) {
 	var unsettled []protocol.Summary
 	for _, s := range entries {
 		if s.Verdict == 0 {
@@ -175,16 +181,14 @@ func (c *Chain) settle(ctx context.Context, entries []protocol.Summary) ([]proto
 	if err != nil {
 		return nil, err
 	}
-	ran := entries[:0]
-	for _, s := range entries {
-		if s.Verdict == 0 {
-			s.Verdict, s.GasUsed, outcomes = outcomes[0].Verdict, outcomes[0].GasUsed, outcomes[1:]
-		}
-		if s.Verdict != entry.Void {
-			ran = append(ran, s)
+	for i := range entries {
+		if s := &entries[i]; s.Verdict == 0 {
+			if s.Verdict, s.GasUsed, outcomes = outcomes[0].Verdict, outcomes[0].GasUsed, outcomes[1:]; s.Verdict == entry.Void {
+				voids = append(voids, s.Place.Position)
+			}
 		}
 	}
-	return ran, nil
+	return voids, nil
 }
 
 // each runs ask for 0 to n-1, concurrently, until one fails.

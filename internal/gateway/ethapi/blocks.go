@@ -1,7 +1,6 @@
 package ethapi
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,10 +8,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/gateway/chain"
-	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
-// A header has every field that a client's parser demands. Those that mean nothing here stay zero.
+// A header is a types.Header with its hash and its last position. Its fields that are always zero are not copied.
 type header struct {
 	Number       hexutil.Uint64 `json:"number"`
 	Hash         common.Hash    `json:"hash"`
@@ -46,28 +45,19 @@ type block struct {
 	Transactions    []any          `json:"transactions"` // hashes, or *transaction
 	Uncles          [0]common.Hash `json:"uncles"`
 	Withdrawals     [0]struct{}    `json:"withdrawals"`
+	TotalGasUsed    hexutil.Uint64 `json:"totalGasUsed"` // the header's gasUsed is fixed at zero
 	Size            hexutil.Uint64 `json:"size"`
 	TotalDifficulty hexutil.Uint64 `json:"totalDifficulty"`
 }
 
-// fullBloom matches everything. The true bloom would need every group's events,
-// and a busy block would fill it anyway.
-var fullBloom = types.BytesToBloom(bytes.Repeat([]byte{0xff}, types.BloomByteLength))
-
-func newHeader(b *chain.Block) header {
-	h := header{
-		Number: hexutil.Uint64(b.Number), Hash: blockHash(b.Number), Timestamp: hexutil.Uint64(b.Time),
-		LastPosition: hexutil.Uint64(b.Last), GasUsed: hexutil.Uint64(b.GasUsed), GasLimit: entry.BlockGasLimit,
-		TransactionsRoot: types.EmptyTxsHash, ReceiptsRoot: types.EmptyReceiptsHash, UnclesHash: types.EmptyUncleHash,
-		WithdrawalsRoot: types.EmptyWithdrawalsHash, RequestsHash: types.EmptyRequestsHash,
+func newHeader(b *chain.Span) header {
+	h := b.Ancestry.Header()
+	return header{
+		Number: hexutil.Uint64(b.Number), Hash: b.Ancestry.Hash(), ParentHash: h.ParentHash, Timestamp: hexutil.Uint64(h.Time),
+		LastPosition: hexutil.Uint64(b.Last), GasLimit: hexutil.Uint64(h.GasLimit),
+		TransactionsRoot: h.TxHash, ReceiptsRoot: h.ReceiptHash, UnclesHash: h.UncleHash,
+		WithdrawalsRoot: *h.WithdrawalsHash, RequestsHash: *h.RequestsHash,
 	}
-	if b.Number > 0 {
-		h.ParentHash = blockHash(b.Number - 1)
-	}
-	if len(b.Transactions) > 0 {
-		h.LogsBloom, h.TransactionsRoot, h.ReceiptsRoot = fullBloom, b.Digest, common.Hash{}
-	}
-	return h
 }
 
 // smallBlock is how many transactions a reply may hold without counting as large.
@@ -80,7 +70,7 @@ func (b *backend) block(ctx context.Context, r blockRef, full bool) (*chain.Bloc
 		return nil, err
 	}
 	found, err := b.chain.Block(ctx, head, number)
-	if found == nil || !full || len(found.Transactions) == 0 {
+	if found == nil || !full || found.First > found.Last { // system transactions always have theirs
 		return found, err
 	}
 	if len(found.Transactions) > smallBlock {
@@ -102,7 +92,7 @@ func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*blo
 	if found == nil {
 		return nil, err
 	}
-	reply := &block{header: newHeader(found), Transactions: make([]any, len(found.Transactions))}
+	reply := &block{header: newHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: make([]any, len(found.Transactions))}
 	for i := range found.Transactions {
 		if tx := &found.Transactions[i]; !withBodies {
 			reply.Transactions[i] = &tx.Hash
@@ -114,7 +104,7 @@ func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*blo
 }
 
 func (e eth) GetBlockByHash(ctx context.Context, hash common.Hash, full *bool) (*block, error) {
-	return e.GetBlockByNumber(ctx, byHash(hash), full)
+	return e.GetBlockByNumber(ctx, hashRef(hash), full)
 }
 
 func (e eth) GetBlockTransactionCountByNumber(ctx context.Context, r blockRef) (*hexutil.Uint, error) {
@@ -126,25 +116,19 @@ func (e eth) GetBlockTransactionCountByNumber(ctx context.Context, r blockRef) (
 }
 
 func (e eth) GetBlockTransactionCountByHash(ctx context.Context, hash common.Hash) (*hexutil.Uint, error) {
-	return e.GetBlockTransactionCountByNumber(ctx, byHash(hash))
+	return e.GetBlockTransactionCountByNumber(ctx, hashRef(hash))
 }
 
-// GetTransactionByBlockNumberAndIndex takes a transactionIndex, and those have gaps.
 func (e eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef, index hexutil.Uint64) (*transaction, error) {
 	found, err := e.block(ctx, r, false)
-	if found == nil {
+	if found == nil || uint64(index) >= uint64(len(found.Transactions)) {
 		return nil, err
 	}
-	for _, tx := range found.Transactions {
-		if uint64(tx.Place.Index) == uint64(index) {
-			return e.GetTransactionByHash(ctx, tx.Hash)
-		}
-	}
-	return nil, nil
+	return e.GetTransactionByHash(ctx, found.Transactions[index].Hash)
 }
 
 func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint64) (*transaction, error) {
-	return e.GetTransactionByBlockNumberAndIndex(ctx, byHash(hash), index)
+	return e.GetTransactionByBlockNumberAndIndex(ctx, hashRef(hash), index)
 }
 
 func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
@@ -152,13 +136,18 @@ func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error
 	if found == nil {
 		return nil, err
 	}
-	outcomes, err := e.chain.Outcomes(ctx, found.Transactions)
+	return e.receipts(ctx, found.Transactions)
+}
+
+// receipts takes transactions with their signed bytes.
+func (b *backend) receipts(ctx context.Context, transactions []protocol.Summary) ([]receipt, error) {
+	outcomes, err := b.chain.Outcomes(ctx, transactions)
 	if err != nil {
 		return nil, err
 	}
 	receipts := make([]receipt, len(outcomes))
 	for i := range receipts {
-		summary := &found.Transactions[i]
+		summary := &transactions[i]
 		tx, err := decode(summary.Raw, summary.Sender, summary.Hash)
 		if err != nil {
 			return nil, err

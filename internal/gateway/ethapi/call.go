@@ -52,7 +52,7 @@ func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, over
 	if err != nil {
 		return nil, err
 	}
-	s := &simulation{view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time}, message: message}
+	s := &simulation{view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
 	if overrides != nil {
 		if s.overrides, err = *overrides, overrides.check(); err != nil {
 			return nil, err
@@ -138,6 +138,7 @@ func (e eth) EstimateGas(ctx context.Context, args callArgs, r *blockRef, overri
 	}
 	if kind := orLatest(r).kind; block == nil && (kind == latest || kind == pending) {
 		s.env.Block, s.env.Time = s.env.Block+1, s.env.Time+1
+		s.env.Ancestry = s.env.Ancestry.Toward(s.env.Block, s.env.Time)
 		later, _, err := s.leastGas(ctx, gas, most)
 		if err != nil {
 			return 0, err

@@ -77,6 +77,9 @@ func (fs *filters) remove(id string) bool {
 // newFilter returns a filter for what is saved from now on.
 func (b *backend) newFilter(ctx context.Context, c *criteria) (*filter, error) {
 	head, err := b.chain.Head(ctx)
+	if err == nil && c != nil {
+		err = b.resolveRange(ctx, head, c)
+	}
 	return &filter{criteria: c, position: head.Position, block: head.Number()}, err
 }
 
@@ -113,13 +116,26 @@ func (e eth) GetFilterChanges(ctx context.Context, id string) (any, error) {
 	if f.criteria != nil {
 		return e.nextEvents(ctx, f)
 	}
-	head, err := e.chain.Head(ctx)
-	hashes := []common.Hash{}
-	for err == nil && f.block < head.Number() && len(hashes) < maxBlockChanges {
-		f.block++
-		hashes = append(hashes, entry.BlockHash(f.block))
+	return e.nextBlocks(ctx, f)
+}
+
+// nextBlocks moves a filter on, unless it fails.
+func (b *backend) nextBlocks(ctx context.Context, f *filter) ([]common.Hash, error) {
+	head, err := b.chain.Head(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return hashes, err
+	hashes := []common.Hash{}
+	wanted := int(min(max(head.Number(), f.block)-f.block, maxBlockChanges))
+	for len(hashes) < wanted {
+		more, err := b.chain.Hashes(ctx, head, f.block+1+uint64(len(hashes)))
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, more...)
+	}
+	f.block += uint64(wanted)
+	return hashes[:wanted], nil
 }
 
 // nextEvents moves a filter on, unless it fails.

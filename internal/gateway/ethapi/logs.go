@@ -49,7 +49,7 @@ func (c *criteria) UnmarshalJSON(data []byte) error {
 		if given.FromBlock != nil || given.ToBlock != nil {
 			return errors.New("cannot specify both BlockHash and FromBlock/ToBlock, choose one or the other")
 		}
-		c.from = byHash(*given.BlockHash)
+		c.from = hashRef(*given.BlockHash)
 		c.to = c.from
 	}
 	return nil
@@ -83,6 +83,9 @@ func (c *choices[T]) UnmarshalJSON(data []byte) error {
 // GetLogs takes whole blocks only, so that a poller that goes on from the next block misses nothing.
 func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	head, err := e.chain.Head(ctx)
+	if err == nil {
+		err = e.resolveRange(ctx, head, &c)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +111,16 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 		return nil, fmt.Errorf("%w; give a later fromBlock, or run the network with a longer --retention", err)
 	}
 	return found, err
+}
+
+func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria) (err error) {
+	single := c.from == c.to
+	if c.from, err = b.resolve(ctx, head, c.from); err != nil || single {
+		c.to = c.from
+		return err
+	}
+	c.to, err = b.resolve(ctx, head, c.to)
+	return err
 }
 
 // bounds returns the first and last positions of what r names.

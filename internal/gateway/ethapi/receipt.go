@@ -29,7 +29,7 @@ func (r receipt) append(b []byte) []byte {
 	tx, place, outcome := r.tx, r.place, r.outcome
 	b = append(b, '{')
 	start := len(b)
-	b = appendOrigin(b, &protocol.Record{Position: place.Position, Block: place.Block, Time: place.Time, Index: place.Index, Hash: tx.Hash})
+	b = appendOrigin(b, new(protocol.RecordOf(place, tx.Hash)))
 	origin := b[start:] // each log repeats it
 
 	b = appendBytes(append(b, `,"from":`...), tx.From[:])
@@ -89,11 +89,10 @@ func appendEvent(b []byte, e *protocol.Event) []byte {
 }
 
 func appendOrigin(b []byte, r *protocol.Record) []byte {
-	block := blockHash(r.Block)
 	b = appendBytes(append(b, `"transactionHash":`...), r.Hash[:])
 	b = appendQuantity(append(b, `,"transactionIndex":`...), uint64(r.Index))
 	b = appendQuantity(append(b, `,"position":`...), uint64(r.Position))
-	b = appendBytes(append(b, `,"blockHash":`...), block[:])
+	b = appendBytes(append(b, `,"blockHash":`...), r.BlockHash[:])
 	b = appendQuantity(append(b, `,"blockNumber":`...), r.Block)
 	return appendQuantity(append(b, `,"blockTimestamp":`...), r.Time)
 }
@@ -118,24 +117,6 @@ func appendBytes(b, data []byte) []byte {
 
 func appendQuantity(b []byte, n uint64) []byte {
 	return append(strconv.AppendUint(append(b, `"0x`...), n, 16), '"')
-}
-
-type numberedHash struct {
-	number uint64
-	hash   common.Hash
-}
-
-var recentBlocks [16]atomic.Pointer[numberedHash]
-
-// blockHash is entry.BlockHash without the hashing, most of the time.
-func blockHash(number uint64) common.Hash {
-	slot := &recentBlocks[number%uint64(len(recentBlocks))]
-	known := slot.Load()
-	if known == nil || known.number != number {
-		known = &numberedHash{number, entry.BlockHash(number)}
-		slot.Store(known)
-	}
-	return known.hash
 }
 
 // A bloomed is an address or a topic, with the bytes of its hash that a bloom uses.

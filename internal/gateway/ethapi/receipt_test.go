@@ -18,7 +18,7 @@ import (
 func swapReceipt(random *rand.Rand, topics int) receipt {
 	r := receipt{
 		tx:      &evm.Tx{Message: evm.Message{From: common.Address{1}, Nonce: 7}, Hash: common.Hash{2}, Raw: []byte{types.DynamicFeeTxType}},
-		place:   &entry.Place{Position: 99, Block: random.Uint64N(64), Time: 1000, Index: 3},
+		place:   &entry.Place{Position: 99, Block: random.Uint64N(64), Time: 1000, Ancestry: entry.Ancestry("").Next(random.Uint64()), Index: 3},
 		outcome: &entry.Outcome{Verdict: entry.Committed, GasUsed: 90_000},
 	}
 	for i := range 5 {
@@ -37,7 +37,7 @@ func (r receipt) plain() *types.Receipt {
 	want := &types.Receipt{
 		Type: types.DynamicFeeTxType, Status: 1, TxHash: r.tx.Hash, GasUsed: 90_000, CumulativeGasUsed: 90_000,
 		ContractAddress: crypto.CreateAddress(r.tx.From, 7), EffectiveGasPrice: common.Big0,
-		BlockHash: entry.BlockHash(r.place.Block), BlockNumber: common.Hash{31: byte(r.place.Block)}.Big(), TransactionIndex: 3,
+		BlockHash: r.place.Ancestry.Hash(), BlockNumber: common.Hash{31: byte(r.place.Block)}.Big(), TransactionIndex: 3,
 	}
 	for i, log := range r.outcome.Logs {
 		want.Logs = append(want.Logs, &types.Log{

@@ -26,6 +26,7 @@ type position = gethmath.HexOrDecimal64
 type blockRef struct {
 	kind  refKind
 	value uint64
+	hash  common.Hash
 }
 
 type refKind uint8
@@ -35,6 +36,7 @@ const (
 	pending
 	byNumber
 	byPosition
+	byHash // until it is resolved
 )
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -58,7 +60,7 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 	}
 	switch number, hash := block.BlockNumber, block.BlockHash; {
 	case hash != nil:
-		*r = byHash(*hash)
+		*r = hashRef(*hash)
 	case number == nil:
 		return errors.New("give a blockNumber, a blockHash or a position")
 	case *number == rpc.PendingBlockNumber:
@@ -66,18 +68,23 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 	case *number == rpc.EarliestBlockNumber:
 		r.kind = byNumber
 	case *number >= 0:
-		*r = blockRef{byNumber, uint64(*number)}
+		*r = blockRef{kind: byNumber, value: uint64(*number)}
 	}
 	return nil
 }
 
-// byHash turns a hash that is no block's into a number that no block will have.
-func byHash(hash common.Hash) blockRef {
-	number, ok := entry.BlockNumber(hash)
-	if !ok {
+func hashRef(hash common.Hash) blockRef { return blockRef{kind: byHash, hash: hash} }
+
+// resolve turns a hash into its block's number or, if it is no block's, into one that no block will have.
+func (b *backend) resolve(ctx context.Context, head chain.Head, r blockRef) (blockRef, error) {
+	if r.kind != byHash {
+		return r, nil
+	}
+	number, found, err := b.chain.NumberOf(ctx, head, r.hash)
+	if !found {
 		number = math.MaxUint64
 	}
-	return blockRef{byNumber, number}
+	return blockRef{kind: byNumber, value: number}, err
 }
 
 func orLatest(r *blockRef) blockRef {
@@ -90,6 +97,9 @@ func orLatest(r *blockRef) blockRef {
 // number returns the head, and the block that r names, which may lie beyond it.
 func (b *backend) number(ctx context.Context, r blockRef) (chain.Head, uint64, error) {
 	head, err := b.chain.Head(ctx)
+	if err == nil {
+		r, err = b.resolve(ctx, head, r)
+	}
 	if err != nil {
 		return head, 0, err
 	}
@@ -109,6 +119,9 @@ func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at ch
 		head, err = b.chain.HeadFor(ctx, entry.Position(r.value))
 	} else {
 		head, err = b.chain.Head(ctx)
+	}
+	if err == nil {
+		r, err = b.resolve(ctx, head, r)
 	}
 	if err != nil {
 		return head, chain.Point{}, err

@@ -64,7 +64,7 @@ func (b *backend) emitHeads(ctx context.Context, f *filter, emit func(any) error
 		return err
 	}
 	for ; f.block < head.Number(); f.block++ {
-		block, err := b.chain.Block(ctx, head, f.block+1)
+		block, err := b.chain.Span(ctx, head, f.block+1)
 		if err != nil {
 			return err
 		}

@@ -40,8 +40,8 @@ func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *t
 	if err != nil {
 		return nil, err
 	}
-	s := &simulation{view: d.runner.At(last.Position - 1), env: evm.Env{Block: last.Block, Time: last.Time}, message: tx.Message}
-	origin := &tracers.Context{BlockHash: blockHash(last.Block), BlockNumber: new(big.Int).SetUint64(last.Block), TxIndex: int(last.Index), TxHash: hash}
+	s := &simulation{view: d.runner.At(last.Position - 1), env: evm.EnvOf(&last.Place), message: tx.Message}
+	origin := &tracers.Context{BlockHash: last.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(last.Block), TxIndex: int(last.Index), TxHash: hash}
 	return d.trace(ctx, s, origin, config)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 type transaction struct {
@@ -61,7 +62,7 @@ func newTransaction(raw []byte, sender common.Address, place *entry.Place) (*tra
 		tx.FeeCap, tx.TipCap, tx.GasPrice = (*hexutil.Big)(signed.GasFeeCap()), (*hexutil.Big)(signed.GasTipCap()), new(hexutil.Big)
 	}
 	if place != nil {
-		tx.BlockHash, tx.BlockNumber = new(blockHash(place.Block)), new(hexutil.Uint64(place.Block))
+		tx.BlockHash, tx.BlockNumber = new(place.Ancestry.Hash()), new(hexutil.Uint64(place.Block))
 		tx.BlockTimestamp = new(hexutil.Uint64(place.Time))
 		tx.Index, tx.Position = new(hexutil.Uint64(place.Index)), new(hexutil.Uint64(place.Position))
 	}
@@ -89,6 +90,11 @@ func (b *backend) find(ctx context.Context, hash common.Hash) (raw []byte, sende
 		raw, sender = last.Raw, last.Sender
 	case waiting != nil:
 		raw, sender = waiting.Raw, waiting.From
+	default:
+		var system *protocol.Summary
+		if system, err = b.chain.SystemTransaction(ctx, hash); system != nil {
+			raw, sender, place = system.Raw, system.Sender, &system.Place
+		}
 	}
 	return raw, sender, place, err
 }
@@ -111,13 +117,33 @@ func (e eth) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (*he
 
 // GetTransactionReceipt gives a *receipt or nothing: the rpc package would call a nil one's MarshalJSON.
 func (e eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (any, error) {
-	last, outcome, err := e.chain.Transaction(ctx, hash)
-	if outcome == nil {
+	r, err := e.receipt(ctx, hash)
+	if r == nil {
 		return nil, err
 	}
-	tx, err := decode(last.Raw, last.Sender, hash)
+	return r, nil
+}
+
+// receipt returns that of a user's transaction or of a system transaction, or nil.
+func (b *backend) receipt(ctx context.Context, hash common.Hash) (*receipt, error) {
+	last, outcome, err := b.chain.Transaction(ctx, hash)
+	if outcome != nil {
+		tx, err := decode(last.Raw, last.Sender, hash)
+		if err != nil {
+			return nil, err
+		}
+		return &receipt{tx, &last.Place, outcome}, nil
+	}
+	if last != nil || err != nil {
+		return nil, err
+	}
+	system, err := b.chain.SystemTransaction(ctx, hash)
+	if system == nil {
+		return nil, err
+	}
+	receipts, err := b.receipts(ctx, []protocol.Summary{*system})
 	if err != nil {
 		return nil, err
 	}
-	return &receipt{tx, &last.Place, outcome}, nil
+	return &receipts[0], nil
 }

@@ -209,14 +209,13 @@ func (c *logClient) envs(wary bool) []evm.Env {
 	n := c.news.Load()
 	nowMs := n.wallMs + time.Since(n.at).Milliseconds()
 	blockMs := entry.BlockInterval.Milliseconds()
-	now := evm.Env{Block: n.head.Block + uint64(nowMs/blockMs-n.wallMs/blockMs), Time: max(n.head.Time, uint64(nowMs/1000))}
+	now := evm.Expect(&n.head, n.head.Block+uint64(nowMs/blockMs-n.wallMs/blockMs), max(n.head.Time, uint64(nowMs/1000)))
 	horizon := tickHorizon + 3*c.roundTrip()
 	if wary {
 		horizon = time.Second
 	}
-	soon := evm.Env{Block: now.Block + 1, Time: max(now.Time, uint64((nowMs+horizon.Milliseconds())/1000))}
-	if wary || soon.Time != now.Time {
-		return []evm.Env{now, soon}
+	if soon := max(now.Time, uint64((nowMs+horizon.Milliseconds())/1000)); wary || soon != now.Time {
+		return []evm.Env{now, evm.Expect(&n.head, now.Block+1, soon)}
 	}
 	return []evm.Env{now}
 }

@@ -138,7 +138,7 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 	view := s.runner.Recent(nil).Since(place.Position - 1)
 	replay := func() (result *evm.Result, err error) {
 		err = view.Do(ctx, func(m *evm.Machine, state evm.State) {
-			result = m.Run(evm.Env{Block: place.Block, Time: place.Time}, &j.tx.Message, state)
+			result = m.Run(evm.EnvOf(&place), &j.tx.Message, state)
 		})
 		return result, err
 	}

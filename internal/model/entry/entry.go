@@ -6,9 +6,7 @@
 package entry
 
 import (
-	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -16,7 +14,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
 //msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
-//msgp:ignore Claim Claims
+//msgp:ignore Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 
@@ -86,9 +84,10 @@ type Attempt struct {
 type Place struct {
 	Position Position
 	Block    uint64
-	Time     uint64  // the block's, in Unix seconds
-	Index    uint32  // Position less the block's first position
-	Groups   []Group // the participants, likeliest to finish first; never empty
+	Time     uint64   // the block's, in Unix seconds
+	Ancestry Ancestry // the block's
+	Index    uint32   // in the block, from 1: the Opening transaction has 0
+	Groups   []Group  // the participants, likeliest to finish first; never empty
 }
 
 // An Entry is an ordered attempt. With the entries before it, it alone decides its outcome.
@@ -136,13 +135,14 @@ type Settlement struct {
 
 // A Batch is one step of the log. All its entries belong to one block.
 type Batch struct {
-	Seq     uint64   // counts batches from 1, without gaps
-	Block   uint64   // the previous batch's, or one more; block 0 is genesis
-	Time    uint64   // the block's, in Unix seconds; never goes back
-	Last    Position // the highest position so far
-	Entries []*Entry
-	Settled []Settlement // each position once; it may be one of Entries
-	Code    [][]byte     // code that the log had not seen before
+	Seq      uint64   // counts batches from 1, without gaps
+	Block    uint64   // the previous batch's, or one more; block 0 is genesis
+	Time     uint64   // the block's, in Unix seconds; never goes back
+	Ancestry Ancestry // the block's
+	Last     Position // the highest position so far
+	Entries  []*Entry
+	Settled  []Settlement // each position once; it may be one of Entries
+	Code     [][]byte     // code that the log had not seen before
 }
 
 // A Change is a key's value around an entry. Before and After may be equal.
@@ -216,29 +216,4 @@ func (o *Outcome) Keep(g Group) *Outcome {
 		}
 	}
 	return &kept
-}
-
-// BlockInterval is the stretch of the leader's clock that one block covers. It is among
-// the sequencer's rules: with another, the same records would give other blocks.
-const BlockInterval = 100 * time.Millisecond
-
-// BlocksPerSecond is the most that a log makes, but for one at each jump of a clock.
-const BlocksPerSecond = uint64(time.Second / BlockInterval)
-
-// BlockGasLimit is what GASLIMIT and block headers report. Nothing enforces it.
-const BlockGasLimit = 1 << 40
-
-// BlockHash follows from the number alone, so that a receipt need not wait for
-// its block. The number is its last eight bytes.
-func BlockHash(number uint64) common.Hash {
-	n := binary.BigEndian.AppendUint64(nil, number)
-	h := crypto.Keccak256Hash([]byte("weft block"), n)
-	copy(h[24:], n)
-	return h
-}
-
-// BlockNumber inverts BlockHash.
-func BlockNumber(h common.Hash) (uint64, bool) {
-	number := binary.BigEndian.Uint64(h[24:])
-	return number, BlockHash(number) == h
 }

@@ -8,6 +8,34 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Ancestry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ancestry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Ancestry(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ancestry) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -74,11 +102,12 @@ func (z *Attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendString(o, string(z.Ancestry))
 	o = msgp.AppendUint64(o, uint64(z.Last))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
@@ -115,8 +144,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -135,24 +164,33 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestry")
+			return
+		}
+		z.Ancestry = Ancestry(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Last")
 			return
 		}
-		z.Last = Position(zb0002)
+		z.Last = Position(zb0003)
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Entries")
 		return
 	}
-	if cap(z.Entries) >= int(zb0003) {
-		z.Entries = (z.Entries)[:zb0003]
+	if cap(z.Entries) >= int(zb0004) {
+		z.Entries = (z.Entries)[:zb0004]
 	} else {
-		z.Entries = make([]*Entry, zb0003)
+		z.Entries = make([]*Entry, zb0004)
 	}
 	for za0001 := range z.Entries {
 		if msgp.IsNil(bts) {
@@ -172,16 +210,16 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Settled")
 		return
 	}
-	if cap(z.Settled) >= int(zb0004) {
-		z.Settled = (z.Settled)[:zb0004]
+	if cap(z.Settled) >= int(zb0005) {
+		z.Settled = (z.Settled)[:zb0005]
 	} else {
-		z.Settled = make([]Settlement, zb0004)
+		z.Settled = make([]Settlement, zb0005)
 	}
 	for za0002 := range z.Settled {
 		bts, err = z.Settled[za0002].UnmarshalMsg(bts)
@@ -190,16 +228,16 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
 		return
 	}
-	if cap(z.Code) >= int(zb0005) {
-		z.Code = (z.Code)[:zb0005]
+	if cap(z.Code) >= int(zb0006) {
+		z.Code = (z.Code)[:zb0006]
 	} else {
-		z.Code = make([][]byte, zb0005)
+		z.Code = make([][]byte, zb0006)
 	}
 	for za0003 := range z.Code {
 		z.Code[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0003])
@@ -214,7 +252,7 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Batch) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
 			s += msgp.NilSize
@@ -844,11 +882,12 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendString(o, string(z.Ancestry))
 	o = msgp.AppendUint32(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
@@ -865,8 +904,8 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -888,31 +927,40 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
+	{
+		var zb0003 string
+		zb0003, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestry")
+			return
+		}
+		z.Ancestry = Ancestry(zb0003)
+	}
 	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Groups")
 		return
 	}
-	if cap(z.Groups) >= int(zb0003) {
-		z.Groups = (z.Groups)[:zb0003]
+	if cap(z.Groups) >= int(zb0004) {
+		z.Groups = (z.Groups)[:zb0004]
 	} else {
-		z.Groups = make([]Group, zb0003)
+		z.Groups = make([]Group, zb0004)
 	}
 	for za0001 := range z.Groups {
 		{
-			var zb0004 uint16
-			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups", za0001)
 				return
 			}
-			z.Groups[za0001] = Group(zb0004)
+			z.Groups[za0001] = Group(zb0005)
 		}
 	}
 	o = bts
@@ -921,7 +969,7 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Place) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
 	return
 }
 

@@ -123,11 +123,17 @@ type Event struct {
 
 // A Record says which transaction an outcome belongs to, and where.
 type Record struct {
-	Position entry.Position
-	Block    uint64
-	Time     uint64
-	Index    uint32
-	Hash     common.Hash
+	Position  entry.Position
+	Block     uint64
+	BlockHash common.Hash
+	Time      uint64
+	Index     uint32
+	Hash      common.Hash
+}
+
+// RecordOf returns the record of a transaction at a place.
+func RecordOf(p *entry.Place, hash common.Hash) Record {
+	return Record{Position: p.Position, Block: p.Block, BlockHash: p.Ancestry.Hash(), Time: p.Time, Index: p.Index, Hash: hash}
 }
 
 // A Result is an outcome as a host stores it.
@@ -141,7 +147,7 @@ type Result struct {
 // ResultOf returns what group g stores of an entry's whole outcome.
 func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
 	kept, moved := e.Keep(o, g)
-	return Result{Record{Position: e.Position, Block: e.Block, Time: e.Time, Index: e.Index, Hash: e.Hash}, kept, moved}
+	return Result{RecordOf(&e.Place, e.Hash), kept, moved}
 }
 
 // An OutcomesRequest asks for what follows After. If Last is not 0, the host

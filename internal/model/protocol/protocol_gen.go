@@ -16,8 +16,8 @@ func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "NextBlocks"
 	o = append(o, 0x87, 0xaa, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NextBlocks)))
-	for za0017 := range z.NextBlocks {
-		o = msgp.AppendUint64(o, z.NextBlocks[za0017])
+	for za0018 := range z.NextBlocks {
+		o = msgp.AppendUint64(o, z.NextBlocks[za0018])
 	}
 	// string "Rate"
 	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
@@ -28,54 +28,54 @@ func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GroupRates"
 	o = append(o, 0xaa, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x52, 0x61, 0x74, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.GroupRates)))
-	for za0018 := range z.GroupRates {
-		o = msgp.AppendFloat64(o, z.GroupRates[za0018])
+	for za0019 := range z.GroupRates {
+		o = msgp.AppendFloat64(o, z.GroupRates[za0019])
 	}
 	// string "Contracts"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
-	for za0019 := range z.Contracts {
+	for za0020 := range z.Contracts {
 		// map header, size 3
 		// string "Key"
 		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-		o, err = z.Contracts[za0019].Key.MarshalMsg(o)
+		o, err = z.Contracts[za0020].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Contracts", za0019, "Key")
+			err = msgp.WrapError(err, "Contracts", za0020, "Key")
 			return
 		}
 		// string "Group"
 		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Contracts[za0019].Group))
+		o = msgp.AppendUint16(o, uint16(z.Contracts[za0020].Group))
 		// string "Rate"
 		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-		o = msgp.AppendFloat64(o, z.Contracts[za0019].Rate)
+		o = msgp.AppendFloat64(o, z.Contracts[za0020].Rate)
 	}
 	// string "Keys"
 	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0020 := range z.Keys {
+	for za0021 := range z.Keys {
 		// map header, size 3
 		// string "Key"
 		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-		o, err = z.Keys[za0020].Key.MarshalMsg(o)
+		o, err = z.Keys[za0021].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0020, "Key")
+			err = msgp.WrapError(err, "Keys", za0021, "Key")
 			return
 		}
 		// string "Group"
 		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Keys[za0020].Group))
+		o = msgp.AppendUint16(o, uint16(z.Keys[za0021].Group))
 		// string "Rate"
 		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-		o = msgp.AppendFloat64(o, z.Keys[za0020].Rate)
+		o = msgp.AppendFloat64(o, z.Keys[za0021].Rate)
 	}
 	// string "Latest"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Latest)))
-	for za0021 := range z.Latest {
-		o, err = z.Latest[za0021].MarshalMsg(o)
+	for za0022 := range z.Latest {
+		o, err = z.Latest[za0022].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Latest", za0021)
+			err = msgp.WrapError(err, "Latest", za0022)
 			return
 		}
 	}
@@ -112,10 +112,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.NextBlocks = make([]uint64, zb0002)
 			}
-			for za0017 := range z.NextBlocks {
-				z.NextBlocks[za0017], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0018 := range z.NextBlocks {
+				z.NextBlocks[za0018], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "NextBlocks", za0017)
+					err = msgp.WrapError(err, "NextBlocks", za0018)
 					return
 				}
 			}
@@ -143,10 +143,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.GroupRates = make([]float64, zb0003)
 			}
-			for za0018 := range z.GroupRates {
-				z.GroupRates[za0018], bts, err = msgp.ReadFloat64Bytes(bts)
+			for za0019 := range z.GroupRates {
+				z.GroupRates[za0019], bts, err = msgp.ReadFloat64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "GroupRates", za0018)
+					err = msgp.WrapError(err, "GroupRates", za0019)
 					return
 				}
 			}
@@ -162,25 +162,25 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Contracts = make([]Heat, zb0004)
 			}
-			for za0019 := range z.Contracts {
+			for za0020 := range z.Contracts {
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Contracts", za0019)
+					err = msgp.WrapError(err, "Contracts", za0020)
 					return
 				}
 				for zb0005 > 0 {
 					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Contracts", za0019)
+						err = msgp.WrapError(err, "Contracts", za0020)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Key":
-						bts, err = z.Contracts[za0019].Key.UnmarshalMsg(bts)
+						bts, err = z.Contracts[za0020].Key.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0019, "Key")
+							err = msgp.WrapError(err, "Contracts", za0020, "Key")
 							return
 						}
 					case "Group":
@@ -188,21 +188,21 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0006 uint16
 							zb0006, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Contracts", za0019, "Group")
+								err = msgp.WrapError(err, "Contracts", za0020, "Group")
 								return
 							}
-							z.Contracts[za0019].Group = entry.Group(zb0006)
+							z.Contracts[za0020].Group = entry.Group(zb0006)
 						}
 					case "Rate":
-						z.Contracts[za0019].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Contracts[za0020].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0019, "Rate")
+							err = msgp.WrapError(err, "Contracts", za0020, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0019)
+							err = msgp.WrapError(err, "Contracts", za0020)
 							return
 						}
 					}
@@ -220,25 +220,25 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Keys = make([]Heat, zb0007)
 			}
-			for za0020 := range z.Keys {
+			for za0021 := range z.Keys {
 				var zb0008 uint32
 				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0020)
+					err = msgp.WrapError(err, "Keys", za0021)
 					return
 				}
 				for zb0008 > 0 {
 					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Keys", za0020)
+						err = msgp.WrapError(err, "Keys", za0021)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Key":
-						bts, err = z.Keys[za0020].Key.UnmarshalMsg(bts)
+						bts, err = z.Keys[za0021].Key.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0020, "Key")
+							err = msgp.WrapError(err, "Keys", za0021, "Key")
 							return
 						}
 					case "Group":
@@ -246,21 +246,21 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0009 uint16
 							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Keys", za0020, "Group")
+								err = msgp.WrapError(err, "Keys", za0021, "Group")
 								return
 							}
-							z.Keys[za0020].Group = entry.Group(zb0009)
+							z.Keys[za0021].Group = entry.Group(zb0009)
 						}
 					case "Rate":
-						z.Keys[za0020].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Keys[za0021].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0020, "Rate")
+							err = msgp.WrapError(err, "Keys", za0021, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0020)
+							err = msgp.WrapError(err, "Keys", za0021)
 							return
 						}
 					}
@@ -278,10 +278,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Latest = make([]Sighting, zb0010)
 			}
-			for za0021 := range z.Latest {
-				bts, err = z.Latest[za0021].UnmarshalMsg(bts)
+			for za0022 := range z.Latest {
+				bts, err = z.Latest[za0022].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Latest", za0021)
+					err = msgp.WrapError(err, "Latest", za0022)
 					return
 				}
 			}
@@ -300,16 +300,16 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ActivityReply) Msgsize() (s int) {
 	s = 1 + 11 + msgp.ArrayHeaderSize + (len(z.NextBlocks) * (msgp.Uint64Size)) + 5 + msgp.Float64Size + 9 + msgp.Float64Size + 11 + msgp.ArrayHeaderSize + (len(z.GroupRates) * (msgp.Float64Size)) + 10 + msgp.ArrayHeaderSize
-	for za0019 := range z.Contracts {
-		s += 1 + 4 + z.Contracts[za0019].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	for za0020 := range z.Contracts {
+		s += 1 + 4 + z.Contracts[za0020].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0020 := range z.Keys {
-		s += 1 + 4 + z.Keys[za0020].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	for za0021 := range z.Keys {
+		s += 1 + 4 + z.Keys[za0021].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0021 := range z.Latest {
-		s += z.Latest[za0021].Msgsize()
+	for za0022 := range z.Latest {
+		s += z.Latest[za0022].Msgsize()
 	}
 	return
 }
@@ -629,13 +629,20 @@ func (z *AwaitRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Number"
-	o = append(o, 0x85, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x86, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Number)
 	// string "Time"
 	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 	o = msgp.AppendUint64(o, z.Time)
+	// string "Ancestry"
+	o = append(o, 0xa8, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x72, 0x79)
+	o, err = z.Ancestry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestry")
+		return
+	}
 	// string "First"
 	o = append(o, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.First))
@@ -683,6 +690,12 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Time, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "Ancestry":
+			bts, err = z.Ancestry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestry")
 				return
 			}
 		case "First":
@@ -738,7 +751,7 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + z.Ancestry.Msgsize() + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
@@ -2373,12 +2386,17 @@ func (z *HandOverReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
+	o, err = z.Ancestry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestry")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Sealed))
 	o = msgp.AppendInt(o, z.Placements)
 	return
@@ -2392,8 +2410,8 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2420,6 +2438,11 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
+	bts, err = z.Ancestry.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestry")
+		return
+	}
 	{
 		var zb0003 uint64
 		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2440,7 +2463,7 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Head) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -3125,6 +3148,67 @@ func (z *LeaseRequest) Msgsize() (s int) {
 		s += z.Keys[za0001].Msgsize()
 	}
 	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Found"
+	o = append(o, 0x82, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendBool(o, z.Found)
+	// string "Block"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Found":
+			z.Found, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Found")
+				return
+			}
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LocateReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
 }
 
@@ -5343,13 +5427,16 @@ func (z *ReadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Position"
-	o = append(o, 0x85, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x86, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	// string "Block"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.Block)
+	// string "BlockHash"
+	o = append(o, 0xa9, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.BlockHash)[:])
 	// string "Time"
 	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 	o = msgp.AppendUint64(o, z.Time)
@@ -5396,6 +5483,12 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Block")
 				return
 			}
+		case "BlockHash":
+			bts, err = msgp.ReadExactBytes(bts, (z.BlockHash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "BlockHash")
+				return
+			}
 		case "Time":
 			z.Time, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -5428,7 +5521,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Uint64Size + 6 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

@@ -25,6 +25,8 @@ var (
 	Holds = rpc.Define[HoldsRequest, HoldsReply](38, "Holds", gateway)
 	// Block describes a block, waiting until it is sealed.
 	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", gateway, operator)
+	// Locate finds a block by its hash, by that of its Opening transaction, or by that of a settled void's Voided.
+	Locate = rpc.Define[FindRequest, LocateReply](47, "Locate", gateway, operator)
 	// Sender counts a sender's transactions.
 	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
@@ -78,7 +80,7 @@ type EntriesRequest struct {
 	Sources bool
 }
 
-// A FindRequest names a transaction.
+// A FindRequest names a transaction or, for Locate, a block.
 type FindRequest struct {
 	Seq  uint64
 	Hash common.Hash
@@ -113,11 +115,18 @@ type BlockRequest struct {
 
 // A BlockReply covers the positions from First to Last; Last is First-1 if there are none.
 type BlockReply struct {
-	Number  uint64
-	Time    uint64
-	First   entry.Position
-	Last    entry.Position
-	Entries []Summary
+	Number   uint64
+	Time     uint64
+	Ancestry entry.Ancestry
+	First    entry.Position
+	Last     entry.Position
+	Entries  []Summary
+}
+
+// A LocateReply names a block, if one was found.
+type LocateReply struct {
+	Found bool
+	Block uint64
 }
 
 // A Summary is an entry without its claims.

@@ -28,6 +28,7 @@ type Head struct {
 	Position   entry.Position
 	Block      uint64         // the open block
 	Time       uint64         // its time
+	Ancestry   entry.Ancestry // and its ancestry
 	Sealed     entry.Position // the last position of the block before it
 	Placements int            // how many the log holds
 }

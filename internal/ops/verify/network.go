@@ -59,6 +59,9 @@ type auditor struct {
 	Audit
 	net       *peers.Network
 	oracle    *Oracle
+	chain     *Chain
+	block     Block
+	index     uint32 // of the block's last entry so far
 	cursors   map[entry.Group][]*cursor
 	unsettled map[entry.Position]entry.Settlement // what the log should come to say
 	senders   map[common.Address]struct{}
@@ -76,7 +79,7 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 		return nil, fmt.Errorf("asking the sequencers for the end of the log: %w", err)
 	}
 	a := &auditor{
-		Audit: Audit{Position: head.Position}, net: net, oracle: New(file.ChainID),
+		Audit: Audit{Position: head.Position}, net: net, oracle: New(file.ChainID), chain: NewChain(),
 		cursors: map[entry.Group][]*cursor{}, unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{},
 		moving: map[entry.Range]bool{},
 	}
@@ -88,6 +91,7 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 		}
 	}
 	a.oracle.Load(genesis)
+	a.oracle.SetBlockHashes(a.chain.Hash)
 
 	tasks, taskCtx := errgroup.WithContext(ctx)
 	for _, host := range net.WithRole(cluster.Host) {
@@ -173,6 +177,9 @@ func ask[Request, Reply any](ctx context.Context, members []*peers.Member, metho
 }
 
 func (a *auditor) replay(b batch) error {
+	if err := a.checkPlaces(b.Batch); err != nil {
+		return err
+	}
 	for i, e := range b.Entries {
 		outcomes := a.outcomesOf(e)
 		if len(outcomes) == 0 {
@@ -191,6 +198,25 @@ func (a *auditor) replay(b batch) error {
 			}
 		}
 		delete(a.unsettled, got.Position)
+	}
+	return nil
+}
+
+// checkPlaces holds a batch and its entries to the chain of headers.
+func (a *auditor) checkPlaces(b *entry.Batch) error {
+	if b.Block != a.block.Number {
+		a.block, a.index = Block{Number: b.Block, Time: b.Time}, 0
+	}
+	if err := a.chain.Reach(a.block); err != nil {
+		return err
+	}
+	if want, _ := a.chain.Hash(b.Block); b.Ancestry.Hash() != want || b.Time != a.block.Time {
+		a.Mismatches.Addf("batch %d gives block %d the hash %v and time %d, not %v and %d", b.Seq, b.Block, b.Ancestry.Hash(), b.Time, want, a.block.Time)
+	}
+	for _, e := range b.Entries {
+		if a.index++; e.Block != b.Block || e.Time != b.Time || e.Ancestry != b.Ancestry || e.Index != a.index {
+			a.Mismatches.Addf("position %d is not at index %d of block %d, or has another header", e.Position, a.index, b.Block)
+		}
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ package verify
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"math/big"
 
@@ -47,23 +46,26 @@ type machine struct {
 	db    *recorder
 	evm   *vm.EVM
 	rules params.Rules
+
+	hashes  BlockHashes
+	hashErr error // of the present run
 }
 
 // New returns an oracle with empty state, under Osaka rules.
 func New(chainID uint64) *Oracle {
 	config := *params.MergedTestChainConfig
 	config.ChainID = new(big.Int).SetUint64(chainID)
-	o := &Oracle{machine: newMachine(&config), world: new(world)}
+	o := &Oracle{machine: newMachine(&config, noBlockHashes), world: new(world)}
 	o.db.open(o.world)
 	return o
 }
 
-func newMachine(config *params.ChainConfig) *machine {
-	m := &machine{db: newRecorder(), rules: config.Rules(new(big.Int), true, 0)}
+func newMachine(config *params.ChainConfig, hashes BlockHashes) *machine {
+	m := &machine{db: newRecorder(), rules: config.Rules(new(big.Int), true, 0), hashes: hashes}
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer,
 		Transfer:    core.Transfer,
-		GetHash:     blockHash,
+		GetHash:     m.blockHash,
 		GasLimit:    blockGasLimit,
 		BlockNumber: new(big.Int),
 		Difficulty:  new(big.Int),
@@ -74,10 +76,13 @@ func newMachine(config *params.ChainConfig) *machine {
 	return m
 }
 
-// blockHash is a hash of the number, with the number in its last eight bytes.
-func blockHash(number uint64) common.Hash {
-	digits := binary.BigEndian.AppendUint64(nil, number)
-	return common.BytesToHash(append(crypto.Keccak256([]byte("weft block"), digits)[:24], digits...))
+// SetBlockHashes says where BLOCKHASH gets its answers. Until then a run that asks for one fails.
+func (o *Oracle) SetBlockHashes(hashes BlockHashes) { o.hashes = hashes }
+
+func (m *machine) blockHash(number uint64) common.Hash {
+	hash, err := m.hashes(number)
+	m.hashErr = cmp.Or(m.hashErr, err)
+	return hash
 }
 
 // Load sets accounts that exist before the transactions to replay.
@@ -117,7 +122,7 @@ func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
 		return NewReceipt(false, gas, created, nil), err
 	}
 	result, err := core.ApplyMessage(m.evm, &msg, nil)
-	if err := cmp.Or(err, m.db.Error()); err != nil {
+	if err := cmp.Or(err, m.hashErr, m.db.Error()); err != nil {
 		return Receipt{}, err
 	}
 	return NewReceipt(!result.Failed(), result.UsedGas, created, m.db.logs()), nil
@@ -146,7 +151,7 @@ func (m *machine) call(msg core.Message, block Block) ([]byte, error) {
 	defer m.db.Finalise(m.rules)
 	defer m.db.RevertToSnapshot(m.db.Snapshot())
 	result, err := core.ApplyMessage(m.evm, msg.SkipNonceCheck(), nil)
-	if err != nil {
+	if err := cmp.Or(err, m.hashErr); err != nil {
 		return nil, err
 	}
 	return result.ReturnData, result.Err
@@ -189,7 +194,7 @@ func (m *machine) begin(msg *core.Message, block Block) {
 		msg.Value = zero
 	}
 	m.evm.Context.BlockNumber.SetUint64(block.Number)
-	m.evm.Context.Time = block.Time
+	m.evm.Context.Time, m.hashErr = block.Time, nil
 	m.db.begin(msg.From)
 }
 

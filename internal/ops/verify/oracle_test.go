@@ -24,12 +24,20 @@ func oracleWith(code *program.Program) *Oracle {
 }
 
 func TestBlockContext(t *testing.T) {
+	chain, ancestry := NewChain(), entry.Ancestry("")
+	for n := uint64(1); n <= 8; n++ {
+		if err := chain.Reach(Block{n, 40 + n/3}); err != nil {
+			t.Fatal(err)
+		}
+		ancestry = ancestry.Next(40 + n/3)
+	}
 	for op, want := range map[vm.OpCode]common.Hash{
 		vm.COINBASE: {}, vm.BASEFEE: {}, vm.GASPRICE: {}, vm.PREVRANDAO: {},
 		vm.BLOBBASEFEE: {31: 1}, vm.CHAINID: {31: 7}, vm.NUMBER: {31: 9}, vm.TIMESTAMP: {31: 50},
-		vm.GASLIMIT: uint256.NewInt(entry.BlockGasLimit).Bytes32(), vm.BLOCKHASH: entry.BlockHash(8),
+		vm.GASLIMIT: uint256.NewInt(entry.BlockGasLimit).Bytes32(), vm.BLOCKHASH: ancestry.Hash(),
 	} {
 		o := oracleWith(program.New().Push(8).Op(op).Push(0).Op(vm.MSTORE).Return(0, 32))
+		o.SetBlockHashes(chain.Hash)
 		got, err := o.Call(core.Message{From: bob, To: &contract, GasLimit: 1e5, GasPrice: uint256.NewInt(5)}, Block{9, 50})
 		if err != nil || common.BytesToHash(got) != want {
 			t.Errorf("%v: got %x, %v", op, got, err)

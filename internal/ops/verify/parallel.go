@@ -62,7 +62,7 @@ func (o *Oracle) Pipeline(cores int) *Pipeline {
 	}
 	for range max(cores-1, 1) { // one is the caller's, which must never wait for a helper to yield
 		p.helpers.Go(func() {
-			m := newMachine(o.evm.ChainConfig())
+			m := newMachine(o.evm.ChainConfig(), o.hashes)
 			for a := range p.waiting {
 				a.run(m, true)
 				a.ran <- struct{}{}

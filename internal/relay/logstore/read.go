@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -145,6 +146,20 @@ func (v *View) Find(hash common.Hash) []*entry.Entry {
 	return attempts
 }
 
+// Locate finds the block that has a hash, or that holds a system transaction with it.
+func (v *View) Locate(hash common.Hash) (block uint64, found bool) {
+	for _, in := range slices.Backward(v.Eras) {
+		if value, ok := v.get(in.table(located).bytes(hash[:])); ok {
+			var void entry.Position
+			if unpack(value, &block, (*uint64)(&void)); void != 0 {
+				block = v.entry(in.table(entries).position(void)).Block
+			}
+			return block, true
+		}
+	}
+	return 0, false
+}
+
 // Block describes a block so far. It lists the entries if asked to, with their signed bytes if raw.
 func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error) {
 	i := v.find(func(e era) bool { return e.Block > number })
@@ -158,7 +173,7 @@ func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error
 	}
 	in, block := v.Eras[i], &protocol.BlockReply{Number: number}
 	value, _ := v.need(in.table(blocks).number(number))
-	unpack(value, &block.Time, (*uint64)(&block.First), (*uint64)(&block.Last))
+	block.Ancestry = entry.Ancestry(unpack(value, &block.Time, (*uint64)(&block.First), (*uint64)(&block.Last)))
 	if !list || v.failure != nil {
 		return block, v.failure
 	}

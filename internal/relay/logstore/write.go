@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
@@ -19,7 +20,7 @@ func Advance(head protocol.Head, b *entry.Batch) protocol.Head {
 	if b.Block != head.Block {
 		head.Sealed = head.Position
 	}
-	head.Seq, head.Position, head.Block, head.Time = b.Seq, b.Last, b.Block, b.Time
+	head.Seq, head.Position, head.Block, head.Time, head.Ancestry = b.Seq, b.Last, b.Block, b.Time, b.Ancestry
 	for _, e := range b.Entries {
 		if _, ok := e.Placement(); ok {
 			head.Placements++
@@ -60,6 +61,9 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		w.era = era{Block: log[0].Block, Seq: log[0].Seq, First: head.Position + 1}
 		layout.Eras = append(slices.Clip(layout.Eras), w.era)
 	}
+	if log[0].Block != head.Block {
+		w.indexBlock(log[0])
+	}
 	var all []*entry.Entry
 	for _, b := range log {
 		if b.Seq != head.Seq+1 || b.Last != head.Position+entry.Position(len(b.Entries)) {
@@ -68,7 +72,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		head, all = Advance(head, b), append(all, b.Entries...)
 		w.header(b)
 	}
-	w.set(w.table(blocks).number(head.Block), pack(nil, head.Time, uint64(head.Sealed+1), uint64(head.Position)))
+	w.set(w.table(blocks).number(head.Block), append(pack(nil, head.Time, uint64(head.Sealed+1), uint64(head.Position)), head.Ancestry...))
 	for _, e := range all {
 		w.value, _ = e.MarshalMsg(w.value[:0])
 		w.set(w.table(entries).position(e.Position), w.value)
@@ -137,6 +141,12 @@ func (w *writer) header(b *entry.Batch) {
 	w.set(w.table(batches).number(b.Seq), w.value)
 }
 
+func (w *writer) indexBlock(first *entry.Batch) {
+	for _, hash := range []common.Hash{first.Ancestry.Hash(), entry.Opening(first.Block).Hash} {
+		w.set(w.table(located).bytes(hash[:]), pack(nil, first.Block, 0))
+	}
+}
+
 func (w *writer) indexGroups(all []*entry.Entry) {
 	type run struct {
 		last  entry.Position
@@ -177,6 +187,9 @@ func (w *writer) settle(l *layout, b *entry.Batch) {
 			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Block-l.Eras[i].Block)
 			w.value = append(w.value, s.Inputs...)
 			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
+			if s.Verdict == entry.Void {
+				w.set(l.Eras[i].tableIn(w.key[:], located).bytes(entry.Voided(s.Position).Hash.Bytes()), pack(nil, 0, uint64(s.Position)))
+			}
 		}
 	}
 }

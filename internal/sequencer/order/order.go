@@ -63,7 +63,7 @@ func (m *Machine) Head() protocol.Head { return m.head }
 // Apply takes over the proposal, and returns the next batch and a reply to each request.
 func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitReply) {
 	m.tick(p.WallMs)
-	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time}
+	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
 		replies[i] = m.serve(request, batch)
@@ -88,6 +88,7 @@ func (m *Machine) tick(wallMs int64) {
 	if blockMs := entry.BlockInterval.Milliseconds(); m.head.Block == 0 || wallMs/blockMs != m.wallMs/blockMs {
 		m.head.Block++
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
+		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time)
 		m.head.Sealed = m.head.Position
 	}
 	m.wallMs = wallMs
@@ -175,7 +176,8 @@ func (m *Machine) place(a *entry.Attempt) *entry.Entry {
 		Position: m.head.Position,
 		Block:    m.head.Block,
 		Time:     m.head.Time,
-		Index:    uint32(m.head.Position - m.head.Sealed - 1),
+		Ancestry: m.head.Ancestry,
+		Index:    uint32(m.head.Position - m.head.Sealed),
 	}}
 }
 

@@ -1,0 +1,50 @@
+package evm
+
+import (
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// Env is the block that a message runs in, and how much work the caller will wait for.
+type Env struct {
+	Block, Time uint64
+	// Ancestry answers BLOCKHASH, which is zero for a block that it does not cover.
+	Ancestry entry.Ancestry
+	// Budget, unless it is zero, stops a run as soon as its PeakGas is sure to be higher.
+	// Contracts can't see it: their gas is the message's.
+	Budget uint64
+}
+
+// NoLimit is a Budget that stops no run.
+const NoLimit = math.MaxUint64
+
+// EnvOf returns the Env in which an entry runs.
+func EnvOf(p *entry.Place) Env { return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry} }
+
+// Expect returns the Env of the head's block or of a later one, which is expected to have the
+// given time. If there are blocks in between, their times are a guess that only BLOCKHASH can see.
+func Expect(head *protocol.Head, block, time uint64) Env {
+	return Env{Block: block, Time: time, Ancestry: head.Ancestry.Toward(block, time)}
+}
+
+// ancestors answers BLOCKHASH. It computes hashes only once a run asks for one.
+type ancestors struct {
+	wanted, loaded entry.Ancestry
+	first          uint64
+	hashes         []common.Hash
+}
+
+func (a *ancestors) hashOf(number uint64) common.Hash {
+	if a.hashes == nil || a.loaded != a.wanted {
+		a.loaded = a.wanted
+		a.first, a.hashes = a.wanted.Hashes()
+	}
+	if i := number - a.first; number >= a.first && i < uint64(len(a.hashes)) {
+		return a.hashes[i]
+	}
+	return common.Hash{}
+}
