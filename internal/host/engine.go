@@ -55,7 +55,7 @@ type engine struct {
 	mu       sync.Mutex
 	graph    *schedule.Graph
 	watchers map[entry.Position][]watcher
-	advanced chan struct{} // closed when the mark or the store moves; nil if nobody waits
+	advanced chan struct{} // closed when the watermark or the store moves; nil if nobody waits
 }
 
 // A watcher waits for an outcome. It is told nil if that takes too long.
@@ -94,7 +94,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 // the log no longer reaches back to the store.
 func (e *engine) run() error {
 	e.loops.Go(e.followLog)
-	e.loops.Go(e.fetchMarks)
+	e.loops.Go(e.fetchWatermarks)
 	e.loops.Go(e.fetchEntries)
 	e.loops.Go(e.storeResults)
 	e.loops.Go(e.forget)
@@ -343,7 +343,7 @@ func (e *engine) announce() {
 }
 
 // until returns, with the lock held, once check finds nothing to wait for.
-// check names the position that is missing: the mark must reach it or, if it has,
+// check names the position that is missing: the watermark must reach it or, if it has,
 // its entry must finish. Otherwise until fails, with the lock released.
 func (e *engine) until(ctx context.Context, check func() (missing entry.Position)) error {
 	var deadline <-chan time.Time
@@ -355,7 +355,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 			return nil
 		}
 		var progress <-chan struct{}
-		if t := e.graph.Task(missing); missing <= e.graph.Mark() && t != nil && t.Outcome == nil {
+		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)
 			e.watch(missing, func(*entry.Outcome) { finished.raise() })
 			e.graph.Urge(t)
@@ -365,7 +365,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 				e.advanced = make(chan struct{})
 			}
 			progress = e.advanced
-			if missing <= e.graph.Mark() {
+			if missing <= e.graph.Watermark() {
 				e.storeNow.raise()
 				if doubt == nil { // the settlements that the store lacks are usually about to come
 					doubt = time.AfterFunc(doubtAfter, func() { e.change(func() { e.graph.UrgeThrough(missing) }) })

@@ -56,7 +56,7 @@ type follower struct {
 	wanted  entry.Position
 	overdue bool // a timer will hurry to awaited
 	awaited entry.Position
-	placed  bool // the network's placement is right up to the mark
+	placed  bool // the network's placement is right up to the watermark
 }
 
 // current reports whether the engine is near enough to the log's end to give witnesses.
@@ -101,7 +101,7 @@ func (e *engine) followLog() error {
 			streak = 0
 		}
 		e.follower.busy.Store(streak >= busyReplies)
-		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.mark()
+		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.watermark()
 		if e.follower.resting.Store(resting); resting {
 			rest = min(max(rest*standbyBatch/time.Duration(got+1), shortestRest), longestRest)
 			select {
@@ -132,10 +132,10 @@ func (e *engine) called() {
 	}
 }
 
-func (e *engine) mark() entry.Position {
+func (e *engine) watermark() entry.Position {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.graph.Mark()
+	return e.graph.Watermark()
 }
 
 func (e *engine) followRequest() *protocol.FollowRequest {
@@ -147,7 +147,7 @@ func (e *engine) followRequest() *protocol.FollowRequest {
 		e.mu.Lock()
 	}
 	return &protocol.FollowRequest{
-		Group: e.env.Self.Group, After: e.graph.Mark(), Durable: e.store.Durable(),
+		Group: e.env.Self.Group, After: e.graph.Watermark(), Durable: e.store.Durable(),
 		Placements: len(e.env.Network.Placement().Placements()), Unsettled: e.graph.Unsettled(maxUnsettled),
 	}
 }
@@ -199,27 +199,27 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	}
 	e.mu.Lock()
 	settleUpTo(entry.Forever)
-	e.graph.Advance(reply.Mark)
-	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Mark()
+	e.graph.Advance(reply.Watermark)
+	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Watermark()
 	e.announce()
 	if e.graph.Backlog() > 8*fewEntries {
 		e.storeNow.raise()
 	}
 	e.unlockAndStart()
 	e.unstored.raise()
-	e.metrics.mark.Set(float64(reply.Mark))
+	e.metrics.watermark.Set(float64(reply.Watermark))
 	e.follower.last.Store(uint64(reply.Last))
-	if reply.Mark >= reply.Last {
+	if reply.Watermark >= reply.Last {
 		e.follower.current.Store(int64(sent.Sub(started)))
 	}
 	return got, nil
 }
 
-// hurry has the mark brought up to a saved position. A quiet group hears of the
+// hurry has the watermark brought up to a saved position. A quiet group hears of the
 // log's progress only when it asks: telling them all would cost a message to
 // every host for every batch. The lock is held.
 func (e *engine) hurry(p entry.Position) {
-	if p > e.graph.Mark() {
+	if p > e.graph.Watermark() {
 		e.follower.wanted = max(e.follower.wanted, p)
 		e.follower.hurry.raise()
 	}
@@ -237,14 +237,14 @@ func (e *engine) expect(p entry.Position) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.hurry(p)
-		if f.overdue = false; f.awaited > max(p, e.graph.Mark()) {
+		if f.overdue = false; f.awaited > max(p, e.graph.Watermark()) {
 			e.expect(f.awaited)
 		}
 	})
 }
 
-// fetchMarks serves hurry.
-func (e *engine) fetchMarks() error {
+// fetchWatermarks serves hurry.
+func (e *engine) fetchWatermarks() error {
 	for {
 		select {
 		case <-e.follower.hurry:
@@ -279,10 +279,10 @@ func (e *engine) fetchMarks() error {
 // or other groups would wait for it instead of recomputing.
 func (e *engine) turnDeaf(p entry.Position) {
 	e.mu.Lock()
-	mark := e.graph.Mark()
-	if mark < p {
+	watermark := e.graph.Watermark()
+	if watermark < p {
 		e.follower.deaf.Store(true)
 	}
 	e.mu.Unlock()
-	e.dismissWatchers(func(awaited entry.Position, _ time.Time) bool { return mark < p && awaited > mark })
+	e.dismissWatchers(func(awaited entry.Position, _ time.Time) bool { return watermark < p && awaited > watermark })
 }

@@ -15,7 +15,7 @@ type metrics struct {
 	withoutLead    prometheus.Counter
 	recomputed     prometheus.Counter
 	recomputeDepth prometheus.Histogram
-	mark           prometheus.Gauge
+	watermark      prometheus.Gauge
 	stored         prometheus.Gauge
 	backlog        prometheus.Gauge
 }
@@ -43,8 +43,8 @@ func newMetrics(f promauto.Factory) *metrics {
 			Name: "weft_host_recompute_depth", Help: "How many recomputed entries lay between each and the one that needed it.",
 			Buckets: prometheus.ExponentialBuckets(1, 4, 7),
 		}),
-		mark:    gauge("mark", "The position up to which the group's entries have arrived."),
-		stored:  gauge("stored", "The end of the executed prefix in the store."),
-		backlog: gauge("backlog", "Entries that have arrived and are not yet executed."),
+		watermark: gauge("watermark", "The position up to which the group's entries have arrived."),
+		stored:    gauge("stored", "The end of the executed prefix in the store."),
+		backlog:   gauge("backlog", "Entries that have arrived and are not yet executed."),
 	}
 }

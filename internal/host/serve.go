@@ -61,7 +61,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 			}
 			v, missing := e.version(placed, want)
 			if missing != 0 {
-				for ; missing <= e.graph.Mark() && urged < len(request.Wants); urged++ {
+				for ; missing <= e.graph.Watermark() && urged < len(request.Wants); urged++ {
 					e.urgeWriter(request.Wants[urged].Key, max(request.Wants[urged].After, request.Wants[urged].Near))
 				}
 				return missing
@@ -88,7 +88,7 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 	versions, urged := make([]schedule.Version, 0, len(request.Keys)), 0
 	var placed *placement.Map
 	err := e.until(ctx, func() entry.Position {
-		if request.At > e.graph.Mark() {
+		if request.At > e.graph.Watermark() {
 			return request.At
 		}
 		placed = e.env.Network.Placement()
@@ -123,7 +123,7 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 // urgeWriter urges the entry that a key's version waits for, if any. A request's
 // keys may each have another, and one after another they would each take a round trip. The lock is held.
 func (e *engine) urgeWriter(k entry.Key, p entry.Position) {
-	if p > e.graph.Mark() {
+	if p > e.graph.Watermark() {
 		return
 	}
 	if _, unfinished := e.graph.At(k, p); unfinished != 0 {
@@ -137,7 +137,7 @@ func (e *engine) version(placed *placement.Map, want protocol.Want) (v schedule.
 	// to ask, and has probably missed nothing.
 	at := want.Near
 	if !e.follower.busy.Load() && !e.follower.resting.Load() {
-		at = min(at, e.graph.Mark())
+		at = min(at, e.graph.Watermark())
 	}
 	return e.graph.Answer(placed, want.Key, max(at, want.After), want.Near == 0)
 }
@@ -146,7 +146,7 @@ func (e *engine) version(placed *placement.Map, want protocol.Want) (v schedule.
 // known as of p: what a move brings goes only to the store. The lock is held.
 func (e *engine) arriving(placed *placement.Map, address common.Address, p entry.Position) entry.Position {
 	if !e.follower.placed {
-		return e.graph.Mark()
+		return e.graph.Watermark()
 	}
 	if len(placed.Placements()) == 0 {
 		return 0
@@ -197,9 +197,9 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 	case request.Recompute:
 		e.watch(p, tell)
 		e.fetch(p)
-	case p > e.graph.Mark() && !e.current():
+	case p > e.graph.Watermark() && !e.current():
 		tell(nil)
-	case p > e.graph.Mark():
+	case p > e.graph.Watermark():
 		e.watch(p, tell)
 		e.expect(p)
 	default:

@@ -77,18 +77,18 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay has stopped")
 	case p.After < m.before:
 	case len(list) > 0:
-		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Mark: last}
+		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Watermark: last}
 		if n := len(p.answer.Entries); n < len(list) {
-			p.answer.Mark = list[n].Position - 1
+			p.answer.Watermark = list[n].Position - 1
 		}
 	case p.Need != 0 && p.Need <= last,
 		waited >= settledWait && slices.ContainsFunc(p.Unsettled, func(u entry.Position) bool { return m.settled[u] != nil }):
-		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
+		p.answer = &protocol.FollowReply{Watermark: max(p.After, last)}
 	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
 		waited >= stallTime && p.After > last:
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay is held up at position %d", last)
 	case waited >= longPoll || len(m.polls.idle[p.Group]) >= maxGroupPolls:
-		p.answer = &protocol.FollowReply{Mark: max(p.After, last)}
+		p.answer = &protocol.FollowReply{Watermark: max(p.After, last)}
 	case p.Need != 0 || len(p.Unsettled) > 0:
 		m.polls.woken = append(m.polls.woken, p)
 		return false

@@ -25,7 +25,7 @@ func BenchmarkDeliver(b *testing.B) {
 			wait = func(g entry.Group, after entry.Position) {
 				reply := func(reply *protocol.FollowReply, err error) {
 					if err == nil {
-						if wait(g, reply.Mark); len(reply.Entries) > 0 {
+						if wait(g, reply.Watermark); len(reply.Entries) > 0 {
 							answered <- struct{}{}
 						}
 					}

@@ -83,7 +83,7 @@ func (r *rig) follow(name string, g entry.Group, after, need, last entry.Positio
 			r.t.Errorf("following %s after %d: %v", name, after, err)
 			return got
 		}
-		got, after = append(got, positions(reply.Entries)...), reply.Mark
+		got, after = append(got, positions(reply.Entries)...), reply.Watermark
 	}
 	return got
 }

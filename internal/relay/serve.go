@@ -46,8 +46,8 @@ func (r *Relay) serve() {
 
 func (r *Relay) followOld(p *poll) {
 	p.reply(read(r, func(v *logstore.View) (*protocol.FollowReply, error) {
-		entries, mark, err := v.Follow(p.Group, p.After)
-		reply := &protocol.FollowReply{Entries: entries, Mark: mark}
+		entries, watermark, err := v.Follow(p.Group, p.After)
+		reply := &protocol.FollowReply{Entries: entries, Watermark: watermark}
 		for _, e := range entries {
 			if note := v.Settlement(e); note != nil && !e.Exact() {
 				reply.Settled = append(reply.Settled, *note)

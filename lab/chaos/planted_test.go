@@ -51,9 +51,9 @@ var planted = []struct {
 	{"a sequencer that forgot votes without hearing the others", checker.P7, "forget", []edit{
 		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		n.join(t.term, n.last(), 0, false)\n	case enough && !voter:"}}},
 	{"a host answers from an old disk", checker.P7, "stale-host", []edit{
-		{"host/serve.go", "if request.At > e.graph.Mark() {", "if request.At > e.graph.Mark() && e.current() {"},
+		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
 		{"host/serve.go", "if !e.follower.placed {", "if false {"},
-		{"host/schedule/versions.go", "if p > g.mark {", "if p > g.mark && newest {"}}},
+		{"host/schedule/versions.go", "if p > g.watermark {", "if p > g.watermark && newest {"}}},
 }
 
 // TestPlantedBugs shows that each promise's check can fail. It builds weft once for each bug.

@@ -33,7 +33,7 @@ type host struct {
 
 	store        *store.Store
 	graph        *schedule.Graph // nil until the host follows the log
-	placement    *placement.Map  // right up to the mark
+	placement    *placement.Map  // right up to the watermark
 	code         map[common.Hash][]byte
 	currentUntil time.Duration
 	wantedUntil  time.Duration // somebody has lately waited for it

@@ -18,7 +18,7 @@ const (
 // follow takes the group's entries, and the settlements of those that it holds.
 func (h *host) follow() {
 	for ; ; h.rest() {
-		after, wanted := h.graph.Mark(), h.graph.Unsettled(maxUnsettled)
+		after, wanted := h.graph.Watermark(), h.graph.Unsettled(maxUnsettled)
 		head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
 		if s != answered {
 			continue
@@ -93,7 +93,7 @@ func (h *host) settle(note *entry.Settlement) {
 func (h *host) urge(p entry.Position) {
 	if t := h.graph.Task(p); t != nil && t.Outcome == nil {
 		h.graph.Urge(t)
-	} else if p <= h.graph.Mark() {
+	} else if p <= h.graph.Watermark() {
 		h.graph.UrgeThrough(p)
 	}
 	h.work()

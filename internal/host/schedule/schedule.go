@@ -63,8 +63,8 @@ const previousAttempt = -1
 
 // A Graph is one host's unfinished and recent work. It is not safe for concurrent use.
 type Graph struct {
-	group entry.Group
-	mark  entry.Position
+	group     entry.Group
+	watermark entry.Position
 
 	slots      map[entry.Position]*slot
 	own        []*Task               // not yet stored, in log order
@@ -85,7 +85,7 @@ type Graph struct {
 // New returns the graph of a host that has stored everything up to a position.
 func New(group entry.Group, stored entry.Position) *Graph {
 	return &Graph{
-		group: group, mark: stored,
+		group: group, watermark: stored,
 		slots:     map[entry.Position]*slot{},
 		versions:  map[entry.Key][]*Task{},
 		published: map[entry.Key][]entry.Witness{},
@@ -93,11 +93,11 @@ func New(group entry.Group, stored entry.Position) *Graph {
 	}
 }
 
-// Mark is the position up to which all the group's entries have been added.
-func (g *Graph) Mark() entry.Position { return g.mark }
+// Watermark is the position up to which all the group's entries have been added.
+func (g *Graph) Watermark() entry.Position { return g.watermark }
 
-// Advance notes that the group has no further entry up to mark.
-func (g *Graph) Advance(mark entry.Position) { g.mark = max(g.mark, mark) }
+// Advance notes that the group has no further entry up to watermark.
+func (g *Graph) Advance(watermark entry.Position) { g.watermark = max(g.watermark, watermark) }
 
 // Recompute takes an entry of other groups that is to be run here, from the log, and its settlement if it has one.
 func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {

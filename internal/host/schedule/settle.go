@@ -21,13 +21,13 @@ const (
 	ready
 )
 
-// Hold takes the group's next entry, unless it is not beyond the mark. If its
+// Hold takes the group's next entry, unless it is not beyond the watermark. If its
 // witnesses are not enough, it waits for Settle, Urge or Start.
 func (g *Graph) Hold(e *entry.Entry, data any) *Task {
-	if e.Position <= g.mark {
+	if e.Position <= g.watermark {
 		return nil
 	}
-	g.mark = e.Position
+	g.watermark = e.Position
 	t := &Task{Work: entry.Work{Entry: e}, Data: data, slot: g.slot(e.Position), since: g.generation}
 	t.slot.task = t
 	g.own = append(g.own, t)

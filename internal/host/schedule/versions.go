@@ -19,7 +19,7 @@ type Version struct {
 
 // Newest returns the key's newest finished version.
 func (g *Graph) Newest(k entry.Key) Version {
-	writers, asOf := g.versions[k], g.mark
+	writers, asOf := g.versions[k], g.watermark
 	for i := len(writers) - 1; i >= 0; i-- {
 		if o := writers[i].Outcome; o != nil {
 			return Version{Value: o.Find(&k).After, AsOf: asOf}
@@ -29,7 +29,7 @@ func (g *Graph) Newest(k entry.Key) Version {
 	return Version{AsOf: asOf, Stored: true}
 }
 
-// At returns the key's version at a position no later than the mark, or else the
+// At returns the key's version at a position no later than the watermark, or else the
 // position of the entry that has to finish first.
 func (g *Graph) At(k entry.Key, p entry.Position) (v Version, unfinished entry.Position) {
 	writers := g.versions[k]
@@ -47,7 +47,7 @@ func (g *Graph) At(k entry.Key, p entry.Position) (v Version, unfinished entry.P
 // Answer returns what a host may tell of a key: its version at p or, if newest, one no older.
 // Otherwise it returns the position that has to arrive, finish or be stored first.
 func (g *Graph) Answer(placed *placement.Map, k entry.Key, p entry.Position, newest bool) (v Version, missing entry.Position) {
-	if p > g.mark {
+	if p > g.watermark {
 		return Version{}, p
 	}
 	if v, missing = g.At(k, p); missing != 0 {
@@ -78,7 +78,7 @@ func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	for g.executed < len(g.own) && g.own[g.executed].Outcome != nil {
 		g.executed++
 	}
-	through = g.mark
+	through = g.watermark
 	if g.executed < len(g.own) {
 		through = g.own[g.executed].Entry.Position - 1
 	}
@@ -111,7 +111,7 @@ func (g *Graph) Stored(n int) {
 func (g *Graph) Forget() {
 	g.generation++
 	g.urgeOld()
-	unstored := g.mark + 1
+	unstored := g.watermark + 1
 	if len(g.own) > 0 {
 		unstored = g.own[0].Entry.Position
 	}
@@ -132,5 +132,5 @@ func (g *Graph) Forget() {
 
 // Passed reports whether all the group's entries up to p have gone to the store.
 func (g *Graph) Passed(p entry.Position) bool {
-	return p <= g.mark && (len(g.own) == 0 || g.own[0].Entry.Position > p)
+	return p <= g.watermark && (len(g.own) == 0 || g.own[0].Entry.Position > p)
 }

@@ -1920,7 +1920,7 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
-	o = msgp.AppendUint64(o, uint64(z.Mark))
+	o = msgp.AppendUint64(o, uint64(z.Watermark))
 	o = msgp.AppendUint64(o, uint64(z.Last))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
 	for za0002 := range z.Placements {
@@ -1998,10 +1998,10 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint64
 		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Mark")
+			err = msgp.WrapError(err, "Watermark")
 			return
 		}
-		z.Mark = entry.Position(zb0003)
+		z.Watermark = entry.Position(zb0003)
 	}
 	{
 		var zb0004 uint64

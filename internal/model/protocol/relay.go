@@ -51,10 +51,10 @@ type FollowRequest struct {
 	Unsettled []entry.Position
 }
 
-// A FollowReply holds all the group's entries after the request's After, up to Mark.
+// A FollowReply holds all the group's entries after the request's After, up to Watermark.
 type FollowReply struct {
 	Entries    []*entry.Entry
-	Mark       entry.Position     // never below After; below Last if the reply was full
+	Watermark  entry.Position     // never below After; below Last if the reply was full
 	Last       entry.Position     // the end of the relay's log
 	Placements []entry.Placement  // those that the caller lacks, up to Last at least
 	Settled    []entry.Settlement // of Unsettled, and of Entries that are not exact

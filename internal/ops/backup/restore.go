@@ -164,21 +164,21 @@ func (b *Backup) replay(ctx context.Context, g entry.Group, state, log folder) (
 // step runs and stores the next entries, and returns the position that they reach.
 func (r *replayer) step(after entry.Position) (entry.Position, error) {
 	graph := schedule.New(r.group, after)
-	for graph.Backlog() < stepEntries && graph.Mark() < r.log.Head.Position {
-		entries, mark, err := r.log.Follow(r.group, graph.Mark())
+	for graph.Backlog() < stepEntries && graph.Watermark() < r.log.Head.Position {
+		entries, watermark, err := r.log.Follow(r.group, graph.Watermark())
 		if err != nil {
 			return 0, err
 		}
 		for _, e := range entries {
 			graph.Add(e, nil)
 		}
-		graph.Advance(mark)
+		graph.Advance(watermark)
 	}
 	if err := r.settle(graph); err != nil {
 		return 0, err
 	}
 	tasks, through := graph.Prefix()
-	if through != graph.Mark() {
+	if through != graph.Watermark() {
 		return 0, fmt.Errorf("the entry at position %d lacks an input", through+1)
 	}
 	results := make([]protocol.Result, len(tasks))

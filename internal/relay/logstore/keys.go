@@ -27,7 +27,7 @@ const (
 
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.
 const (
-	marks      = 'A' // the head and the layout
+	metadata   = 'A' // the head and the layout
 	code       = 'C' // hash → code
 	nonces     = 'N' // sender → its count as of the oldest era
 	placements = 'P' // position → placement
@@ -40,8 +40,8 @@ const (
 
 var (
 	lasting   = era{Block: math.MaxUint64}
-	headKey   = lasting.table(marks).number(0)
-	layoutKey = lasting.table(marks).number(1)
+	headKey   = lasting.table(metadata).number(0)
+	layoutKey = lasting.table(metadata).number(1)
 )
 
 func (e era) table(t byte) key { return e.tableIn(make(key, 0, 48), t) }

@@ -136,9 +136,9 @@ func checkEntries(t *testing.T, log *logtest.Log, v *logstore.View, gone entry.P
 
 func follow(t *testing.T, v *logstore.View, g entry.Group, after entry.Position) (all []*entry.Entry) {
 	for after < v.Head.Position {
-		page, mark, err := v.Follow(g, after)
+		page, watermark, err := v.Follow(g, after)
 		must(t, err)
-		all, after = append(all, page...), mark
+		all, after = append(all, page...), watermark
 	}
 	return all
 }

@@ -84,7 +84,7 @@ func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 }
 
 // Follow returns a page of a group's entries after a position, and the position that the page covers.
-func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry, mark entry.Position, err error) {
+func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry, watermark entry.Position, err error) {
 	if start := v.Dropped[g]; after < start {
 		return nil, 0, pruned("position", after+1, start+1)
 	}
