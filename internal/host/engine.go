@@ -347,7 +347,7 @@ func (e *engine) announce() {
 // its entry must finish. Otherwise until fails, with the lock released.
 func (e *engine) until(ctx context.Context, check func() (missing entry.Position)) error {
 	var deadline <-chan time.Time
-	var doubt *time.Timer
+	var overdue *time.Timer
 	for {
 		e.mu.Lock()
 		missing := check()
@@ -367,9 +367,9 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 			progress = e.advanced
 			if missing <= e.graph.Watermark() {
 				e.storeNow.raise()
-				if doubt == nil { // the settlements that the store lacks are usually about to come
-					doubt = time.AfterFunc(doubtAfter, func() { e.change(func() { e.graph.UrgeThrough(missing) }) })
-					defer doubt.Stop()
+				if overdue == nil { // the settlements that the store lacks are usually about to come
+					overdue = time.AfterFunc(suspectAfter, func() { e.change(func() { e.graph.UrgeThrough(missing) }) })
+					defer overdue.Stop()
 				}
 			}
 			if e.follower.busy.Load() {

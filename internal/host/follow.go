@@ -17,7 +17,7 @@ import (
 
 const (
 	// A relay with nothing to say says so once a second. One that has been sending
-	// without a break is doubted much sooner.
+	// without a break is suspected much sooner.
 	idlePatience = 1300 * time.Millisecond
 	busyPatience = 40 * time.Millisecond
 	busyReplies  = 20
@@ -275,7 +275,7 @@ func (e *engine) fetchWatermarks() error {
 }
 
 // turnDeaf sends away all who wait for entries that have not come, if p is one of
-// those. A host that answers pings but can't hear the log must count as silent,
+// those. A host that answers pings but can't hear the log must be suspected,
 // or other groups would wait for it instead of recomputing.
 func (e *engine) turnDeaf(p entry.Position) {
 	e.mu.Lock()

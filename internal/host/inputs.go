@@ -12,8 +12,8 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// doubtAfter is how long an input may take before its group's health is checked.
-const doubtAfter = 25 * time.Millisecond
+// suspectAfter is how long an input may take before its group's health is checked.
+const suspectAfter = 25 * time.Millisecond
 
 // askLead gets the inputs of a task that cannot wait for its settlement. If they
 // are not to be had, the task looks for them itself: nothing depends on the lead but speed.
@@ -57,9 +57,9 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 }
 
 // awaitGroup asks a group for an outcome. It calls then once:
-// with nil if they do not have it, or as soon as the group proves silent.
+// with nil if they do not have it, or as soon as the group is suspected.
 func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
-	if e.env.Network.KnownSilent(g) {
+	if e.env.Network.KnownSuspected(g) {
 		then(nil)
 		return
 	}
@@ -72,18 +72,18 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 			then(outcome)
 		}
 	}
-	doubt := time.AfterFunc(doubtAfter, func() {
-		for !e.env.Network.GroupSilent(g) {
+	overdue := time.AfterFunc(suspectAfter, func() {
+		for !e.env.Network.GroupSuspected(g) {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(doubtAfter):
+			case <-time.After(suspectAfter):
 			}
 		}
 		end(nil)
 	})
 	peers.Go(ctx, e.env.Network.Hosts(g), protocol.Await, request, peers.Patience, func(outcome *entry.Outcome, _ error) {
-		doubt.Stop()
+		overdue.Stop()
 		end(outcome)
 	})
 }
@@ -98,10 +98,10 @@ func (e *engine) lacking(need schedule.Need) bool {
 // or if the other participants do not answer either.
 func (e *engine) rescue(need schedule.Need, en *fetched) {
 	others := slices.DeleteFunc(slices.Clone(en.Groups), func(g entry.Group) bool {
-		return g == need.Group || g == e.env.Self.Group || e.env.Network.KnownSilent(g)
+		return g == need.Group || g == e.env.Self.Group || e.env.Network.KnownSuspected(g)
 	})
 	if len(others) > 0 && en.note == nil && !en.Exact() {
-		ctx, cancel := context.WithTimeout(e.ctx, 2*doubtAfter)
+		ctx, cancel := context.WithTimeout(e.ctx, 2*suspectAfter)
 		defer cancel()
 		request := &protocol.AwaitRequest{Position: need.Position, Part: protocol.StatePart}
 		if outcome, err := peers.Ask(ctx, e.env.Network.Participants(others), protocol.Await, request, peers.Patience); err == nil {

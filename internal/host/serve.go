@@ -172,8 +172,8 @@ func (e *engine) valueOf(placed *placement.Map, k entry.Key, v schedule.Version)
 // unless the outcome has to come from the disk or the log.
 func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
 	e.called()
-	for _, g := range request.Silent {
-		e.env.Network.AssumeSilent(g)
+	for _, g := range request.Suspected {
+		e.env.Network.Suspect(g)
 	}
 	p := request.Position
 	tell := func(whole *entry.Outcome) {

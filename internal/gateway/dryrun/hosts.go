@@ -64,7 +64,7 @@ func (h *Hosts) check(g entry.Group) {
 	h.checking[g] = time.Now()
 	go func() {
 		back := make(chan struct{})
-		for down := h.network.GroupSilent(g); down; down = !h.answers(g) {
+		for down := h.network.GroupSuspected(g); down; down = !h.answers(g) {
 			h.mu.Lock()
 			h.down[g] = back
 			h.mu.Unlock()

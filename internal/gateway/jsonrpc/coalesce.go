@@ -17,8 +17,8 @@ const mostOwedBytes = 256 << 20
 
 var errOwedTooMuch = errors.New("the client does not take its replies")
 
-// pace is the least time between two writes to a client.
-const pace = time.Millisecond
+// flushInterval is the least time between two writes to a client.
+const flushInterval = time.Millisecond
 
 // coalescing hands whoever hijacks it a coalescer.
 type coalescing struct{ http.ResponseWriter }
@@ -106,6 +106,6 @@ func (c *coalescer) drain() {
 		if _, err := c.Conn.Write(leaving); err != nil {
 			return
 		}
-		time.Sleep(pace)
+		time.Sleep(flushInterval)
 	}
 }

@@ -98,7 +98,7 @@ func TestAGroupThatAnswersOnlyPingsCannotTakeEveryTurn(t *testing.T) {
 		<-ctx.Done()
 		return nil
 	})
-	for p.hosts.Down(1) != nil || p.env.Network.GroupSilent(1) {
+	for p.hosts.Down(1) != nil || p.env.Network.GroupSuspected(1) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	for range promptTurns + mostLateTurns {

@@ -65,7 +65,7 @@ func (h *homes) watch() {
 			go func() {
 				m := h.env.Network.Member(name)
 				// Giving up on a gateway that is only busy would send its senders to two homes at once.
-				if m != nil && name != h.env.Self.Name && peers.Silent([]*peers.Member{m}) && !m.Peer.HeardWithin(goneAfter) {
+				if m != nil && name != h.env.Self.Name && peers.Suspected([]*peers.Member{m}) && !m.Peer.HeardWithin(goneAfter) {
 					m = nil
 				}
 				heard <- m

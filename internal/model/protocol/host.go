@@ -92,8 +92,8 @@ type AwaitRequest struct {
 	Part     Part
 	// Recompute asks a host that is no participant to run the entry from the log.
 	Recompute bool
-	// Silent are participants that the caller has given up on.
-	Silent []entry.Group
+	// Suspected are participants that the caller has given up on.
+	Suspected []entry.Group
 }
 
 // A Filter selects events as eth_getLogs does.

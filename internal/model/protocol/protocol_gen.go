@@ -552,9 +552,9 @@ func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Part))
 	o = msgp.AppendBool(o, z.Recompute)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
-	for za0001 := range z.Silent {
-		o = msgp.AppendUint16(o, uint16(z.Silent[za0001]))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspected)))
+	for za0001 := range z.Suspected {
+		o = msgp.AppendUint16(o, uint16(z.Suspected[za0001]))
 	}
 	return
 }
@@ -597,23 +597,23 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Silent")
+		err = msgp.WrapError(err, "Suspected")
 		return
 	}
-	if cap(z.Silent) >= int(zb0004) {
-		z.Silent = (z.Silent)[:zb0004]
+	if cap(z.Suspected) >= int(zb0004) {
+		z.Suspected = (z.Suspected)[:zb0004]
 	} else {
-		z.Silent = make([]entry.Group, zb0004)
+		z.Suspected = make([]entry.Group, zb0004)
 	}
-	for za0001 := range z.Silent {
+	for za0001 := range z.Suspected {
 		{
 			var zb0005 uint16
 			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Silent", za0001)
+				err = msgp.WrapError(err, "Suspected", za0001)
 				return
 			}
-			z.Silent[za0001] = entry.Group(zb0005)
+			z.Suspected[za0001] = entry.Group(zb0005)
 		}
 	}
 	o = bts
@@ -622,7 +622,7 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Silent) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Suspected) * (msgp.Uint16Size))
 	return
 }
 

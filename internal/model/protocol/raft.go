@@ -7,7 +7,7 @@ import "weft.dev/weft/internal/platform/rpc"
 // Sequencers call these on each other.
 var (
 	// Raft delivers one message. If it offers a snapshot, the reply comes when that has been fetched.
-	Raft = rpc.Define[RaftRequest, None](10, "Raft", sequencer).Trunk()
+	Raft = rpc.Define[RaftRequest, None](10, "Raft", sequencer).Batched()
 	// RaftSnapshot returns a piece of a snapshot's file; an empty one at its end.
 	RaftSnapshot = rpc.Define[RaftSnapshotRequest, RaftSnapshotReply](11, "RaftSnapshot", sequencer)
 )

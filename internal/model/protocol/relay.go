@@ -16,7 +16,7 @@ var (
 	// Follow returns a group's next entries.
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
 	// Tail returns the next batches, waiting up to a second for the first.
-	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, operator).Trunk()
+	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, operator).Batched()
 	// Entries returns the entries at the given positions, in that order.
 	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.

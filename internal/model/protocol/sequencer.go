@@ -13,7 +13,7 @@ import (
 var (
 	// Submit answers once the request is saved and applied. After any error but
 	// NotLeader it may yet be applied. Sending it again is always safe.
-	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway).Trunk()
+	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway).Batched()
 	// Latest returns a head that a quorum confirmed after the call arrived.
 	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.

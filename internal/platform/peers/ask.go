@@ -35,7 +35,7 @@ func Go[Request, Reply any](ctx context.Context, members []*Member, method *rpc.
 	}
 	q := &question[Request, Reply]{ctx: ctx, members: members, method: method, request: request, patience: patience, done: done}
 	q.members = members[:min(len(members), 64)]
-	races.earn()
+	hedges.earn()
 	q.advance()
 }
 
@@ -101,25 +101,25 @@ func (q *question[Request, Reply]) advance() {
 func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
 	switch lost := slack.stretch(lost); {
 	case m.Peer.HeardWithin(q.patience): // it is probably waiting, as the next would, for the same entry
-		return q.delays >= maxDelays && (m.Suspect() || races.spend())
-	case m.Suspect() || !m.Peer.HeardWithin(lost) && time.Duration(q.delays+1)*q.patience >= lost:
+		return q.delays >= maxDelays && (m.Demoted() || hedges.spend())
+	case m.Demoted() || !m.Peer.HeardWithin(lost) && time.Duration(q.delays+1)*q.patience >= lost:
 		return true
 	}
-	return races.spend()
+	return hedges.spend()
 }
 
 func (q *question[Request, Reply]) pick() int {
-	suspect := -1
+	demoted := -1
 	for i, m := range q.members {
 		switch {
 		case (q.open|q.failed)&(1<<i) != 0:
-		case !m.Suspect():
+		case !m.Demoted():
 			return i
-		case suspect < 0:
-			suspect = i
+		case demoted < 0:
+			demoted = i
 		}
 	}
-	return suspect
+	return demoted
 }
 
 func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, reply *Reply, err error) {
@@ -134,7 +134,7 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 		q.members[i].failing.Store(false)
 		for j, m := range q.members {
 			if earlier&q.open&(1<<j) != 0 {
-				m.blame() // it had a head start and still lost
+				m.demote() // it had a head start and still lost
 			}
 		}
 		fallthrough
@@ -144,9 +144,9 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 	case rpc.Pruned:
 		q.pruned = err
 	default:
-		q.members[i].blame()
+		q.members[i].demote()
 		// One that took long to say so has been waiting for something, as any other would.
-		q.members[i].failing.Store(rpc.CodeOf(err) != rpc.NotReady || now()-sent < int64(suspicion/2))
+		q.members[i].failing.Store(rpc.CodeOf(err) != rpc.NotReady || now()-sent < int64(demotion/2))
 	}
 	q.failed, q.failure = q.failed|1<<i, err
 	q.mu.Unlock()

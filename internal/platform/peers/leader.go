@@ -21,28 +21,28 @@ const (
 )
 
 // AskLeader calls sequencers in turn until the leader answers or the context
-// ends. The call must be safe to repeat. doubt reports that an unanswered copy
+// ends. The call must be safe to repeat. ambiguous reports that an unanswered copy
 // of the request may have run, or may yet.
-func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, doubt bool, err error) {
+func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, ambiguous bool, err error) {
 	for {
 		sequencers, guess := n.WithRole(cluster.Sequencer), n.leader.Load()
 		if len(sequencers) == 0 {
-			return nil, doubt, rpc.Errorf(rpc.NotReady, "there is no sequencer")
+			return nil, ambiguous, rpc.Errorf(rpc.NotReady, "there is no sequencer")
 		}
 		i := max(slices.Index(sequencers, guess), 0)
 		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request)
 		switch rpc.CodeOf(err) {
 		case 0, rpc.Invalid, rpc.Denied:
-			return reply, doubt, err
+			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:
-			doubt = true
+			ambiguous = true
 		}
 		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
 		select {
 		case <-time.After(leaderPause):
 		case <-ctx.Done():
-			return nil, doubt, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
+			return nil, ambiguous, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
 		}
 	}
 }

@@ -32,8 +32,8 @@ func TestSilentLeaderIsAskedOnceAndLeftForTheNext(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	head, doubt, err := peers.AskLeader(ctx, c.Dial("gateway-0"), protocol.Latest, &protocol.None{})
-	if err != nil || head.Seq != 7 || !doubt || silentCalls.Load() != 1 {
-		t.Errorf("got %v, %v, doubt %v, after %d calls to the silent one", head, err, doubt, silentCalls.Load())
+	head, ambiguous, err := peers.AskLeader(ctx, c.Dial("gateway-0"), protocol.Latest, &protocol.None{})
+	if err != nil || head.Seq != 7 || !ambiguous || silentCalls.Load() != 1 {
+		t.Errorf("got %v, %v, ambiguous %v, after %d calls to the silent one", head, err, ambiguous, silentCalls.Load())
 	}
 }

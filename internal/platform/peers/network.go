@@ -18,15 +18,15 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// suspicion is how long a node that failed or was overtaken is asked last.
-const suspicion = time.Second
+// demotion is how long a node that failed or was overtaken is asked last.
+const demotion = time.Second
 
 // A Member is another node, with what this one has learned of its health.
 type Member struct {
 	cluster.Node
 	Peer         *rpc.Peer
 	sought       atomic.Bool  // it is being asked whether it leads
-	suspectUntil atomic.Int64 // on the clock of now
+	demotedUntil atomic.Int64 // on the clock of now
 	failing      atomic.Bool  // its last answer was an error
 }
 
@@ -35,10 +35,10 @@ var started = time.Now().Add(-time.Hour)
 // now is monotonic, so that a jump of the wall clock changes nothing.
 func now() int64 { return int64(time.Since(started)) }
 
-// Suspect reports whether the member has lately failed or been slow.
-func (m *Member) Suspect() bool { return now() < m.suspectUntil.Load() }
+// Demoted reports whether the member has lately failed or been slow, and so is asked last.
+func (m *Member) Demoted() bool { return now() < m.demotedUntil.Load() }
 
-func (m *Member) blame() { m.suspectUntil.Store(now() + int64(suspicion)) }
+func (m *Member) demote() { m.demotedUntil.Store(now() + int64(demotion)) }
 
 // A Network is one node's view of the others. Lists of members come in this
 // node's order of preference and must not be changed.
@@ -46,14 +46,14 @@ type Network struct {
 	self string
 	tls  *tls.Config
 
-	update    sync.Mutex
-	directory atomic.Pointer[directory]
-	placement atomic.Pointer[placement.Map]
-	leader    atomic.Pointer[Member]
-	heads     heads
-	verdicts  verdicts
-	code      codeUploads
-	log       atomic.Uint64
+	update       sync.Mutex
+	directory    atomic.Pointer[directory]
+	placement    atomic.Pointer[placement.Map]
+	leader       atomic.Pointer[Member]
+	heads        heads
+	healthChecks healthChecks
+	code         codeUploads
+	log          atomic.Uint64
 }
 
 type directory struct {
@@ -66,7 +66,7 @@ type directory struct {
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
 func New(file *cluster.File, self string, config *tls.Config) *Network {
-	n := &Network{self: self, tls: config, verdicts: verdicts{groups: map[entry.Group]*verdict{}}}
+	n := &Network{self: self, tls: config, healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
 	n.directory.Store(&directory{})
 	n.placement.Store(placement.New(file.Groups))
 	n.SetNodes(file.Nodes)

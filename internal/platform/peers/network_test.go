@@ -92,11 +92,11 @@ func TestAskEndsWithItsContext(t *testing.T) {
 	}
 }
 
-func TestSilenceLeavesDoubt(t *testing.T) {
+func TestSilenceLeavesTheResultAmbiguous(t *testing.T) {
 	n := start(t, cluster.Sequencer, hangs, fails(rpc.NotLeader), answers)
-	head, doubt, err := AskLeader(t.Context(), n, protocol.Latest, &protocol.None{})
-	if err != nil || head.Seq != 2 || !doubt {
-		t.Fatalf("got %+v, doubt %v, %v", head, doubt, err)
+	head, ambiguous, err := AskLeader(t.Context(), n, protocol.Latest, &protocol.None{})
+	if err != nil || head.Seq != 2 || !ambiguous {
+		t.Fatalf("got %+v, ambiguous %v, %v", head, ambiguous, err)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
-// if the lead is silent the other participants are asked, and if they are, another host recomputes it.
+// if the lead is suspected the other participants are asked, and if they are, another host recomputes it.
 func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
 	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
 }
@@ -22,9 +22,9 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 	s := &search{network: n, place: place, done: done}
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
-	doubt := time.AfterFunc(silence/2, s.doubt)
+	widening := time.AfterFunc(pingTimeout/2, s.widen)
 	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
-		doubt.Stop()
+		widening.Stop()
 		if err != nil && len(place.Groups) > 1 && !s.widened.Swap(true) {
 			s.askOthers(true, nil)
 		} else {
@@ -62,8 +62,8 @@ func (s *search) end(outcome *entry.Outcome, err error) {
 	}
 }
 
-func (s *search) askOthers(final bool, silent []entry.Group) {
-	request := &protocol.AwaitRequest{Position: s.place.Position, Silent: silent}
+func (s *search) askOthers(final bool, suspected []entry.Group) {
+	request := &protocol.AwaitRequest{Position: s.place.Position, Suspected: suspected}
 	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, request, Patience, func(outcome *entry.Outcome, err error) {
 		if err == nil || final {
 			s.end(outcome, err)
@@ -71,10 +71,10 @@ func (s *search) askOthers(final bool, silent []entry.Group) {
 	})
 }
 
-// doubt widens the search as groups prove silent. Those that are only busy would gain nothing but work.
-func (s *search) doubt() {
+// widen asks more groups as others come to be suspected. Those that are only busy would gain nothing but work.
+func (s *search) widen() {
 	n, groups := s.network, s.place.Groups
-	alive := func(g entry.Group) bool { return !n.GroupSilent(g) }
+	alive := func(g entry.Group) bool { return !n.GroupSuspected(g) }
 	switch {
 	case s.ctx.Err() != nil:
 		return
@@ -82,15 +82,15 @@ func (s *search) doubt() {
 	case len(groups) > 1 && !s.widened.Swap(true):
 		s.askOthers(false, groups[:1])
 	case !slices.ContainsFunc(groups[1:min(len(groups), 1+maxGroupsAsked)], alive):
-		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Silent: groups[:min(len(groups), 1+maxGroupsAsked)]}
-		Go(s.ctx, n.bystanders(s.place), protocol.Await, request, 10*silence, func(outcome *entry.Outcome, err error) {
+		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Suspected: groups[:min(len(groups), 1+maxGroupsAsked)]}
+		Go(s.ctx, n.bystanders(s.place), protocol.Await, request, 10*pingTimeout, func(outcome *entry.Outcome, err error) {
 			if err == nil {
 				s.end(outcome, nil)
 			}
 		})
 		return
 	}
-	time.AfterFunc(silence, s.doubt)
+	time.AfterFunc(pingTimeout, s.widen)
 }
 
 const maxGroupsAsked = 4
@@ -114,7 +114,7 @@ func (n *Network) Participants(groups []entry.Group) []*Member {
 }
 
 // bystanders returns the hosts of the few groups after the entry's first, so
-// that a silent group's entries meet at one host and share their inputs.
+// that a suspected group's entries meet at one host and share their inputs.
 func (n *Network) bystanders(place *entry.Place) []*Member {
 	var groups []entry.Group
 	for i := 1; i < n.Groups() && len(groups) < maxGroupsAsked; i++ {

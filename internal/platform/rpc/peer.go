@@ -120,8 +120,8 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	}
 	calls[method].Add(1)
 	l := p.link
-	if trunks[method] {
-		l.out.trunk.Store(true)
+	if batched[method] {
+		l.out.batched.Store(true)
 	}
 	if p.Log != nil && p.Log.Load() != l.log {
 		log := p.Log.Load()

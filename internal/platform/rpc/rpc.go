@@ -73,7 +73,7 @@ type Method[Request, Reply any] struct {
 
 var (
 	methodNames = [256]string{pingMethod: "Ping"}
-	trunks      [256]bool
+	batched     [256]bool
 	calls       [256]atomic.Uint64
 )
 
@@ -120,9 +120,9 @@ func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, n
 	return &Method[Request, Reply]{id, name, callers}
 }
 
-// Trunk declares that the method's callers gather their work into few calls, so the connections that carry it need no pace.
-func (m *Method[Request, Reply]) Trunk() *Method[Request, Reply] {
-	trunks[m.id] = true
+// Batched declares that the method's callers gather their work into few calls, so the connections that carry it write at once.
+func (m *Method[Request, Reply]) Batched() *Method[Request, Reply] {
+	batched[m.id] = true
 	return m
 }
 

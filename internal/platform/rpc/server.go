@@ -73,8 +73,8 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 		} else if method == logMethod && len(body) == 8 {
 			c.log.Store(binary.BigEndian.Uint64(body))
 		} else if h := s.handlers[method].Load(); h != nil {
-			if trunks[method] {
-				c.out.trunk.Store(true)
+			if batched[method] {
+				c.out.batched.Store(true)
 			}
 			(*h)(c, id, body)
 		} else {

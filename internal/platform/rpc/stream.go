@@ -25,10 +25,10 @@ const (
 	noReply         = 0   // the id of a call that nobody waits for
 )
 
-// pace is the least time between two writes to a connection. A quiet one pays
+// flushInterval is the least time between two writes to a connection. A quiet one pays
 // nothing for it. On a busy one a message waits half of it, and shares its packet,
 // its system calls and its wake-ups, which cost far more than its bytes.
-const pace = 800 * time.Microsecond
+const flushInterval = 800 * time.Microsecond
 
 // Traffic counts the bytes of this process's frames.
 var Traffic struct{ Sent, Received atomic.Uint64 }
@@ -49,10 +49,10 @@ type errorText struct{ text }
 
 // An outbox gathers frames for one connection.
 type outbox struct {
-	mu     sync.Mutex
-	frames []byte
-	wake   chan struct{}
-	trunk  atomic.Bool
+	mu      sync.Mutex
+	frames  []byte
+	wake    chan struct{}
+	batched atomic.Bool
 }
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
@@ -99,8 +99,8 @@ func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
 			return
 		}
 		// Not after the write: that would wake a quiet process once more, for nothing.
-		if !o.trunk.Load() {
-			time.Sleep(wrote + pace - uptime())
+		if !o.batched.Load() {
+			time.Sleep(wrote + flushInterval - uptime())
 		}
 		o.mu.Lock()
 		frames, o.frames = o.frames, frames[:0]

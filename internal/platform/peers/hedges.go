@@ -7,29 +7,29 @@ import (
 
 // Asking a second node finds out that the first is slow or dead. But when the whole network
 // is slow it only doubles the load, wakes the hosts that stand by and opens connections. So a
-// process may start only a few such races. That is enough: the loser of one is asked last by all.
+// process may start only a few such hedged requests. That is enough: the loser of one is asked last by all.
 const (
-	raceEvery        = 500 * time.Millisecond
-	questionsPerRace = 1000
-	savedRaces       = 8
-	// lost is how long a member has to be silent to be passed over without a race.
+	hedgeEvery        = 500 * time.Millisecond
+	questionsPerHedge = 1000
+	savedHedges       = 8
+	// lost is how long a member has to be silent to be passed over without a hedge.
 	lost = 75 * time.Millisecond
 )
 
-var races allowance
+var hedges allowance
 
 // An allowance is kept as the time up to which it has been spent.
 type allowance struct{ spentTo atomic.Int64 }
 
 func (a *allowance) earn() {
-	if a.spentTo.Load() > now()-savedRaces*int64(raceEvery) {
-		a.spentTo.Add(-int64(raceEvery / questionsPerRace))
+	if a.spentTo.Load() > now()-savedHedges*int64(hedgeEvery) {
+		a.spentTo.Add(-int64(hedgeEvery / questionsPerHedge))
 	}
 }
 
 func (a *allowance) spend() bool {
 	spent := a.spentTo.Load()
-	next := max(spent, now()-savedRaces*int64(raceEvery)) + int64(raceEvery)
+	next := max(spent, now()-savedHedges*int64(hedgeEvery)) + int64(hedgeEvery)
 	return next <= now() && a.spentTo.CompareAndSwap(spent, next)
 }
 
@@ -57,7 +57,7 @@ func (s *slowness) time(ping func(done func(error)), done func(error)) {
 		if took >= mostSlack {
 			return
 		}
-		if s.note(min(took, silence)); took > silence {
+		if s.note(min(took, pingTimeout)); took > pingTimeout {
 			ping(func(err error) {
 				if err == nil {
 					s.note(min(took, time.Duration(now()-answered)))

@@ -7,8 +7,8 @@ import (
 )
 
 func TestOneLateAnswerIsNotTakenForOverload(t *testing.T) {
-	const late = 16 * silence
-	for second, want := range map[time.Duration]time.Duration{0: silence, late: late} {
+	const late = 16 * pingTimeout
+	for second, want := range map[time.Duration]time.Duration{0: pingTimeout, late: late} {
 		synctest.Test(t, func(t *testing.T) {
 			var s slowness
 			s.until.Store(now())
@@ -18,7 +18,7 @@ func TestOneLateAnswerIsNotTakenForOverload(t *testing.T) {
 				delays = delays[1:]
 				done(nil)
 			}, func(error) {})
-			if got := s.stretch(silence); got != 3*want {
+			if got := s.stretch(pingTimeout); got != 3*want {
 				t.Errorf("after answers in %v and %v the time-out is %v, want %v", late, second, got, 3*want)
 			}
 		})
