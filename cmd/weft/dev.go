@@ -32,6 +32,7 @@ func devCommand() *cobra.Command {
 	shapeFlags(cmd, &config.Shape)
 	flags.IntVar(&config.Port, "port", 8545, "the first gateway's port, for HTTP and WebSocket; the others follow (0: any)")
 	retentionFlag(cmd, &config.Retention)
+	rttFlag(cmd, &config.RTT)
 	flags.StringVar(&config.Binary, "binary", "", "run the nodes from this program: another version of weft, or weft-lab (default: this one)")
 	withDemo := flags.Bool("demo", false, "open a small exchange and trade on it; a new network gets 12 groups")
 	cmd.AddCommand(controlCommands(&config.Dir)...)
@@ -76,6 +77,10 @@ func retentionFlag(cmd *cobra.Command, retention *time.Duration) {
 	cmd.Flags().DurationVar(retention, "retention", cluster.DefaultRetentionSeconds*time.Second, "how long the log, receipts and old state are kept at least")
 }
 
+func rttFlag(cmd *cobra.Command, rtt *time.Duration) {
+	cmd.Flags().DurationVar(rtt, "rtt", *rtt, "add this round trip between any two nodes, such as 2ms; clients are not delayed")
+}
+
 func runDev(ctx context.Context, config devnet.Config, withDemo bool) error {
 	n, err := devnet.Launch(config)
 	if err != nil {
@@ -83,6 +88,9 @@ func runDev(ctx context.Context, config devnet.Config, withDemo bool) error {
 	}
 	defer n.Stop()
 	fmt.Printf("Starting %v in %s\n", n.File.Shape(), config.Dir)
+	if config.RTT > 0 {
+		fmt.Printf("A round trip between nodes takes %v more\n", config.RTT)
+	}
 	err = awaitReady(ctx, n.Control)
 	var exchange *demo.Exchange
 	if err == nil && withDemo {

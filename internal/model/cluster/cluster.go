@@ -47,6 +47,8 @@ type File struct {
 	// RetentionSeconds is how long the log, receipts and old versions are kept at least.
 	RetentionSeconds int    `json:"retentionSeconds"`
 	Limits           Limits `json:"limits,omitzero"`
+	// SimulatedRTTMicros is added to the round trip between any two nodes, which must then all be on one machine.
+	SimulatedRTTMicros int64 `json:"simulatedRttMicros,omitempty"`
 	// Version counts the changes that "weft node" has made to Nodes. A node that
 	// learns of a higher one from the log uses that list instead.
 	Version uint64                     `json:"version,omitempty"`
@@ -64,6 +66,11 @@ type Account struct {
 
 // Retention is RetentionSeconds as a duration.
 func (f *File) Retention() time.Duration { return time.Duration(f.RetentionSeconds) * time.Second }
+
+// SimulatedDelay is half of SimulatedRTTMicros.
+func (f *File) SimulatedDelay() time.Duration {
+	return time.Duration(f.SimulatedRTTMicros) * time.Microsecond / 2
+}
 
 // WithRole returns the nodes that have the role, in the file's order.
 func (f *File) WithRole(role Role) []Node {

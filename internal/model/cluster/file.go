@@ -9,7 +9,9 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
+	"time"
 
 	"weft.dev/weft/internal/model/entry"
 )
@@ -76,6 +78,10 @@ func (f *File) Validate() error {
 		return errors.New("retentionSeconds must be at least 1")
 	case f.Limits.negative():
 		return errors.New("limits must not be negative")
+	case f.SimulatedRTTMicros < 0 || 2*f.SimulatedDelay() > maxSimulatedRTT:
+		return fmt.Errorf("a simulated round trip must be from 0 to %v", maxSimulatedRTT)
+	case f.SimulatedRTTMicros > 0 && slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Machine() != f.Nodes[0].Machine() }):
+		return errors.New("a round trip can be simulated only between nodes on one machine")
 	case len(f.WithRole(Sequencer)) == 0:
 		return errors.New("there is no sequencer")
 	}
@@ -106,6 +112,9 @@ func (f *File) Validate() error {
 	}
 	return nil
 }
+
+// maxSimulatedRTT stays well below the time after which nodes suspect each other.
+const maxSimulatedRTT = 20 * time.Millisecond
 
 // A name is also a folder's name and the DNS name in a certificate.
 var validName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)

@@ -38,6 +38,7 @@ type Config struct {
 	Shape     cluster.Shape
 	Port      int // the first gateway's, and the others follow; by default, any that are free
 	Retention time.Duration
+	RTT       time.Duration                      // added to the round trip between any two nodes, until the network stops
 	Genesis   map[common.Address]cluster.Account // added to a new network's dev genesis
 	Env       []string                           // added to each node's environment
 	OnCrash   func(launch.Process)
@@ -123,6 +124,7 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		awaitPorts(file.Nodes)
 	}
 	file.RetentionSeconds = cmp.Or(int(config.Retention.Seconds()), file.RetentionSeconds, cluster.DefaultRetentionSeconds)
+	file.SimulatedRTTMicros = config.RTT.Microseconds()
 	if err := assignPorts(file.Nodes, config.Port, reserved); err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func Serve(ctx context.Context, c Config, role Role) error {
 	registry := prometheus.NewRegistry()
 	env := &Env{
 		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log, clockError: c.ClockError,
-		Server:  new(rpc.Server),
+		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry),
 	}

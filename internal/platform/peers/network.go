@@ -43,8 +43,9 @@ func (m *Member) demote() { m.demotedUntil.Store(now() + int64(demotion)) }
 // A Network is one node's view of the others. Lists of members come in this
 // node's order of preference and must not be changed.
 type Network struct {
-	self string
-	tls  *tls.Config
+	self  string
+	tls   *tls.Config
+	delay time.Duration
 
 	update       sync.Mutex
 	directory    atomic.Pointer[directory]
@@ -66,7 +67,7 @@ type directory struct {
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
 func New(file *cluster.File, self string, config *tls.Config) *Network {
-	n := &Network{self: self, tls: config, healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
+	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
 	n.directory.Store(&directory{})
 	n.placement.Store(placement.New(file.Groups))
 	n.SetNodes(file.Nodes)
@@ -83,7 +84,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
-			m.Peer.Log = &n.log
+			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
 		}
 		d.all, d.byName[node.Name] = append(d.all, m), m
 		d.roles[node.Role] = append(d.roles[node.Role], m)

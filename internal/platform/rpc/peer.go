@@ -32,6 +32,9 @@ const (
 type Peer struct {
 	Name string
 	Log  *atomic.Uint64 // the caller's, if it has one: see Server.Log. Set it before the first call
+	// Delay is a simulated time in flight, and must be the server's too. Set it before the first call.
+	Delay time.Duration
+
 	addr string
 	tls  *tls.Config
 
@@ -62,7 +65,7 @@ func NewPeer(name, addr string, config *tls.Config) *Peer {
 
 // Apart returns the same node with a connection of its own, for bulk that must
 // not hold up other calls. The caller closes it.
-func (p *Peer) Apart() *Peer { return NewPeer(p.Name, p.addr, p.tls) }
+func (p *Peer) Apart() *Peer { return &Peer{Name: p.Name, Delay: p.Delay, addr: p.addr, tls: p.tls} }
 
 // Close fails all calls, open and future.
 func (p *Peer) Close() {
@@ -175,9 +178,10 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	raw = delayed(plain(raw), p.Delay)
 	config := p.tls.Clone() // only now: a node knows a thousand peers, and calls few
 	config.ServerName = p.Name
-	conn := tls.Client(plain(raw), config)
+	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err

@@ -29,6 +29,8 @@ type handler func(c *caller, id uint64, body []byte)
 type Server struct {
 	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
 	Log atomic.Uint64
+	// Delay is a simulated time in flight, and must be every caller's too. Set it before Serve.
+	Delay time.Duration
 
 	handlers    [256]atomic.Pointer[handler]
 	connections atomic.Int64
@@ -51,7 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		go s.serve(ctx, tls.Server(plain(conn), config))
+		go s.serve(ctx, tls.Server(delayed(plain(conn), s.Delay), config))
 	}
 }
 

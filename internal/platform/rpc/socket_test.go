@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-func socketPair(t *testing.T) (near, far net.Conn) {
+func socketPair(t testing.TB) (near, far net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
