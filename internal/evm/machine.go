@@ -14,7 +14,8 @@
 //   - An account that does not exist is the same as an empty one.
 //
 // Value that the sender lacks makes a failed transaction, not an invalid one:
-// the lack may show only once the transaction has been ordered.
+// the lack may show only once the transaction has been ordered. So does looking at
+// too much code, which is the one limit that Ethereum does not have.
 package evm
 
 import (
@@ -152,7 +153,11 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 		switch r := recover(); r {
 		case nil:
 		case abort{}:
-			result = &Result{Aborted: true, Accesses: m.world.copyAccesses()}
+			if m.world.codes.exceeded() {
+				result = m.failForCode(env, msg)
+			} else {
+				result = &Result{Aborted: true, Accesses: m.world.copyAccesses()}
+			}
 		case overBudget{}:
 			result = &Result{OverBudget: true}
 		default:

@@ -31,6 +31,7 @@ type world struct {
 	slots    table[slotKey, slot]
 	logs     []entry.Log
 	refund   uint64
+	codes    codeCount
 
 	journal   []undo
 	snapshots []snapshot
@@ -95,7 +96,7 @@ func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.accounts.reset()
 	w.slots.reset()
 	w.accesses, w.journal, w.snapshots = emptied(w.accesses), emptied(w.journal), emptied(w.snapshots)
-	w.logs, w.refund = emptied(w.logs), 0
+	w.logs, w.refund, w.codes = emptied(w.logs), 0, codeCount{}
 }
 
 // fetch returns the access that r refers to, and asks State if there is none yet.
@@ -108,6 +109,9 @@ func (w *world) fetch(r *ref, address common.Address, kind entry.Kind, slot comm
 		}
 		w.accesses = append(w.accesses, Access{Key: key, Before: value, After: value})
 		*r = ref(len(w.accesses))
+		if kind == entry.Code && value != (common.Hash{}) {
+			w.codes.add(w.accesses)
+		}
 	}
 	return &w.accesses[*r-1]
 }

@@ -91,7 +91,7 @@ func (s *sender) predict(run []*job) []*dryrun.Prediction {
 			continue
 		case i > 0:
 		case unfunded:
-			s.checkFunds(j)
+			s.checkFunds(j, p.Result.Err)
 		case p.Blocked != nil:
 			s.waitFor(j, p.Blocked.Group, reasonFor(j.tx, p.Lacks))
 		}
@@ -144,15 +144,15 @@ func (s *sender) unfinished() map[entry.Key]entry.Position {
 	return maps.Clone(s.after)
 }
 
-// unfunded reports whether the job should be refused for want of funds, if the prediction is right.
+// unfunded reports whether the job should be refused for want of funds or for too much code, if the prediction is right.
 func (j *job) unfunded(p *dryrun.Prediction) bool {
-	return errors.Is(p.Result.Err, evm.ErrInsufficientFunds) && !j.funded && !j.doubt && !j.saved.Load()
+	return (errors.Is(p.Result.Err, evm.ErrInsufficientFunds) || errors.Is(p.Result.Err, evm.ErrTooMuchCode)) && !j.funded && !j.doubt && !j.saved.Load()
 }
 
 // checkFunds refuses a transfer that the sender cannot afford. A witness may be
 // out of date, and the original of a duplicate may have spent the money, so
 // this asks the end of the log about both.
-func (s *sender) checkFunds(j *job) {
+func (s *sender) checkFunds(j *job, predicted error) {
 	if s.first() != j { // an earlier transaction may yet bring the money
 		s.rest(10 * time.Millisecond)
 		return
@@ -171,7 +171,9 @@ func (s *sender) checkFunds(j *job) {
 		return
 	}
 	balance := new(uint256.Int).SetBytes(value[:])
-	if j.funded = len(found.Entries) > 0 || !balance.Lt(&j.tx.Value); !j.funded {
+	if len(found.Entries) == 0 && errors.Is(predicted, evm.ErrTooMuchCode) {
+		s.refuse(j, &Refusal{Message: predicted.Error()})
+	} else if j.funded = len(found.Entries) > 0 || !balance.Lt(&j.tx.Value); !j.funded {
 		s.refuse(j, &Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, s.address, balance, &j.tx.Value)})
 	}
 }

@@ -2,7 +2,7 @@
 // and compares what a network answered and stored with the result.
 //
 // It shares none of Weft's execution code. Where Weft departs from Ethereum (free gas, its block
-// context, a value that the sender turns out to lack) the rule is written again here.
+// context, a value that the sender turns out to lack, the limit on code) the rule is written again here.
 //
 // Give a new Oracle its genesis accounts with Load, Apply every transaction in position order, and
 // compare each Receipt with the network's; a Pipeline does the same on many cores. Then compare state:
@@ -121,9 +121,15 @@ func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
 		gas, err := m.bounce(&msg)
 		return NewReceipt(false, gas, created, nil), err
 	}
+	before := m.db.Snapshot()
 	result, err := core.ApplyMessage(m.evm, &msg, nil)
 	if err := cmp.Or(err, m.hashErr, m.db.Error()); err != nil {
 		return Receipt{}, err
+	}
+	if m.db.sawTooMuchCode() {
+		m.db.RevertToSnapshot(before)
+		m.db.SetNonce(msg.From, msg.Nonce+1, 0)
+		return NewReceipt(false, msg.GasLimit, created, nil), nil
 	}
 	return NewReceipt(!result.Failed(), result.UsedGas, created, m.db.logs()), nil
 }
@@ -153,6 +159,9 @@ func (m *machine) call(msg core.Message, block Block) ([]byte, error) {
 	result, err := core.ApplyMessage(m.evm, msg.SkipNonceCheck(), nil)
 	if err := cmp.Or(err, m.hashErr); err != nil {
 		return nil, err
+	}
+	if m.db.sawTooMuchCode() {
+		return nil, errCodeLimit
 	}
 	return result.ReturnData, result.Err
 }

@@ -110,6 +110,8 @@ type recorder struct {
 	tx      common.Hash // a counter: the StateDB files logs under it
 	sender  common.Address
 	touched []common.Address
+	// inspected are the accounts whose code the message has looked at.
+	inspected []common.Address
 }
 
 func newRecorder() *recorder {
@@ -135,7 +137,7 @@ func (r *recorder) logs() []*types.Log { return r.GetLogs(r.tx, 0, common.Hash{}
 func (r *recorder) begin(sender common.Address) {
 	binary.BigEndian.PutUint64(r.tx[:], binary.BigEndian.Uint64(r.tx[:])+1)
 	r.SetTxContext(r.tx, 0, 0)
-	r.sender, r.touched = sender, r.touched[:0]
+	r.sender, r.touched, r.inspected = sender, r.touched[:0], r.inspected[:0]
 }
 
 // listChanges adds what has been written since open.
@@ -165,6 +167,7 @@ func (r *recorder) touch(address common.Address) {
 func (r *recorder) lookAt(address common.Address) {
 	if address != r.sender {
 		r.touch(address)
+		r.inspected = append(r.inspected, address)
 	}
 }
 
