@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 		if err != nil {
 			log.Panic(err)
 		}
-		n, err := devnet.Start(context.Background(), devnet.Config{Dir: dir, Binary: binary, Shape: cluster.Shape{Groups: 3, Replicas: 2, Gateways: 2}})
+		n, err := devnet.Start(context.Background(), devnet.Config{Dir: dir, Binary: binary, Genesis: genesisOfTests, Shape: cluster.Shape{Groups: 3, Replicas: 2, Gateways: 2}})
 		if err != nil {
 			log.Panic(err)
 		}

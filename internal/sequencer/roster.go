@@ -155,6 +155,9 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 		c.leaving, nodes = new(nodes[i]), slices.Delete(nodes, i, i+1)
 		if c.leaving.Role == cluster.Sequencer {
 			c.kind, c.id = pb.ConfChangeRemoveNode, idOf(c.leaving.Name)
+		}
+		readdressed := slices.ContainsFunc(added, func(n cluster.Node) bool { return n.Name == c.leaving.Name })
+		if c.leaving.Role == cluster.Sequencer || !readdressed {
 			c.roster.Retired = append(slices.Clip(old.Retired), c.leaving.Name)
 		}
 	} else if len(added) == 0 {
@@ -162,8 +165,10 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 	}
 	for _, n := range added {
 		switch {
+		case slices.Contains(c.roster.Retired, n.Name) && n.Role == cluster.Sequencer:
+			return nil, fmt.Errorf("%s has been a node's name, and two sequencers of one name could vote twice: choose another", n.Name)
 		case slices.Contains(c.roster.Retired, n.Name):
-			return nil, fmt.Errorf("%s has been a sequencer's name, and two of one name could vote twice: choose another", n.Name)
+			return nil, fmt.Errorf("%s was removed, and under that name its old certificate would be let in again: choose another", n.Name)
 		case c.leaving != nil && n.Name == c.leaving.Name && (n.Role != c.leaving.Role || n.Group != c.leaving.Group):
 			return nil, fmt.Errorf("%s can't change its role or group: choose another name", n.Name)
 		case n.Role == cluster.Sequencer && c.id != 0:

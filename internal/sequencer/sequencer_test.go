@@ -38,7 +38,7 @@ type group struct {
 
 func newGroup(t *testing.T, shape cluster.Shape, role node.Role) *group {
 	t.Parallel()
-	shape.Gateways = 1
+	shape.Gateways = max(shape.Gateways, 1)
 	c := nodetest.New(t, shape)
 	g := &group{
 		Cluster: c, t: t, role: role, envs: map[string]*node.Env{},

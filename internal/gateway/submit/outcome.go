@@ -2,7 +2,6 @@ package submit
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -204,8 +203,7 @@ func (s *sender) findOriginal(j *job, next uint64) {
 			continue
 		}
 		if len(found.Entries) == 0 {
-			message := fmt.Sprintf("nonce too low: address %s, tx: %d state: %d", s.address, j.tx.Nonce, max(next, j.tx.Nonce+1))
-			s.finish(j, Result{}, &Refusal{Message: message, Used: true})
+			s.finish(j, Result{}, protocol.RefuseUsedNonce(s.address, j.tx.Nonce, next))
 			return
 		}
 		place := found.Entries[len(found.Entries)-1].Place

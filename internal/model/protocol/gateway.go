@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -43,6 +45,14 @@ type Refusal struct {
 }
 
 func (r *Refusal) Error() string { return r.Message }
+
+// RefuseUsedNonce explains NonceUsed in go-ethereum's words, which clients match on.
+func RefuseUsedNonce(sender common.Address, nonce, next uint64) *Refusal {
+	if next == ContractNonce {
+		return &Refusal{Message: fmt.Sprintf("sender not an eoa: address %s", sender), Used: true}
+	}
+	return &Refusal{Message: fmt.Sprintf("nonce too low: address %s, tx: %d state: %d", sender, nonce, max(next, nonce+1)), Used: true}
+}
 
 // A Candidate is a transaction that is ready for an attempt.
 type Candidate struct {

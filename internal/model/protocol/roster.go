@@ -11,7 +11,8 @@ var (
 	ChangeNodes = rpc.Define[ChangeRequest, Roster](15, "ChangeNodes", operator)
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
-	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, operator)
+	// It is the only call that is left to a removed node, which finds out by it.
+	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, operator).ForAnyCertificate()
 )
 
 // A Roster is the list of nodes, as the log has it.
@@ -19,7 +20,7 @@ type Roster struct {
 	Log     uint64 // drawn at random when the log began; 0 if not yet known
 	Version uint64 // counts the changes; see cluster.File
 	Nodes   []cluster.Node
-	Retired []string // former sequencers, whose names may not be used again
+	Retired []string // former nodes, whose names may not be used again
 }
 
 // A ChangeRequest removes a node, adds some, or does both to give a node other addresses.

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -89,6 +91,9 @@ const (
 	TooSoon                       // it would make a busy key wait for another group: send it again
 	Spoiled                       // it was predicted on top of a submission that was turned down
 )
+
+// ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).
+const ContractNonce uint64 = math.MaxUint64
 
 // An Admission is a Status with its details.
 type Admission struct {

@@ -210,6 +210,7 @@ func TestRefusals(t *testing.T) {
 	o.do(launch.Pause, "host-0-1")
 	o.refused(o.Remove(o.ctx, "host-0-0", false), "last copy of group 0")
 	o.must(o.Remove(o.ctx, "host-0-1", false))
+	o.refused(o.Add(o.ctx, []cluster.Node{{Name: "host-0-1", Role: cluster.Host}}, "", false), "old certificate")
 	o.refused(o.Remove(o.ctx, "host-0-0", true), "last host of group 0")
 
 	o.do(launch.Kill, "sequencer-2")

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +16,9 @@ import (
 
 const (
 	// A watch with no news is answered after this long, so an idle node costs next to nothing.
-	watchTime  = 5 * time.Second
-	watchPause = 50 * time.Millisecond
+	watchTime     = 5 * time.Second
+	watchPause    = 50 * time.Millisecond
+	firstPatience = 300 * time.Millisecond
 )
 
 var (
@@ -32,6 +34,7 @@ type rosterKeeper struct {
 	current protocol.Roster
 	changed chan struct{} // closed, and replaced, at each change
 	stop    context.CancelCauseFunc
+	heard   bool // another node has answered since the start
 }
 
 // Roster returns the newest roster that the node knows, and a channel that closes when there is a newer.
@@ -75,11 +78,31 @@ func (e *Env) useRoster(r protocol.Roster) {
 		e.Network.SetNodes(r.Nodes)
 	}
 	k.current, k.changed = r, make(chan struct{})
+	e.admitMembers()
 	e.Server.Log.Store(r.Log)
 	e.Network.SetLog(r.Log)
 	if r.Version > e.Cluster.Version && !slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Name == e.Self.Name && n.Addr == e.Self.Addr }) {
 		k.stop(errRemoved)
 	}
+}
+
+// admitMembers lets the nodes on the roster call this one. A gateway takes other gateways' word for a
+// transaction's sender, so it first makes sure that none was removed while it was down. The leader, which
+// does too, has applied the whole log before it takes a call.
+func (e *Env) admitMembers() {
+	if e.Self.Role == cluster.Gateway && !e.roster.heard {
+		e.Server.SetMembers([]cluster.Node{e.Self})
+	} else {
+		e.Server.SetMembers(e.roster.current.Nodes)
+	}
+}
+
+// noteAnswer is called once another node's roster has been learned.
+func (e *Env) noteAnswer() {
+	e.roster.mu.Lock()
+	defer e.roster.mu.Unlock()
+	e.roster.heard = true
+	e.admitMembers()
 }
 
 // AwaitLog waits until the node knows which log it follows. Only then may it take
@@ -119,14 +142,15 @@ func serveRoster(e *Env) {
 
 // watchRoster keeps one question open at a relay, over the connection that a host has anyway.
 func (e *Env) watchRoster(ctx context.Context) {
-	for turn, failures, foreign := 0, 0, false; ctx.Err() == nil; {
+	var refusal error // why a source that has failed lately will have nothing to do with this node
+	for turn, failures := 0, 0; ctx.Err() == nil; {
 		sources := e.rosterSources()
 		var err error = rpc.Errorf(rpc.NotReady, "there is nobody to ask")
 		if len(sources) > 0 {
-			err = e.askRoster(ctx, sources[turn%len(sources)])
+			err = e.askRoster(ctx, sources[turn%len(sources)], failures)
 		}
 		if err == nil {
-			failures, foreign = 0, false
+			failures, refusal = 0, nil
 			e.trouble.Store(nil)
 			if e.Self.Role == cluster.Sequencer || e.Self.Role == cluster.Relay {
 				turn++ // these pass the news on, so they must not depend on one source
@@ -135,10 +159,15 @@ func (e *Env) watchRoster(ctx context.Context) {
 			}
 			continue
 		}
-		turn, failures, foreign = turn+1, failures+1, foreign || rpc.CodeOf(err) == rpc.OtherLog
-		if failures >= len(sources) {
-			if foreign && e.trouble.Swap(&ErrOtherLog) == nil {
-				e.Log.Error(ErrOtherLog.Error())
+		switch rpc.CodeOf(err) {
+		case rpc.OtherLog:
+			refusal = ErrOtherLog
+		case rpc.Incompatible:
+			refusal = fmt.Errorf("this node runs the wrong release: %w", err)
+		}
+		if turn, failures = turn+1, failures+1; failures >= len(sources) {
+			if refusal != nil && e.trouble.Swap(new(refusal)) == nil {
+				e.Log.Error(refusal.Error())
 			}
 			select {
 			case <-time.After(watchPause * time.Duration(min(1+failures/20, 10))):
@@ -155,15 +184,17 @@ func (e *Env) rosterSources() []*peers.Member {
 	return e.Network.Relays()
 }
 
-func (e *Env) askRoster(ctx context.Context, source *peers.Member) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*watchTime)
-	defer cancel()
+func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int) error {
 	known, _ := e.Roster()
-	question := &protocol.Roster{Log: known.Log, Version: known.Version}
-	sequencer := e.Self.Role == cluster.Sequencer
+	question, patience := &protocol.Roster{Log: known.Log, Version: known.Version}, 2*watchTime
+	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only this goroutine changes that
 	if sequencer {
 		question.Log = 1 // it takes that from its own log alone
+	} else if first && e.Self.Role == cluster.Gateway {
+		question.Log, patience = 0, min(firstPatience*time.Duration(1+failures), patience) // so that the answer comes at once
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	r, err := protocol.WatchRoster.Call(ctx, source.Peer, question)
 	if err != nil {
 		return err
@@ -173,6 +204,8 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member) error {
 	}
 	if err := e.Learn(r); err != nil {
 		e.roster.stop(err)
+	} else if first {
+		e.noteAnswer()
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -35,8 +36,9 @@ type Peer struct {
 	// Delay is a simulated time in flight, and must be the server's too. Set it before the first call.
 	Delay time.Duration
 
-	addr string
-	tls  *tls.Config
+	addr  string
+	tls   *tls.Config
+	hello hello
 
 	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
 	rejectedAt        atomic.Int64
@@ -60,12 +62,14 @@ type link struct {
 
 // NewPeer returns the node at addr. Its certificate must be for the name.
 func NewPeer(name, addr string, config *tls.Config) *Peer {
-	return &Peer{Name: name, addr: addr, tls: config}
+	return &Peer{Name: name, addr: addr, tls: config, hello: ownHello()}
 }
 
 // Apart returns the same node with a connection of its own, for bulk that must
 // not hold up other calls. The caller closes it.
-func (p *Peer) Apart() *Peer { return &Peer{Name: p.Name, Delay: p.Delay, addr: p.addr, tls: p.tls} }
+func (p *Peer) Apart() *Peer {
+	return &Peer{Name: p.Name, Log: p.Log, Delay: p.Delay, addr: p.addr, tls: p.tls, hello: p.hello}
+}
 
 // Close fails all calls, open and future.
 func (p *Peer) Close() {
@@ -105,8 +109,16 @@ func (p *Peer) call(method byte, request msgp.Marshaler, done func([]byte, error
 	if err := p.send(method, request, done); err == errTooLarge {
 		done(nil, Errorf(Invalid, "%s: %v", methodNames[method], err))
 	} else if err != nil {
-		done(nil, Errorf(Unreachable, "%s: %v", p.Name, err))
+		done(nil, p.unanswered(err))
 	}
+}
+
+// unanswered is the error of a call that its connection failed.
+func (p *Peer) unanswered(why error) error {
+	if CodeOf(why) == Incompatible {
+		return Errorf(Incompatible, "%s: %v", p.Name, why)
+	}
+	return Errorf(Unreachable, "%s: %v", p.Name, why)
 }
 
 func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error)) error {
@@ -118,6 +130,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	if p.link == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		p.link = &link{out: newOutbox(), open: map[uint64]func([]byte, error){}, cancel: cancel}
+		_ = p.link.out.put(noReply, helloTag, p.hello) // an empty outbox has room
 		p.dialedAt.Store(int64(uptime()))
 		go p.run(ctx, p.link)
 	}
@@ -160,7 +173,7 @@ func (p *Peer) run(ctx context.Context, l *link) {
 	open := l.open
 	l.open = nil
 	p.mu.Unlock()
-	err = Errorf(Unreachable, "%s: %v", p.Name, err)
+	err = p.unanswered(err)
 	for _, done := range open {
 		done(nil, err)
 	}
@@ -198,7 +211,18 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	go l.out.drain(conn, ctx.Done())
 	go p.watch(ctx, l)
-	return readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {
+	var greeted bool
+	var incompatible error
+	err = readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {
+		if incompatible != nil {
+			return
+		}
+		if !greeted {
+			if greeted, incompatible = true, checkWire(p.hello, parseHello(tag, body)); incompatible != nil {
+				l.cancel()
+			}
+			return
+		}
 		p.heardAt.Store(int64(uptime()))
 		p.mu.Lock()
 		done := l.open[id]
@@ -214,6 +238,7 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 			done(nil, &Error{Code(tag), string(body)})
 		}
 	})
+	return cmp.Or(incompatible, err)
 }
 
 // noteRejection reports the failure of a call that nobody waits for, if it would fail again.

@@ -22,15 +22,17 @@ import (
 type Code uint8
 
 const (
-	Failed      Code = iota + 1 // the node has a fault of its own: ask another
-	Unreachable                 // no answer: the call may have run
-	NotReady                    // the node lacks the answer for now: ask another, or later
-	NotLeader                   // ask another sequencer; the call did not run
-	Pruned                      // the answer is older than the node's retention
-	Invalid                     // no node will accept this request
-	Denied                      // the caller's role may not make this call
-	Moved                       // another group has the answer: bring the placement up to date
-	OtherLog                    // the two nodes follow different logs, so neither's data means anything to the other
+	Failed       Code = iota + 1 // the node has a fault of its own: ask another
+	Unreachable                  // no answer: the call may have run
+	NotReady                     // the node lacks the answer for now: ask another, or later
+	NotLeader                    // ask another sequencer; the call did not run
+	Pruned                       // the answer is older than the node's retention
+	Invalid                      // no node will accept this request
+	Denied                       // the caller's role may not make this call
+	Moved                        // another group has the answer: bring the placement up to date
+	OtherLog                     // the two nodes follow different logs, so neither's data means anything to the other
+	NotMember                    // the caller is not on the node's list: it was removed, or the node has yet to hear of it
+	Incompatible                 // one of the two binaries is too old for the other, or for the log
 )
 
 // An Error is the only kind of error that crosses the wire.
@@ -66,9 +68,10 @@ type Message[T any] interface {
 
 // A Method is one call of the protocol.
 type Method[Request, Reply any] struct {
-	id      byte
-	name    string
-	callers []cluster.Role
+	id             byte
+	name           string
+	callers        []cluster.Role
+	anyCertificate bool
 }
 
 var (
@@ -112,17 +115,23 @@ func Decode(b []byte, body msgp.Unmarshaler) error {
 
 // Define declares a method that only the given roles may call.
 func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, name string, callers ...cluster.Role) *Method[Request, Reply] {
-	if id == pingMethod || id == logMethod || methodNames[id] != "" {
+	if id == pingMethod || id == logMethod || id == helloTag || methodNames[id] != "" {
 		panic(fmt.Sprintf("wire: method id %d of %s is taken", id, name))
 	}
 	methodNames[id] = name
 	Bodies = append(Bodies, func() Body { return Q(new(Request)) }, func() Body { return R(new(Reply)) })
-	return &Method[Request, Reply]{id, name, callers}
+	return &Method[Request, Reply]{id: id, name: name, callers: callers}
 }
 
 // Batched declares that the method's callers gather their work into few calls, so the connections that carry it write at once.
 func (m *Method[Request, Reply]) Batched() *Method[Request, Reply] {
 	batched[m.id] = true
+	return m
+}
+
+// ForAnyCertificate declares that nodes which are not on the server's list may call the method too.
+func (m *Method[Request, Reply]) ForAnyCertificate() *Method[Request, Reply] {
+	m.anyCertificate = true
 	return m
 }
 
@@ -194,7 +203,7 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 			c.reply(id, nil, Errorf(Denied, "a %s may not call %s", c.role, m.name))
 			return
 		}
-		if err := c.checkLog(s); err != nil {
+		if err := s.admit(c, m.anyCertificate); err != nil {
 			c.reply(id, nil, err)
 			return
 		}
@@ -205,7 +214,7 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 		}
 		handle(c.ctx, request, func(reply *Reply, err error) {
 			if err == nil {
-				err = c.checkLog(s) // the server may have learned its log since
+				err = s.admit(c, m.anyCertificate) // the server may have learned more since
 			}
 			if id != noReply {
 				c.reply(id, any(reply).(msgp.Marshaler), err)

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
@@ -37,6 +39,7 @@ var (
 type fixture struct {
 	*rpctest.Authority
 	t       *testing.T
+	server  *rpc.Server
 	addr    string
 	stop    func()
 	hanging chan struct{}
@@ -61,6 +64,7 @@ func start(t *testing.T) *fixture {
 		return nil, ctx.Err()
 	})
 	garbled.Handle(server, func(context.Context, *msgp.Raw) (*blob, error) { return new(blob), nil })
+	f.server = server
 	f.addr, f.stop = f.Serve(server, "host", cluster.Host)
 	return f
 }
@@ -164,4 +168,66 @@ func TestPartitionIsNoticedAndHeals(t *testing.T) {
 	cut.Store(false)
 	time.Sleep(100 * time.Millisecond) // longer than the pause before a redial
 	f.expect(0, echo, p, "after")
+}
+
+func TestAConnectionApartNamesTheSameLog(t *testing.T) {
+	f := start(t)
+	f.server.Log.Store(1)
+	p := f.peer(f.addr)
+	p.Log = new(atomic.Uint64)
+	p.Log.Store(2)
+	apart := p.Apart()
+	defer apart.Close()
+	f.expect(rpc.OtherLog, echo, apart, "")
+}
+
+func TestOnlyAdjacentWireVersionsTalk(t *testing.T) {
+	f := start(t)
+	ours := compat.Wire.Span
+	for theirs, want := range map[compat.Span]rpc.Code{
+		{Oldest: ours.Newest, Newest: ours.Newest + 1}:     0,
+		{Oldest: ours.Newest + 1, Newest: ours.Newest + 2}: rpc.Incompatible,
+	} {
+		p := f.peer(f.addr)
+		p.Pretend(theirs, compat.Rules.Span)
+		f.expect(want, echo, p, "")
+		f.expect(want, echo, p, "") // while it waits to dial again
+	}
+}
+
+func TestACallerWithoutAHelloRunsNothing(t *testing.T) {
+	f := start(t)
+	config := f.Config("gateway", cluster.Gateway)
+	config.ServerName = "host"
+	conn, err := tls.Dial("tcp", f.addr, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	call := []byte{0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1, 250, 0xc4, 0} // an empty Echo
+	if _, err := conn.Write(call); err != nil {
+		t.Fatal(err)
+	}
+	const greeting, header = 13 + 4, 13
+	frames := make([]byte, greeting+header)
+	if _, err := io.ReadFull(conn, frames); err != nil || rpc.Code(frames[len(frames)-1]) != rpc.Incompatible {
+		t.Errorf("got %x, %v", frames, err)
+	}
+}
+
+func TestNothingUnderNewRulesReachesAnOldCaller(t *testing.T) {
+	f := start(t)
+	next := compat.Rules.Newest + 1
+	old, upgraded := f.peer(f.addr), f.peer(f.addr)
+	upgraded.Pretend(compat.Wire.Span, compat.Span{Oldest: compat.Rules.Newest, Newest: next})
+	f.expect(0, echo, old, "before")
+	// The rules change while the call is open.
+	unserved.Handle(f.server, func(_ context.Context, b *blob) (*blob, error) {
+		f.server.RequireRules(next)
+		return b, nil
+	})
+	f.expect(rpc.Incompatible, unserved, old, "")
+	f.server.RequireRules(compat.Rules.Newest) // they never go back
+	f.expect(rpc.Incompatible, echo, old, "after")
+	f.expect(0, echo, upgraded, "after")
 }

@@ -27,8 +27,7 @@ type handler func(c *caller, id uint64, body []byte)
 // A Server answers calls. Handlers may be added while it runs; until then their
 // methods are NotReady. The zero value is ready for use.
 type Server struct {
-	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
-	Log atomic.Uint64
+	admission
 	// Delay is a simulated time in flight, and must be every caller's too. Set it before Serve.
 	Delay time.Duration
 
@@ -41,7 +40,7 @@ type Server struct {
 func (s *Server) Connections() int { return int(s.connections.Load()) }
 
 // Serve accepts connections until the context ends. The configuration must
-// demand a client certificate, whose organizational unit is the caller's role.
+// demand a client certificate, whose DNS name is the caller's name and whose organizational unit is its role.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.Config) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for {
@@ -61,16 +60,27 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	role, ok := handshake(ctx, conn)
+	name, role, ok := handshake(ctx, conn)
 	if !ok {
 		return
 	}
 	s.connections.Add(1)
 	defer s.connections.Add(-1)
-	c := &caller{ctx: ctx, role: role, out: newOutbox(), hangUp: cancel}
+	c := &caller{ctx: ctx, name: name, role: role, out: newOutbox(), hangUp: cancel}
 	go c.out.drain(conn, ctx.Done())
+	_ = c.out.put(noReply, helloTag, ownHello()) // an empty outbox has room
+	var greeted bool
+	var incompatible error
 	_ = readFrames(conn, func(id uint64, method byte, body []byte) { // callers come and go
-		if method == pingMethod {
+		if !greeted {
+			greeted, c.hello = true, parseHello(method, body)
+			if incompatible = checkWire(c.hello, ownHello()); incompatible == nil {
+				return
+			}
+		}
+		if incompatible != nil {
+			c.reply(id, nil, incompatible)
+		} else if method == pingMethod {
 			c.reply(id, text(""), nil)
 		} else if method == logMethod && len(body) == 8 {
 			c.log.Store(binary.BigEndian.Uint64(body))
@@ -85,33 +95,28 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	})
 }
 
-func handshake(ctx context.Context, conn *tls.Conn) (cluster.Role, bool) {
+func handshake(ctx context.Context, conn *tls.Conn) (name string, role cluster.Role, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if conn.HandshakeContext(ctx) != nil {
-		return "", false
+		return "", "", false
 	}
 	chains := conn.ConnectionState().VerifiedChains
-	if len(chains) == 0 || len(chains[0][0].Subject.OrganizationalUnit) != 1 {
-		return "", false
+	if len(chains) == 0 || len(chains[0][0].Subject.OrganizationalUnit) != 1 || len(chains[0][0].DNSNames) != 1 {
+		return "", "", false
 	}
-	return cluster.Role(chains[0][0].Subject.OrganizationalUnit[0]), true
+	return chains[0][0].DNSNames[0], cluster.Role(chains[0][0].Subject.OrganizationalUnit[0]), true
 }
 
 // A caller is the far end of one connection.
 type caller struct {
 	ctx    context.Context
+	name   string
 	role   cluster.Role
+	hello  hello // set before its first call
 	out    *outbox
 	hangUp context.CancelFunc
 	log    atomic.Uint64
-}
-
-func (c *caller) checkLog(s *Server) error {
-	if theirs, ours := c.log.Load(), s.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
-		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)
-	}
-	return nil
 }
 
 func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {

@@ -22,6 +22,7 @@ const (
 	keepBufferBytes = 256 << 10
 	pingMethod      = 0
 	logMethod       = 255 // its body names the log of the calls that follow
+	helloTag        = 254 // the first frame, each way
 	noReply         = 0   // the id of a call that nobody waits for
 )
 

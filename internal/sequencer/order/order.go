@@ -54,6 +54,7 @@ func New(file *cluster.File) *Machine {
 	for address, nonce := range file.GenesisNonces() {
 		m.senders.nonces.set(address, nonce)
 	}
+	m.senders.barGenesisContracts(file)
 	return m
 }
 
@@ -165,6 +166,7 @@ func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) pro
 	m.stamp(e)
 	m.mirror(e)
 	m.senders.add(e, m.clockMs)
+	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
 	return protocol.Admission{Status: protocol.Placed, Place: e.Place, Exact: e.Exact()}
 }

@@ -48,7 +48,7 @@ func (s *senders) turn(a *entry.Attempt) (previous *attempt, denial protocol.Adm
 	i := a.Nonce - first
 	switch {
 	// A void attempt keeps its nonce: once logged, a transaction must run.
-	case a.Nonce < first, i < uint64(len(pending)) && pending[i].Entry.Hash != a.Hash:
+	case a.Nonce < first, first == protocol.ContractNonce, i < uint64(len(pending)) && pending[i].Entry.Hash != a.Hash:
 		return nil, protocol.Admission{Status: protocol.NonceUsed, Next: next}
 	case a.Nonce < next:
 		return nil, protocol.Admission{Status: protocol.Duplicate, Place: pending[i].Entry.Place}

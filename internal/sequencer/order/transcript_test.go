@@ -18,7 +18,7 @@ import (
 
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
-//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [replaces=P] [leased] [spacing=MS]
+//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P] [leased] [spacing=MS]
 //	              each line below it is one more submission in the same request
 //	heat keys=(K,…) times=N
 //	              that many writes at once, whose answers are not shown
@@ -147,6 +147,9 @@ func submission(c command) protocol.Submission {
 			a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(k)}, Write: use == "write", Witness: witness})
 		}
 	}
+	if c.HasArg("creates") {
+		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("creates")), Kind: entry.Code}, Write: true, Witness: witness})
+	}
 	if c.HasArg("calls") {
 		witness = entry.Witness{Value: crypto.Keccak256Hash([]byte(c.word("calls"))), AsOf: entry.Forever}
 		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
@@ -177,7 +180,11 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 		case protocol.Duplicate:
 			p.say("already at %d", a.Place.Position)
 		case protocol.NonceUsed:
-			p.say("nonce used; next is %d", a.Next)
+			if a.Next == protocol.ContractNonce {
+				p.say("the sender is a contract")
+			} else {
+				p.say("nonce used; next is %d", a.Next)
+			}
 		case protocol.NonceGap:
 			p.say("nonce gap; next is %d", a.Next)
 		case protocol.Stale:

@@ -1,0 +1,42 @@
+package gateway_test
+
+import (
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// The tests' genesis has a contract, with funds, at this key's address.
+var (
+	contractKey    = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("a contract with a key")))
+	keyedContract  = crypto.PubkeyToAddress(contractKey.PublicKey)
+	genesisOfTests = map[common.Address]cluster.Account{keyedContract: {Code: []byte{0}, Nonce: 1, Balance: cluster.Ether(1)}}
+)
+
+func TestAContractMayNotSend(t *testing.T) {
+	u := newUser(t)
+	u.key = contractKey
+	for nonce := range uint64(2) {
+		u.fails(5, "sender not an eoa", "eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: nonce, To: &common.Address{2}, Gas: 30_000, Value: big.NewInt(1)}))
+	}
+	u.equal("balance", u.call("eth_getBalance", keyedContract, "latest"), cluster.Ether(1))
+}
+
+func TestASenderIsCheckedWithoutItsGroup(t *testing.T) {
+	u, groups := newUser(t), network().File.Groups
+	to := common.Address{2}
+	for placement.ByHash(to, groups) == placement.ByHash(u.address, groups) {
+		to[1]++
+	}
+	u.send(&to, nil)
+	breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(placement.ByHash(u.address, groups)))
+	u.equal("status", u.call("eth_sendRawTransactionSync", u.next(&to, nil), time.Minute.Milliseconds()).Get("status"), "0x1")
+}

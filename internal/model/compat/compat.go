@@ -1,0 +1,75 @@
+// Package compat lists the versions that this binary knows of everything that outlasts it or
+// leaves it: the log's rules, the wire protocol and the formats on disk.
+//
+// A release knows its own versions and those of the release before. It writes and sends
+// nothing new until the log has switched to its rules, so that until then any node can go
+// back. docs/upgrades.md says how to make a change of each kind.
+package compat
+
+import (
+	"errors"
+	"fmt"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Span
+//msgp:ignore Format
+
+// A Version counts from 1. 0 stands for what was made before there were versions.
+type Version uint8
+
+// A Span is the versions from Oldest to Newest, both included.
+type Span struct {
+	Oldest Version `json:"oldest"`
+	Newest Version `json:"newest"`
+}
+
+// Contains reports whether v is in the span.
+func (s Span) Contains(v Version) bool { return s.Oldest <= v && v <= s.Newest }
+
+// Overlaps reports whether a version is in both spans.
+func (s Span) Overlaps(other Span) bool { return s.Contains(other.Oldest) || other.Contains(s.Oldest) }
+
+func (s Span) String() string {
+	if s.Oldest == s.Newest {
+		return fmt.Sprint(s.Newest)
+	}
+	return fmt.Sprintf("%d to %d", s.Oldest, s.Newest)
+}
+
+// A Format is something that has versions, and those of them that this binary knows.
+type Format struct {
+	Name string
+	Span
+}
+
+var (
+	// Rules decide which batches the Raft log's records yield, and which outcome each entry has.
+	Rules = Format{"the log's rules", Span{1, 1}}
+	// Wire is the encoding of every call between nodes.
+	Wire = Format{"the wire protocol", Span{1, 1}}
+
+	Label             = Format{"a node's label", Span{1, 1}}
+	RaftLog           = Format{"the Raft log's format", Span{1, 1}}
+	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 1}}
+	Archive           = Format{"the archive's format", Span{1, 1}}
+	Store             = Format{"the store's format", Span{1, 1}}
+	Backup            = Format{"the backup's format", Span{1, 1}}
+)
+
+// ErrUnknown means that something is intact, but made for another release. It must be left as it is.
+var ErrUnknown = errors.New("unknown version")
+
+// Check returns ErrUnknown unless this binary knows the version.
+func (f Format) Check(v Version) error {
+	advice := "run a newer release"
+	switch {
+	case f.Contains(v):
+		return nil
+	case v == 0:
+		return fmt.Errorf("%w of %s: it has none, so it was made before the first release", ErrUnknown, f.Name)
+	case v < f.Oldest:
+		advice = "upgrade one release at a time"
+	}
+	return fmt.Errorf("%w %d of %s: this binary knows %v; %s", ErrUnknown, v, f.Name, f.Span, advice)
+}

@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"sync/atomic"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
+)
+
+// A hello is the first frame that each end of a connection sends: the versions that its binary knows.
+// Neither end waits for the other's before it sends more. Its first four bytes never change their meaning.
+type hello struct{ wire, rules compat.Span }
+
+func ownHello() hello { return hello{compat.Wire.Span, compat.Rules.Span} }
+
+func (h hello) MarshalMsg(b []byte) ([]byte, error) {
+	return append(b, byte(h.wire.Oldest), byte(h.wire.Newest), byte(h.rules.Oldest), byte(h.rules.Newest)), nil
+}
+
+// parseHello takes any other first frame for that of a binary which has no versions.
+func parseHello(tag byte, body []byte) hello {
+	if tag != helloTag || len(body) < 4 {
+		return hello{}
+	}
+	span := func(b []byte) compat.Span {
+		return compat.Span{Oldest: compat.Version(b[0]), Newest: compat.Version(b[1])}
+	}
+	return hello{span(body), span(body[2:])}
+}
+
+// checkWire is asked of a server's hello by its caller, and of a caller's by the server.
+func checkWire(caller, server hello) error {
+	if caller.wire.Overlaps(server.wire) {
+		return nil
+	}
+	return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: only adjacent releases work together", caller.wire, server.wire)
+}
+
+// An admission is what a server demands of its callers, beyond a certificate.
+type admission struct {
+	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
+	Log atomic.Uint64
+
+	members atomic.Pointer[map[string]cluster.Role]
+	rules   atomic.Uint32
+}
+
+// SetMembers refuses, from now on, all callers but the operator and these nodes, on open connections too.
+func (a *admission) SetMembers(nodes []cluster.Node) {
+	members := make(map[string]cluster.Role, len(nodes))
+	for _, n := range nodes {
+		members[n.Name] = n.Role
+	}
+	a.members.Store(&members)
+}
+
+// RequireRules refuses, from now on, callers that do not know this version of the log's rules.
+// Call it before anything that was made under them can be handed out. The version never goes back.
+func (a *admission) RequireRules(v compat.Version) {
+	for old := a.rules.Load(); old < uint32(v) && !a.rules.CompareAndSwap(old, uint32(v)); {
+		old = a.rules.Load()
+	}
+}
+
+// admit is asked before a call runs, and again before its reply leaves.
+func (a *admission) admit(c *caller, anyCertificate bool) error {
+	if members := a.members.Load(); members != nil && !anyCertificate && c.role != cluster.Operator && (*members)[c.name] != c.role {
+		return Errorf(NotMember, "%s %s is not on this node's list of nodes", c.role, c.name)
+	}
+	if theirs, ours := c.log.Load(), a.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
+		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)
+	}
+	if rules := compat.Version(a.rules.Load()); rules != 0 && !c.hello.rules.Contains(rules) {
+		return Errorf(Incompatible, "the log follows version %d of its rules, and the binary of %s knows %v", rules, c.name, c.hello.rules)
+	}
+	return nil
+}

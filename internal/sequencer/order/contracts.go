@@ -1,0 +1,30 @@
+package order
+
+import (
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// A contract may not send transactions, even if somebody has its key (EIP-3607). To read the sender's code
+// would make every transaction wait for the sender's group. Instead, a contract's address counts
+// as a sender that has used up all its nonces, which costs nothing to check.
+
+func (s *senders) barGenesisContracts(file *cluster.File) {
+	for address, account := range file.Genesis {
+		if len(account.Code) > 0 {
+			s.nonces.set(address, protocol.ContractNonce)
+		}
+	}
+}
+
+// barCreated bars each address at which an attempt may create a contract, before its verdict is known. That wrongs
+// nobody: the address is a hash that the EVM derived, so whoever has its key searched for the collision.
+// An address that has sent is left alone, as its saved transactions must run; once one has, creation there fails.
+func (s *senders) barCreated(claims entry.Claims) {
+	for i := range claims {
+		if c := &claims[i]; c.Write && c.Kind == entry.Code && s.nonces.get(c.Address) == 0 && s.pending[c.Address] == nil {
+			s.nonces.set(c.Address, protocol.ContractNonce)
+		}
+	}
+}
