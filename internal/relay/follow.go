@@ -59,7 +59,7 @@ func (ps *polls) wakeAll() {
 func (m *recent) follow(p *poll) {
 	m.mu.Lock()
 	if p.Durable != 0 {
-		m.reports.note(p.Group, p.Durable, m.head.Time)
+		m.reports.note(p.Group, p.Durable, m.head.Block)
 	}
 	decided := m.decide(p, p.since)
 	m.mu.Unlock()

@@ -12,7 +12,7 @@ import (
 const (
 	// A host that has been silent for a few times this long, while others of its
 	// group were heard, holds nothing back: it can copy from them.
-	graceSeconds  = 5
+	graceBlocks   = 5 * entry.BlocksPerSecond
 	gatherTimeout = time.Second
 )
 
@@ -23,15 +23,15 @@ type reports map[entry.Group]*report
 // heard, so a group that stops is remembered as it was.
 type report struct {
 	current, previous entry.Position
-	began, heard      uint64 // the log's time
+	began, heard      uint64 // blocks, which no clock can stop
 }
 
 func (rs reports) note(g entry.Group, durable entry.Position, now uint64) {
 	r := rs[g]
 	switch {
-	case r == nil || now > r.heard+graceSeconds: // what was heard long ago is no longer true
+	case r == nil || now > r.heard+graceBlocks: // what was heard long ago is no longer true
 		rs[g] = &report{durable, durable, now, now}
-	case now >= r.began+graceSeconds:
+	case now >= r.began+graceBlocks:
 		*r = report{durable, r.current, now, now}
 	default:
 		r.current, r.heard = min(r.current, durable), now
@@ -42,7 +42,7 @@ func (m *recent) restarts() (all []protocol.Restart) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for g, r := range m.reports {
-		all = append(all, protocol.Restart{Group: g, Durable: min(r.current, r.previous), Time: r.heard})
+		all = append(all, protocol.Restart{Group: g, Durable: min(r.current, r.previous), Block: r.heard})
 	}
 	return all
 }
@@ -72,11 +72,11 @@ func (r *Relay) durablePositions(ctx context.Context) []entry.Position {
 func lowest(all []protocol.Restart, groups int) []entry.Position {
 	heard := map[entry.Group]uint64{}
 	for _, r := range all {
-		heard[r.Group] = max(heard[r.Group], r.Time)
+		heard[r.Group] = max(heard[r.Group], r.Block)
 	}
 	durable := make([]entry.Position, groups)
 	for _, r := range all {
-		if g := int(r.Group); g < groups && r.Time+graceSeconds >= heard[r.Group] && (durable[g] == 0 || r.Durable < durable[g]) {
+		if g := int(r.Group); g < groups && r.Block+graceBlocks >= heard[r.Group] && (durable[g] == 0 || r.Durable < durable[g]) {
 			durable[g] = r.Durable
 		}
 	}

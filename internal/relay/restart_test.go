@@ -5,26 +5,41 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestAGroupRestartsWhereItsSlowestLiveHostWould(t *testing.T) {
 	a, b := newRecent(), newRecent()
 	for now := uint64(100); now <= 200; now++ {
-		at := entry.Position(now * 1000)
-		a.reports.note(0, at, now)
+		at, block := entry.Position(now*1000), now*entry.BlocksPerSecond
+		a.reports.note(0, at, block)
 		if now <= 150 { // group 1 stops, one host behind the other
-			a.reports.note(1, at, now)
-			b.reports.note(1, 120_000, now)
+			a.reports.note(1, at, block)
+			b.reports.note(1, 120_000, block)
 		}
 		if now == 100 || now == 200 { // a host of group 0 asks another relay now and then
-			b.reports.note(0, at, now)
+			b.reports.note(0, at, block)
 		}
-		if a.reports.note(2, at, now); now <= 150 { // one host of group 2 dies
-			b.reports.note(2, at, now)
+		if a.reports.note(2, at, block); now <= 150 { // one host of group 2 dies
+			b.reports.note(2, at, block)
 		}
 	}
 	got, want := lowest(slices.Concat(a.restarts(), b.restarts()), 4), []entry.Position{195_000, 120_000, 195_000, 0}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestPruningGoesOnWhileTheLogsTimeStandsStill(t *testing.T) {
+	m := newRecent()
+	m.restart(protocol.Head{}, nil)
+	const blocks = 30 * entry.BlocksPerSecond
+	for block := uint64(1); block <= blocks; block++ {
+		m.append(&entry.Batch{Seq: block, Block: block, Time: 1 << 40})
+		request := &protocol.FollowRequest{Durable: entry.Position(block)}
+		m.follow(&poll{FollowRequest: request, reply: func(*protocol.FollowReply, error) {}})
+	}
+	if got := lowest(m.restarts(), 1)[0]; got < entry.Position(blocks-2*graceBlocks) {
+		t.Errorf("the log is kept from position %d, though the group's disk has %d", got, blocks)
 	}
 }

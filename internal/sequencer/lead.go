@@ -169,7 +169,8 @@ type leadership struct {
 	checking bool     // the applier is being asked whether it may
 	rounds   []*round // uncommitted, oldest first
 	proposed time.Time
-	reads    []read // waiting for a quorum
+	stamped  time.Duration // on that proposal
+	reads    []read        // waiting for a quorum
 	token    uint64
 	buffer   []byte
 }
@@ -189,7 +190,7 @@ func (s *sequencer) prepare() {
 	}
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
-		named, seq := s.applier.roster.Log != 0, m.Head().Seq
+		named, seq, wallMs := s.applier.roster.Log != 0, m.Head().Seq, m.WallMs()
 		s.post(func() {
 			switch l.checking = false; {
 			case s.lead != l:
@@ -200,6 +201,7 @@ func (s *sequencer) prepare() {
 				_ = s.nameLog() // it fails while the last try is under way
 			default:
 				l.open = true
+				s.clock.Lead(s.moment(time.Now()), time.Duration(wallMs)*time.Millisecond)
 				s.inbox.setOpen(true)
 			}
 		})
@@ -226,20 +228,20 @@ func (s *sequencer) stepDown() {
 // returns when it should be called again at the latest.
 func (s *sequencer) propose(now time.Time) time.Duration {
 	l := s.lead
-	block := now.Truncate(entry.BlockInterval)
-	untilBlock := block.Add(entry.BlockInterval).Sub(now)
+	stamp := s.clock.Stamp(s.moment(now))
+	untilBlock := entry.BlockInterval - stamp%entry.BlockInterval
 	if !s.inbox.waiting() {
-		if block.Equal(l.proposed.Truncate(entry.BlockInterval)) {
+		if stamp/entry.BlockInterval == l.stamped/entry.BlockInterval {
 			return untilBlock
 		}
 	} else if wait := proposalGap - now.Sub(l.proposed); wait > 0 && len(l.rounds) > 0 {
 		return wait
 	}
-	l.proposed = now
+	l.proposed, l.stamped = now, stamp
 	for more := true; more; {
 		var r *round
 		r, more = s.inbox.takeRound()
-		r.proposal.WallMs, r.started = s.env.WallMs(now), now
+		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
 			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))

@@ -27,6 +27,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/relay"
+	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
 )
@@ -51,6 +52,7 @@ type sequencer struct {
 
 	// The rest belongs to the loop.
 	raft       *consensus.Node
+	clock      *clock.Clock
 	status     consensus.Status
 	lead       *leadership // nil unless this node leads
 	transport  transport
@@ -86,6 +88,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
 	}
+	s.clock = clock.New(s.moment(time.Now()))
 	s.applier = newApplier(s, embedded, c)
 	s.serveClients()
 	s.serveMoves()
@@ -100,6 +103,12 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 
 // idOf returns a sequencer's id in Raft. It outlasts the node's disk and address.
 func idOf(name string) uint64 { return xxhash.Sum64String(name)%consensus.MaxID + 1 }
+
+var started = time.Now()
+
+func (s *sequencer) moment(now time.Time) clock.Moment {
+	return clock.Moment{Uptime: now.Sub(started), Wall: s.env.Wall(now)}
+}
 
 func (s *sequencer) loop() error {
 	ticker := time.NewTicker(consensus.TickInterval)
@@ -132,6 +141,7 @@ func (s *sequencer) loop() error {
 
 func (s *sequencer) tick() {
 	s.raft.Tick()
+	s.clock.Read(s.moment(time.Now()))
 	switch {
 	case s.lead == nil:
 	case s.lead.open:

@@ -48,7 +48,7 @@ func (s *sequencer) nameOf(id uint64) string {
 
 // encode returns a request that is good until the next call.
 func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
-	request := &protocol.RaftRequest{From: m.From, Survey: m.Survey, Report: m.Report}
+	request := &protocol.RaftRequest{From: m.From, WallMs: s.clock.Read(s.moment(time.Now())).Milliseconds(), Survey: m.Survey, Report: m.Report}
 	if m.Raft != nil {
 		s.transport.buffer, _ = proto.MarshalOptions{}.MarshalAppend(s.transport.buffer[:0], m.Raft) // every message is valid
 		request.Raft = s.transport.buffer
@@ -106,7 +106,7 @@ func (s *sequencer) servePeers() {
 		}
 		done := func(err error) { reply(&protocol.None{}, err) }
 		if m.Raft.GetType() != pb.MsgSnap {
-			done(s.offer(func() { s.receive(connection, m) }))
+			done(s.offer(func() { s.receive(connection, m, request.WallMs) }))
 		} else if err := s.offer(func() { s.receiveSnapshot(m, done) }); err != nil {
 			done(err)
 		}
@@ -117,7 +117,8 @@ func (s *sequencer) servePeers() {
 	})
 }
 
-func (s *sequencer) receive(connection context.Context, m consensus.Message) {
+func (s *sequencer) receive(connection context.Context, m consensus.Message, wallMs int64) {
+	s.clock.Hear(s.moment(time.Now()), m.From, time.Duration(wallMs)*time.Millisecond)
 	if inbound, from := s.transport.inbound, m.From; inbound[from] != connection {
 		inbound[from] = connection
 		context.AfterFunc(connection, func() {

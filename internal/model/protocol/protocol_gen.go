@@ -5118,9 +5118,10 @@ func (z *Proposal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendInt64(o, z.WallMs)
 	o = msgp.AppendBytes(o, z.Raft)
 	if z.Survey == nil {
 		o = msgp.AppendNil(o)
@@ -5149,13 +5150,18 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.From, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WallMs")
 		return
 	}
 	z.Raft, bts, err = msgp.ReadBytesBytes(bts, z.Raft)
@@ -5211,7 +5217,7 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Raft)
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Raft)
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -5741,9 +5747,9 @@ func (z Restart) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Durable"
 	o = append(o, 0xa7, 0x44, 0x75, 0x72, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendUint64(o, uint64(z.Durable))
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendUint64(o, z.Time)
+	// string "Block"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
 	return
 }
 
@@ -5785,10 +5791,10 @@ func (z *Restart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Durable = entry.Position(zb0003)
 			}
-		case "Time":
-			z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Time")
+				err = msgp.WrapError(err, "Block")
 				return
 			}
 		default:
@@ -5805,7 +5811,7 @@ func (z *Restart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Restart) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint16Size + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	s = 1 + 6 + msgp.Uint16Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 
@@ -5824,9 +5830,9 @@ func (z *RestartsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Durable"
 		o = append(o, 0xa7, 0x44, 0x75, 0x72, 0x61, 0x62, 0x6c, 0x65)
 		o = msgp.AppendUint64(o, uint64(z.Restarts[za0001].Durable))
-		// string "Time"
-		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-		o = msgp.AppendUint64(o, z.Restarts[za0001].Time)
+		// string "Block"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.Restarts[za0001].Block)
 	}
 	return
 }
@@ -5896,10 +5902,10 @@ func (z *RestartsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							}
 							z.Restarts[za0001].Durable = entry.Position(zb0005)
 						}
-					case "Time":
-						z.Restarts[za0001].Time, bts, err = msgp.ReadUint64Bytes(bts)
+					case "Block":
+						z.Restarts[za0001].Block, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Restarts", za0001, "Time")
+							err = msgp.WrapError(err, "Restarts", za0001, "Block")
 							return
 						}
 					default:
@@ -5925,7 +5931,7 @@ func (z *RestartsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestartsReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Restarts) * (20 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Restarts) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -15,6 +15,7 @@ var (
 // A RaftRequest holds one of Raft, Survey and Report.
 type RaftRequest struct {
 	From   uint64
+	WallMs int64  // the sender's opinion of the time
 	Raft   []byte // a raftpb.Message
 	Survey *Survey
 	Report *Report

@@ -174,5 +174,5 @@ type RestartsReply struct {
 type Restart struct {
 	Group   entry.Group
 	Durable entry.Position
-	Time    uint64 // the log's, when one was last heard
+	Block   uint64 // in which one was last heard
 }

@@ -41,12 +41,12 @@ type Env struct {
 	describers []func(*protocol.HealthReply)
 }
 
-// WallMs returns what the node's wall clock shows at a moment. Durations never depend on it.
-func (e *Env) WallMs(now time.Time) int64 {
+// Wall returns what the node's wall clock shows at a moment, as the time since 1970. Durations never depend on it.
+func (e *Env) Wall(now time.Time) time.Duration {
 	if e.clockError != nil {
 		now = now.Add(e.clockError())
 	}
-	return now.UnixMilli()
+	return time.Duration(now.UnixNano())
 }
 
 // SetReady says that the node does its job.

@@ -61,6 +61,9 @@ func New(file *cluster.File) *Machine {
 // Head returns the end of the log.
 func (m *Machine) Head() protocol.Head { return m.head }
 
+// WallMs returns the time that the last proposal was stamped with.
+func (m *Machine) WallMs() int64 { return m.wallMs }
+
 // Apply takes over the proposal, and returns the next batch and a reply to each request.
 func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitReply) {
 	m.tick(p.WallMs)

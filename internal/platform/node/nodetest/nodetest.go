@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +33,8 @@ type Cluster struct {
 	File *cluster.File
 	// Path is where the file was saved as New made it, with certificates beside it.
 	Path string
+	// ClockError, if set before a node starts, says how far its wall clock is ahead.
+	ClockError func(name string) time.Duration
 
 	t       testing.TB
 	mu      sync.Mutex
@@ -90,6 +93,9 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	config := node.Config{
 		Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: c.FS(name), Dir: Dir,
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+	}
+	if wrong := c.ClockError; wrong != nil {
+		config.ClockError = func() time.Duration { return wrong(name) }
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	envs, done := make(chan *node.Env, 1), make(chan struct{})
