@@ -20,13 +20,15 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/bench"
 	"weft.dev/weft/lab/workload"
+	"weft.dev/weft/lab/workload/protocols"
 )
 
 // benchFlags is a bench.Config, and the flags that have to be turned into the rest of it.
 type benchFlags struct {
 	bench.Config
 	checkedNetwork
-	asJSON, verify              bool
+	afterSetup                  string
+	asJSON, verify, cold        bool
 	gasPrice                    int64
 	startAt, fillGB             float64
 	fillGroup                   int
@@ -51,12 +53,17 @@ func benchCommand() *cobra.Command {
 	f, load := cmd.Flags(), &b.Load
 	f.SortFlags = false
 	f.StringSliceVar(&b.RPC, "rpc", nil, "endpoints (default: the gateways of --dir or --cluster, else http://127.0.0.1:8545)")
-	f.StringVar(&load.Workload, "workload", load.Workload, strings.Join(workload.Names(), ", "))
+	f.StringVar(&load.Workload, "workload", load.Workload, strings.Join(workload.Names(), ", ")+"; on real bytecode: "+strings.Join(protocols.Names(), ", "))
 	f.Float64Var(&load.Rate, "rate", load.Rate, "transactions a second")
 	f.DurationVar(&load.Duration, "duration", load.Duration, "how long to send for")
 	f.Uint64Var(&load.Seed, "seed", 0, "decides every account and transaction (default: random)")
 	f.IntVar(&load.Senders, "senders", load.Senders, "how many accounts send")
 	f.IntVar(&load.Contracts, "contracts", load.Contracts, "how many tokens, pools, fee contracts and apps to deploy")
+	f.IntVar(&load.OldSlots, "old-slots", load.OldSlots, "on real bytecode: how many balances and approvals to set up; fewer means fewer senders too")
+	f.StringVar(&load.Cache, "cache", "", "where real bytecode is kept once npm has fetched it (default: $WEFT_CACHE, else weft in the user's cache folder)")
+	f.BoolVar(&b.cold, "cold", false, "restart the gateways of the dev network in --dir after the setup, so that they have seen none of the state")
+	f.StringVar(&b.afterSetup, "after-setup", "", "a shell command to run between the setup and the load, such as one that restarts the gateways")
+	cmd.MarkFlagsMutuallyExclusive("cold", "after-setup")
 	f.StringVar(&load.Uniswap, "uniswap", "", "use the real Uniswap V2, from the folder in which npm installed @uniswap/v2-core and v2-periphery")
 	f.Float64Var(&b.Calls, "calls", 0, "eth_calls a second, across the hot pool, its tokens and their fee contract")
 	f.IntVar(&b.Window, "window", 0, "close the loop: send the same transactions as fast as possible, this many at a time")
@@ -169,7 +176,24 @@ func (b *benchFlags) complete() error {
 	if len(b.RPC) == 0 {
 		b.RPC = []string{"http://127.0.0.1:8545"}
 	}
-	return b.completeEvents()
+	return errors.Join(b.completeAfterSetup(), b.completeEvents())
+}
+
+func (b *benchFlags) completeAfterSetup() error {
+	if b.afterSetup != "" {
+		b.AfterSetup = bench.Shell(b.afterSetup)
+	}
+	if !b.cold {
+		return nil
+	}
+	if b.dir == "" {
+		return errors.New("--cold needs the dev network's --dir; elsewhere use --after-setup")
+	}
+	dev, err := devnet.Attach(b.dir)
+	if err == nil {
+		b.AfterSetup = bench.RestartGateways(dev.Control)
+	}
+	return err
 }
 
 func (b *benchFlags) completeFrom(file *cluster.File) error {

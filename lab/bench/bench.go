@@ -34,6 +34,8 @@ type Config struct {
 	Sync      bool   // use eth_sendRawTransactionSync even on a node that is not Weft
 	FunderKey string // in hex; empty for the last dev account
 
+	AfterSetup func(context.Context) error // if set, it runs between the setup and the load
+
 	Calls    float64       // eth_calls a second
 	Window   int           // if not zero, the loop is closed: keep this many in flight and ignore the schedule
 	StartAt  time.Time     // zero for as soon as the setup is done
@@ -57,7 +59,7 @@ type Config struct {
 // Defaults returns a short and light run.
 func Defaults() Config {
 	return Config{
-		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000},
+		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000, OldSlots: 1_000_000},
 		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, Progress: io.Discard,
 	}
 }
@@ -111,6 +113,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		b.sayf("%6.1f s  %d transactions done", time.Since(began).Seconds(), len(stage))
 	}
 	b.sayf("set up in %.1f s", time.Since(began).Seconds())
+	if err := b.afterSetup(ctx); err != nil {
+		return nil, err
+	}
 
 	report := &Report{Load: plan.Config}
 	var by *split

@@ -71,21 +71,23 @@ func (b *bench) watch(ctx context.Context, by *split) (stop func() *probe.Report
 // ShellFault runs one shell command to break and another to mend, with the group in $WEFT_GROUP.
 func ShellFault(breaks, mends string) Fault {
 	return func(ctx context.Context, group int, over <-chan struct{}) error {
-		run := func(command string) error {
-			shell := exec.CommandContext(ctx, "sh", "-c", command)
-			shell.Env = append(os.Environ(), fmt.Sprint("WEFT_GROUP=", group))
-			shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
-			if err := shell.Run(); err != nil {
-				return fmt.Errorf("%s: %w", command, err)
-			}
-			return nil
-		}
-		err := run(breaks)
+		variable := fmt.Sprint("WEFT_GROUP=", group)
+		err := runShell(ctx, breaks, variable)
 		if err == nil {
 			<-over
 		}
-		return errors.Join(err, run(mends))
+		return errors.Join(err, runShell(ctx, mends, variable))
 	}
+}
+
+func runShell(ctx context.Context, command string, variables ...string) error {
+	shell := exec.CommandContext(ctx, "sh", "-c", command)
+	shell.Env = append(os.Environ(), variables...)
+	shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
+	if err := shell.Run(); err != nil {
+		return fmt.Errorf("%s: %w", command, err)
+	}
+	return nil
 }
 
 // OneHost is the target that means one host of the split's group.

@@ -20,6 +20,7 @@ const setupGasInFlight = 2_000_000_000
 // plan lays the load out on accounts that this network has not seen, and has its treasury funded.
 func (b *bench) plan(ctx context.Context) (*workload.Plan, error) {
 	load := b.Load
+	load.ChainID = b.node.chainID
 	key := cluster.DevKeys()[9]
 	if b.FunderKey != "" {
 		var err error

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+
+	"weft.dev/weft/lab/workload/protocols"
 )
 
 var workloads = map[string]func(*Stream) call{
@@ -43,17 +45,18 @@ var attacks = map[string]func(*Stream) call{
 	"scatter":  func(s *Stream) call { return s.vandalize("scatter", 0) },
 }
 
-// Names lists the workloads. docs/bench.md describes them.
+// Names lists the workloads on the project's own contracts. docs/bench.md describes them.
 func Names() []string { return slices.Sorted(maps.Keys(workloads)) }
 
-// Parts lists the workloads that one is an even mix of, if any.
+// Parts lists the workloads that one is a mix of, if any.
 func Parts(workload string) (names []string) {
 	if workload == "dynamic" {
 		for _, part := range dynamicParts {
 			names = append(names, part.name)
 		}
+		return names
 	}
-	return names
+	return protocols.Parts(workload)
 }
 
 // AttackKinds lists the attacks.

@@ -1,4 +1,4 @@
-// Package workload draws the transactions that load a network. It does no I/O but reading Uniswap's artifacts.
+// Package workload draws the transactions that load a network. It does no I/O but getting bytecode that comes from npm.
 //
 // Everything follows from a Config, so the same transactions can be drawn again for the replay
 // instead of being kept. To use it:
@@ -14,6 +14,7 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -24,17 +25,23 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"weft.dev/weft/lab/contracts"
+	"weft.dev/weft/lab/workload/protocols"
 )
 
 // Config describes a load.
 type Config struct {
-	Workload  string        `json:"workload"` // one of Names
+	Workload  string        `json:"workload"` // one of Names, or of protocols.Names
 	Seed      uint64        `json:"seed"`
 	Rate      float64       `json:"rate"` // transactions a second, arriving at random
 	Duration  time.Duration `json:"durationNs"`
 	Senders   int           `json:"senders"`
 	Contracts int           `json:"contracts"`         // tokens, pools, fee contracts and apps together
 	Uniswap   string        `json:"uniswap,omitempty"` // a folder with npm's @uniswap/v2-core and v2-periphery; empty for the lean pool
+
+	// These three are for the workloads of package protocols, whose Config explains them.
+	OldSlots int    `json:"oldSlots,omitempty"`
+	Cache    string `json:"-"`
+	ChainID  uint64 `json:"-"` // zero means 1
 
 	Attack Attack `json:"attack,omitzero"`
 
@@ -94,6 +101,9 @@ type Plan struct {
 	uniswap   *uniswap  // nil for lean pools
 	poolOf    map[[2]int]int
 
+	protocols   *protocols.Load // nil for a workload on the project's own contracts
+	setupNonces map[int]uint32  // of the Accounts that send in the setup
+
 	router, lens, arbitrageur, vandal    common.Address
 	mint, orderBook, factory, dispatcher common.Address
 	fillSenders                          []int // indexes into Accounts
@@ -108,13 +118,17 @@ func NewPlan(config Config) (*Plan, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
+	real, ownContracts := protocols.Has(config.Workload), config.Contracts
+	if real {
+		ownContracts = minContracts // for reads and attacks
+	}
 	p := &Plan{
 		Config:    config,
 		Treasury:  Treasury(config.Seed),
 		Funding:   new(big.Int),
 		Accounts:  deriveAccounts(config.Seed, "sender", config.Senders),
 		attackers: deriveAccounts(config.Seed, "attacker", config.Attack.senders()),
-		deployers: deriveAccounts(config.Seed, "deployer", config.Contracts+2*owners+32),
+		deployers: deriveAccounts(config.Seed, "deployer", ownContracts+2*owners+32),
 		Setup:     make([][]Tx, stageCount),
 	}
 	if config.Uniswap != "" {
@@ -123,10 +137,15 @@ func NewPlan(config Config) (*Plan, error) {
 			return nil, err
 		}
 	}
+	if real {
+		if err := p.layProtocols(); err != nil {
+			return nil, err
+		}
+	}
 	setupAt := crypto.CreateAddress(p.Treasury.Address, 0)
 	p.Setup[stageHelper] = []Tx{{From: p.Treasury, Gas: 1_000_000, Data: setup.Deploy()}}
 	p.fund(setupAt)
-	p.deployMarket(setupAt)
+	p.deployMarket(setupAt, ownContracts)
 	p.deployOthers()
 	p.Setup = slices.DeleteFunc(p.Setup, func(stage []Tx) bool { return len(stage) == 0 })
 	return p, nil
@@ -134,10 +153,14 @@ func NewPlan(config Config) (*Plan, error) {
 
 // Landmarks returns the busiest contracts by name.
 func (p *Plan) Landmarks() map[string]common.Address {
-	return map[string]common.Address{
+	landmarks := map[string]common.Address{
 		"pool": p.Pools[0].Address, "token": p.Tokens[0], "fee": p.Fees[0],
 		"mint": p.mint, "order-book": p.orderBook, "factory": p.factory, "dispatcher": p.dispatcher,
 	}
+	if p.protocols != nil {
+		maps.Copy(landmarks, p.protocols.Landmarks)
+	}
+	return landmarks
 }
 
 // PaysForGas reports whether the transactions offer a price for their gas.
@@ -146,8 +169,8 @@ func (c *Config) PaysForGas() bool { return c.GasPrice != nil && c.GasPrice.Sign
 // Check says what is wrong with the configuration, if anything.
 func (c *Config) Check() error {
 	switch {
-	case workloads[c.Workload] == nil:
-		return fmt.Errorf("no workload %q: choose from %v", c.Workload, Names())
+	case workloads[c.Workload] == nil && !protocols.Has(c.Workload):
+		return fmt.Errorf("no workload %q: choose from %v or %v", c.Workload, Names(), protocols.Names())
 	case c.Attack.Kind != "" && attacks[c.Attack.Kind] == nil:
 		return fmt.Errorf("no attack %q: choose from %v", c.Attack.Kind, AttackKinds())
 	case c.Rate <= 0 || c.Duration <= 0 || c.Attack.Kind != "" && c.Attack.Rate <= 0:
@@ -156,6 +179,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a workload needs at least %d contracts", minContracts)
 	case c.Senders < payers:
 		return fmt.Errorf("a workload needs at least %d senders", payers)
+	case c.OldSlots < 0:
+		return errors.New("the number of old slots must not be negative")
 	case c.Workload == "fill" && c.Fill == nil:
 		return errors.New("fill needs to know the placement: name the network with --dir or --cluster")
 	}
@@ -186,6 +211,11 @@ func (p *Plan) fund(setupAt common.Address) {
 		each.Add(each, p.Funding)
 	} else if p.NoValue {
 		return
+	} else if p.protocols != nil {
+		accounts = slices.Clone(accounts)
+		for _, payer := range p.protocols.Payers {
+			accounts = append(accounts, p.Accounts[payer])
+		}
 	}
 	for chunk := range slices.Chunk(accounts, 256) {
 		addresses := make([]common.Address, len(chunk))
@@ -218,7 +248,7 @@ func (p *Plan) deploy(data []byte) common.Address {
 }
 
 // deployMarket has Saltmarsh's proportions: of 60,000 contracts, 2,000 are tokens, 5,000 pools and 20 fee contracts.
-func (p *Plan) deployMarket(setupAt common.Address) {
+func (p *Plan) deployMarket(setupAt common.Address, count int) {
 	var deployBook func([]byte)
 	p.orderBook, deployBook = p.reserve()
 	p.router = p.deploy(router.Deploy())
@@ -227,7 +257,7 @@ func (p *Plan) deployMarket(setupAt common.Address) {
 		p.uniswap.deploy(p)
 		venues[2] = p.uniswap.routerAddress
 	}
-	tokenCount := max(p.Contracts/30, 8)
+	tokenCount := max(count/30, 8)
 	for range min(tokenCount/2, 20) {
 		p.Fees = append(p.Fees, p.deploy(fees.Deploy()))
 	}
@@ -236,7 +266,7 @@ func (p *Plan) deployMarket(setupAt common.Address) {
 	}
 	deployBook(orderBook.Deploy(p.Tokens[2], p.Tokens[3]))
 
-	p.pairTokens(p.Contracts / 12)
+	p.pairTokens(count / 12)
 	if p.uniswap != nil {
 		p.uniswap.createPairs(p, setupAt)
 	} else {
@@ -245,7 +275,7 @@ func (p *Plan) deployMarket(setupAt common.Address) {
 		}
 	}
 	code, firstApp := app.Deploy(), len(p.Setup[stageDeploy])
-	for range p.Contracts - len(p.Fees) - len(p.Tokens) - len(p.Pools) {
+	for range count - len(p.Fees) - len(p.Tokens) - len(p.Pools) {
 		p.Apps = append(p.Apps, p.deploy(code))
 	}
 	if pairs := p.Setup[stagePairs]; len(pairs) > 0 { // they come one after another, so the apps go beside them

@@ -29,20 +29,31 @@ func SignAll(txs []*Drawn, chainID uint64, gasPrice *big.Int) [][]byte {
 
 	raws := make([][]byte, len(txs))
 	for i, tx := range txs {
-		var r, s, z secp256k1.ModNScalar // s = (z + r·key) / k
-		r.SetBytes(points[i].X.Bytes())
-		z.SetByteSlice(unsigned[i][:])
-		s.SetBytes(&tx.From.Key)
-		s.Mul(&r).Add(&z).Mul(&inverses[i])
-		parity := uint64(points[i].Y.IsOddBit())
-		if s.IsOverHalfOrder() {
-			s.Negate()
-			parity ^= 1
-		}
-		rBytes, sBytes := r.Bytes(), s.Bytes()
-		raws[i] = tx.appendRLP(make([]byte, 0, len(tx.Data)+128), gasPrice, 35+2*chainID+parity, rBytes[:], sBytes[:])
+		r, s, parity := tx.From.sign(unsigned[i], &inverses[i], &points[i])
+		raws[i] = tx.appendRLP(make([]byte, 0, len(tx.Data)+128), gasPrice, 35+2*chainID+uint64(parity), r[:], s[:])
 	}
 	return raws
+}
+
+// sign signs with a secret nonce k, given its inverse and its affine point.
+func (a *Account) sign(digest common.Hash, inverse *secp256k1.ModNScalar, point *secp256k1.JacobianPoint) (_, _ [32]byte, parity byte) {
+	var r, s, z secp256k1.ModNScalar // s = (z + r·key) / k
+	r.SetBytes(point.X.Bytes())
+	z.SetByteSlice(digest[:])
+	s.SetBytes(&a.Key)
+	s.Mul(&r).Add(&z).Mul(inverse)
+	parity = byte(point.Y.IsOddBit())
+	if s.IsOverHalfOrder() {
+		s.Negate()
+		parity ^= 1
+	}
+	return r.Bytes(), s.Bytes(), parity
+}
+
+// signDigest returns r, s and v for a contract to check. Its secret nonce is always one, so it too gives the key away.
+func (a *Account) signDigest(digest common.Hash) []byte {
+	r, s, parity := a.sign(digest, new(secp256k1.ModNScalar).SetInt(1), generator())
+	return slices.Concat(r[:], s[:], []byte{27 + parity})
 }
 
 // appendRLP encodes a legacy transaction.

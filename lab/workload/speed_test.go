@@ -21,8 +21,12 @@ type memory struct {
 func (m *memory) Get(key entry.Key) (common.Hash, bool)                  { return m.values[key], true }
 func (m *memory) Code(_ common.Address, hash common.Hash) ([]byte, bool) { return m.code[hash], true }
 
-func (m *memory) run(machine *evm.Machine, tx *Tx, time uint64) {
-	result := machine.Run(evm.Env{Time: time}, &evm.Message{From: tx.From.Address, To: tx.To, Nonce: tx.Nonce, Gas: tx.Gas, Data: tx.Data}, m)
+func (m *memory) run(machine *evm.Machine, tx *Tx, block verify.Block) *evm.Result {
+	msg := &evm.Message{From: tx.From.Address, To: tx.To, Nonce: tx.Nonce, Gas: tx.Gas, Data: tx.Data}
+	if tx.Value != nil {
+		msg.Value.SetFromBig(tx.Value)
+	}
+	result := machine.Run(evm.Env{Block: block.Number, Time: block.Time}, msg, m)
 	for _, access := range result.Accesses {
 		if access.After != access.Before {
 			m.values[access.Key] = access.After
@@ -31,6 +35,19 @@ func (m *memory) run(machine *evm.Machine, tx *Tx, time uint64) {
 	for _, code := range result.Code {
 		m.code[crypto.Keccak256Hash(code)] = code
 	}
+	return result
+}
+
+// setUpMemory returns the state after a plan's setup.
+func setUpMemory(plan *Plan) *memory {
+	machine, state := evm.NewMachine(1), &memory{map[entry.Key]common.Hash{}, map[common.Hash][]byte{}}
+	state.values[entry.Key{Address: plan.Treasury.Address, Kind: entry.Balance}] = common.BigToHash(plan.Funding)
+	for _, stage := range plan.Setup {
+		for i := range stage {
+			state.run(machine, &stage[i], verify.Block{})
+		}
+	}
+	return state
 }
 
 // timeLoad times run on b.N transactions, at 10,000 to a second of the clock.
@@ -56,13 +73,8 @@ func fullSize(config Config) Config {
 func BenchmarkBareEVM(b *testing.B) {
 	forEachPool(b, "swaps", func(b *testing.B, config Config) {
 		plan, _ := setUp(b, fullSize(config))
-		machine, state := evm.NewMachine(1), &memory{map[entry.Key]common.Hash{}, map[common.Hash][]byte{}}
-		for _, stage := range plan.Setup {
-			for i := range stage {
-				state.run(machine, &stage[i], 0)
-			}
-		}
-		timeLoad(b, plan, func(tx *Tx, time uint64) { state.run(machine, tx, time) })
+		machine, state := evm.NewMachine(1), setUpMemory(plan)
+		timeLoad(b, plan, func(tx *Tx, time uint64) { state.run(machine, tx, verify.Block{Time: time}) })
 	})
 }
 
@@ -79,8 +91,13 @@ func BenchmarkOracle(b *testing.B) {
 	}
 }
 
-func BenchmarkDrawAndSign(b *testing.B) {
-	plan, _ := setUp(b, fullSize(small("hot-pool")))
+func BenchmarkDrawAndSign(b *testing.B) { drawAndSign(b, fullSize(small("hot-pool"))) }
+
+func drawAndSign(b *testing.B, config Config) {
+	plan, err := NewPlan(config)
+	if err != nil {
+		b.Fatal(err)
+	}
 	stream := plan.Stream()
 	var batch []*Drawn
 	for b.Loop() {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/lab/workload/protocols"
 )
 
 // Drawn is a transaction of the load.
@@ -29,9 +31,16 @@ type Stream struct {
 	nextWorkload, nextAttack time.Duration
 	drawn, attacks           int
 	senders                  []senderState // the plan's accounts, then its attackers
+
+	// For a workload of package protocols: what draws it, and what is left of the last arrival.
+	arrive func(time.Duration) []protocols.Call
+	due    []protocols.Call
 }
 
-type senderState struct{ nonce, lastIndex uint32 }
+type senderState struct {
+	nonce uint32
+	drawn uint32 // how many transactions the stream had drawn after this sender's last; zero if it has none
+}
 
 // call is what a workload decides about a transaction.
 type call struct {
@@ -58,13 +67,24 @@ func (p *Plan) Stream() *Stream {
 	if p.Attack.Kind != "" {
 		s.nextAttack = p.Attack.At
 	}
+	if p.protocols != nil {
+		s.arrive = p.protocols.Start(r)
+		for account, nonce := range p.setupNonces {
+			s.senders[account].nonce = nonce
+		}
+	}
 	return s
 }
 
 // Next returns the next transaction, or nil after the last.
 func (s *Stream) Next() *Drawn {
 	p := s.plan
-	d := &Drawn{Index: s.drawn, Previous: -1, At: min(s.nextWorkload, s.nextAttack), Attack: s.nextAttack < s.nextWorkload}
+	for s.arrive != nil && len(s.due) == 0 && s.nextWorkload < p.Duration {
+		if s.due = s.arrive(s.nextWorkload); len(s.due) == 0 {
+			s.nextWorkload += s.gap(p.Rate)
+		}
+	}
+	d := &Drawn{Index: s.drawn, At: min(s.nextWorkload, s.nextAttack), Attack: s.nextAttack < s.nextWorkload}
 	if d.At >= p.Duration {
 		return nil
 	}
@@ -78,19 +98,28 @@ func (s *Stream) Next() *Drawn {
 			s.nextAttack = math.MaxInt64
 		}
 	} else {
-		c = workloads[p.Workload](s)
+		c = s.nextCall()
 		d.From = &p.Accounts[c.from]
-		s.nextWorkload += s.gap(p.Rate)
+		if len(s.due) == 0 {
+			s.nextWorkload += s.gap(p.Rate)
+		}
 	}
 	sender := &s.senders[c.from]
-	if sender.nonce > 0 {
-		d.Previous = int(sender.lastIndex)
-	}
+	d.Previous = int(sender.drawn) - 1
 	d.Nonce, d.To, d.Value, d.Gas, d.Data = uint64(sender.nonce), &c.to, c.value, cmp.Or(c.gas, defaultGas), c.data
 	d.trade, d.Part = c.trade, c.part
-	*sender = senderState{sender.nonce + 1, uint32(s.drawn)}
 	s.drawn++
+	*sender = senderState{sender.nonce + 1, uint32(s.drawn)}
 	return d
+}
+
+func (s *Stream) nextCall() call {
+	if s.arrive == nil {
+		return workloads[s.plan.Workload](s)
+	}
+	c := s.due[0]
+	s.due = s.due[1:]
+	return call{from: c.From, to: *c.To, value: c.Value, gas: c.Gas, data: c.Data, part: c.Part}
 }
 
 // gap draws the time between two arrivals of a Poisson process.
