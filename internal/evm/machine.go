@@ -186,6 +186,10 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 
 // apply returns an error only for a message that Check would have refused.
 func (m *Machine) apply(msg *Message) (*Result, error) {
+	if msg.From == entry.SystemAddress && !msg.Call { // only a trace of a block has these
+		m.emitFrame(msg, nil)
+		return &Result{}, nil
+	}
 	if !m.world.admit(msg) {
 		return m.failUnfunded(msg)
 	}
@@ -211,16 +215,21 @@ func (m *Machine) failUnfunded(msg *Message) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Tracers expect every transaction to have a top frame.
+	m.world.senderNonce++ // for a tracer of state
+	m.emitFrame(msg, ErrInsufficientFunds)
+	return &Result{Err: ErrInsufficientFunds, GasUsed: gas, PeakGas: gas}, nil
+}
+
+// emitFrame is for a message that runs no code: tracers expect every transaction to have a top frame.
+func (m *Machine) emitFrame(msg *Message, err error) {
 	if hooks := m.evm.Config.Tracer; hooks != nil {
 		op, to := vm.CREATE, common.Address{}
 		if msg.To != nil {
 			op, to = vm.CALL, *msg.To
 		}
 		hooks.EmitEnter(0, byte(op), msg.From, to, msg.Data, tracing.Gas{}, msg.Value.ToBig())
-		hooks.EmitExit(0, nil, tracing.Gas{}, tracing.Gas{}, ErrInsufficientFunds, true)
+		hooks.EmitExit(0, nil, tracing.Gas{}, tracing.Gas{}, err, err != nil)
 	}
-	return &Result{Err: ErrInsufficientFunds, GasUsed: gas, PeakGas: gas}, nil
 }
 
 // LeastGas returns what msg costs if it runs no code: its intrinsic gas or the calldata floor.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"math/big"
 	"slices"
@@ -52,7 +53,7 @@ func TestBlocksReceiptsAndLogsAgree(t *testing.T) {
 }
 
 // Buyers who mint at once spoil one another's predictions.
-func TestVoidAttemptsAreInvisible(t *testing.T) {
+func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 	u, mint := newUser(t), contracts.Get("Mint")
 	for range 50 {
 		address := common.HexToAddress(u.send(nil, mint.Deploy()).Get("contractAddress").Str)
@@ -62,9 +63,11 @@ func TestVoidAttemptsAreInvisible(t *testing.T) {
 			batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{newUser(t).next(&address, mint.Call("mint", common.Big1))}, Result: new(string)}
 		}
 		u.equal("batch", u.sends.BatchCall(batch), nil)
-		listed := map[string][]string{}
+		listed, byPosition := map[string][]string{}, map[string]string{}
 		for n, last := first, number(u.call("eth_blockNumber")); n <= last; n++ {
-			for _, tx := range u.call("eth_getBlockByNumber", hexutil.Uint64(n), true).Get("transactions").Array() {
+			for i, tx := range u.call("eth_getBlockByNumber", hexutil.Uint64(n), true).Get("transactions").Array() {
+				u.equal("index", number(tx.Get("transactionIndex")), i)
+				byPosition[tx.Get("position").Str] = cmp.Or(byPosition[tx.Get("position").Str], tx.Raw)
 				listed[tx.Get("hash").Str] = append(listed[tx.Get("hash").Str], tx.Get("position").Str)
 			}
 		}
@@ -75,7 +78,10 @@ func TestVoidAttemptsAreInvisible(t *testing.T) {
 			ran := attempts.Get(`#(verdict=="committed")#.position`).Array()
 			u.equal("positions in blocks", listed[hash], ran)
 			u.equal("the receipt's position", u.call("eth_getTransactionReceipt", hash).Get("[position]").Array(), ran)
-			voids += len(attempts.Array()) - 1
+			for _, void := range attempts.Get(`#(verdict=="void")#.position`).Array() {
+				u.checkSystemTransaction(gjson.Parse(byPosition[void.Str]))
+				voids++
+			}
 		}
 		if voids > 0 {
 			return

@@ -32,6 +32,7 @@ func (r *Relay) serve() {
 	protocol.Holds.Handle(s, r.holds)
 	protocol.Block.Handle(s, r.block)
 	protocol.Locate.Handle(s, r.locate)
+	protocol.Share.Handle(s, r.share)
 	protocol.Sender.Handle(s, r.sender)
 	protocol.Code.Handle(s, r.code())
 	protocol.Restarts.Handle(s, func(context.Context, *protocol.None) (*protocol.RestartsReply, error) {
@@ -197,6 +198,11 @@ func (r *Relay) locate(ctx context.Context, request *protocol.FindRequest) (*pro
 		block, found := v.Locate(request.Hash)
 		return &protocol.LocateReply{Found: found, Block: block}, nil
 	})
+}
+
+func (r *Relay) share(ctx context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
+	enough := func(h *protocol.Head) bool { return h.Position >= request.Last }
+	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.ShareReply, error) { return v.Share(request) })
 }
 
 func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {

@@ -29,15 +29,19 @@ const (
 
 // A Chain is safe for concurrent use.
 type Chain struct {
-	network *peers.Network
-	blocks  *lru.Cache[uint64, *Block]
-	loading singleflight.Group
-	large   *semaphore.Weighted // turns at reading many events
+	network    *peers.Network
+	blocks     *lru.Cache[uint64, *Block]
+	loading    singleflight.Group
+	large      *semaphore.Weighted // turns at reading many events
+	rebuilding *semaphore.Weighted
 }
 
 // New returns the chain of a network.
 func New(n *peers.Network) *Chain {
-	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), large: semaphore.NewWeighted(largeAtOnce)}
+	return &Chain{
+		network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks),
+		large: semaphore.NewWeighted(largeAtOnce), rebuilding: semaphore.NewWeighted(rebuiltAtOnce),
+	}
 }
 
 // A Head is the end of the log, as a quorum confirmed it.

@@ -9,8 +9,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -49,18 +47,16 @@ func (c *Chain) events(ctx context.Context, request *protocol.LogsRequest) ([]pr
 		events []protocol.Event
 	)
 	err := each(ctx, len(groups), func(ctx context.Context, i int) error {
-		reply, err := peers.Ask(ctx, c.network.Hosts(groups[i]), protocol.Logs, request, slowPatience)
-		if rpc.CodeOf(err) == rpc.Invalid {
-			return ErrTooMany
-		} else if err != nil {
+		found, err := c.eventsOf(ctx, groups[i], request)
+		if err != nil {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if len(events)+len(reply.Events) > request.Limit {
+		if len(events)+len(found) > request.Limit {
 			return ErrTooMany
 		}
-		events = append(events, reply.Events...)
+		events = append(events, found...)
 		return nil
 	})
 	if err != nil {

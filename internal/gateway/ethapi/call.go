@@ -37,6 +37,7 @@ type callArgs struct {
 
 // A simulation runs one message, as often as it takes, on one state.
 type simulation struct {
+	at        entry.Position
 	view      *dryrun.View
 	env       evm.Env
 	message   evm.Message
@@ -52,7 +53,7 @@ func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, over
 	if err != nil {
 		return nil, err
 	}
-	s := &simulation{view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
+	s := &simulation{at: at.Position, view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
 	if overrides != nil {
 		if s.overrides, err = *overrides, overrides.check(); err != nil {
 			return nil, err

@@ -1,6 +1,9 @@
 package ethapi
 
 import (
+	"cmp"
+	"math/big"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -26,6 +29,25 @@ type accountOverride struct {
 type blockOverrides struct {
 	Number *hexutil.Uint64 `json:"number"`
 	Time   *hexutil.Uint64 `json:"time"`
+
+	// The rest are constants here. eth_call ignores them, and eth_simulateV1 refuses other values.
+	GasLimit     *hexutil.Uint64 `json:"gasLimit"`
+	BaseFee      *hexutil.Big    `json:"baseFeePerGas"`
+	BlobBaseFee  *hexutil.Big    `json:"blobBaseFee"`
+	FeeRecipient common.Address  `json:"feeRecipient"`
+	PrevRandao   common.Hash     `json:"prevRandao"`
+	Withdrawals  []struct{}      `json:"withdrawals"`
+}
+
+func (o *blockOverrides) check() error {
+	differs := func(given *hexutil.Big, constant *big.Int) bool {
+		return given != nil && given.ToInt().Cmp(constant) != 0
+	}
+	if o.GasLimit != nil && *o.GasLimit != entry.BlockGasLimit || differs(o.BaseFee, common.Big0) || differs(o.BlobBaseFee, common.Big1) ||
+		o.FeeRecipient != (common.Address{}) || o.PrevRandao != (common.Hash{}) || len(o.Withdrawals) > 0 {
+		return jsonrpc.Errorf(jsonrpc.InvalidParams, "of a block only the number and the time can be overridden")
+	}
+	return nil
 }
 
 func (o stateOverrides) check() error {
@@ -38,6 +60,58 @@ func (o stateOverrides) check() error {
 		}
 	}
 	return nil
+}
+
+// add puts later overrides on top.
+func (o stateOverrides) add(later stateOverrides) {
+	for address, given := range later {
+		account := o[address]
+		account.Balance, account.Nonce, account.Code = cmp.Or(given.Balance, account.Balance), cmp.Or(given.Nonce, account.Nonce), cmp.Or(given.Code, account.Code)
+		if given.State != nil {
+			account.State, account.StateDiff = given.State, nil
+		}
+		for slot, value := range given.StateDiff {
+			account.store(slot, value)
+		}
+		o[address] = account
+	}
+}
+
+// apply puts the effects of a run on top.
+func (o stateOverrides) apply(message *evm.Message, result *evm.Result) {
+	o.add(stateOverrides{message.From: {Nonce: new(hexutil.Uint64(message.Nonce + 1))}})
+	deployed := map[common.Hash]hexutil.Bytes{}
+	for _, code := range result.Code {
+		deployed[crypto.Keccak256Hash(code)] = code
+	}
+	for _, a := range result.Accesses {
+		if a.After == a.Before {
+			continue
+		}
+		account, value := o[a.Key.Address], new(uint256.Int).SetBytes32(a.After[:])
+		switch a.Key.Kind {
+		case entry.Balance:
+			account.Balance = (*hexutil.U256)(value)
+		case entry.Nonce:
+			account.Nonce = new(hexutil.Uint64(value.Uint64()))
+		case entry.Code:
+			account.Code = new(deployed[a.After])
+		case entry.Storage:
+			account.store(a.Key.Slot, a.After)
+		}
+		o[a.Key.Address] = account
+	}
+}
+
+func (a *accountOverride) store(slot, value common.Hash) {
+	switch {
+	case a.State != nil:
+		a.State[slot] = value
+	case a.StateDiff != nil:
+		a.StateDiff[slot] = value
+	default:
+		a.StateDiff = map[common.Hash]common.Hash{slot: value}
+	}
 }
 
 // An overridden is a state as its overrides make it look.

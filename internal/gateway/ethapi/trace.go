@@ -1,22 +1,29 @@
 package ethapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // registers callTracer and its like
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // opcodeTraceBytes is where the opcode tracer's output is cut off.
 const opcodeTraceBytes = 16 << 20
+
+const prestateTracer = "prestateTracer"
 
 type traceConfig struct {
 	logger.Config
@@ -27,59 +34,141 @@ type traceConfig struct {
 	BlockOverrides *blockOverrides `json:"blockOverrides"`
 }
 
+// A replay is a run whose state has been fetched, so that tracing it waits for no group.
+type replay struct {
+	*simulation
+	origin *tracers.Context
+	config *traceConfig
+}
+
 // TraceTransaction replays a transaction on the state just before its position.
 func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *traceConfig) (json.RawMessage, error) {
-	last, outcome, err := d.chain.Transaction(ctx, hash)
+	found, err := d.receipt(ctx, hash)
+	if found == nil {
+		return nil, cmp.Or(err, errors.New("transaction not found"))
+	}
+	r, err := d.replayOf(ctx, &protocol.Summary{Place: *found.place, Hash: hash, Sender: found.tx.From, Raw: found.tx.Raw}, config)
 	if err != nil {
 		return nil, err
 	}
-	if outcome == nil {
-		return nil, errors.New("transaction not found")
-	}
-	tx, err := decode(last.Raw, last.Sender, hash)
-	if err != nil {
+	if err := d.awaitRoom(ctx); err != nil {
 		return nil, err
 	}
-	s := &simulation{view: d.runner.At(last.Position - 1), env: evm.EnvOf(&last.Place), message: tx.Message}
-	origin := &tracers.Context{BlockHash: last.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(last.Block), TxIndex: int(last.Index), TxHash: hash}
-	return d.trace(ctx, s, origin, config)
+	return d.trace(ctx, r)
 }
 
-func (d debug) TraceCall(ctx context.Context, args callArgs, r *blockRef, config *traceConfig) (json.RawMessage, error) {
-	if config == nil {
-		config = new(traceConfig)
-	}
-	s, err := d.simulate(ctx, args, r, config.StateOverrides, config.BlockOverrides)
+func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
+	config = cmp.Or(config, new(traceConfig))
+	s, err := d.simulate(ctx, args, at, config.StateOverrides, config.BlockOverrides)
 	if err != nil {
 		return nil, err
 	}
-	return d.trace(ctx, s, new(tracers.Context), config)
+	r := &replay{s, new(tracers.Context), config}
+	if err := d.fetch(ctx, r); err != nil {
+		return nil, err
+	}
+	if err := d.awaitRoom(ctx); err != nil {
+		return nil, err
+	}
+	return d.trace(ctx, r)
 }
 
-func (b *backend) trace(ctx context.Context, s *simulation, origin *tracers.Context, config *traceConfig) (json.RawMessage, error) {
-	if config == nil {
-		config = new(traceConfig)
-	}
-	if _, err := s.run(ctx); err != nil { // fetches the state, so that the slow run happens once
+// replayOf takes a transaction with its signed bytes.
+func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *traceConfig) (*replay, error) {
+	tx, err := decode(of.Raw, of.Sender, of.Hash)
+	if err != nil {
 		return nil, err
 	}
-	if err := b.awaitRoom(ctx); err != nil {
-		return nil, err
+	place, before := &of.Place, of.Place.Position
+	if place.Index > 0 { // the opening transaction has no position of its own
+		before--
 	}
-	var tracer *tracers.Tracer
-	var invalid error
-	err := s.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
-		if tracer, invalid = b.newTracer(origin, config); invalid == nil {
-			machine.Trace(s.env, &s.message, overridden{state, s.overrides}, tracer.Hooks)
+	r := &replay{
+		&simulation{at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
+		&tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
+		cmp.Or(config, new(traceConfig)),
+	}
+	return r, b.fetch(ctx, r)
+}
+
+// fetch reads a replay's state, so that the slow run happens once.
+func (b *backend) fetch(ctx context.Context, r *replay) error {
+	if r.config.Tracer != prestateTracer {
+		_, err := r.run(ctx)
+		return err
+	}
+	// This tracer reads more than the run does: the whole account of each address that it meets.
+	if r.message.Call && r.message.To != nil && r.overrides[r.message.From].Nonce == nil {
+		if err := b.countNonces(ctx, r, r.message.From); err != nil {
+			return err
 		}
-	})
+		r.message.Nonce = uint64(*r.overrides[r.message.From].Nonce)
+	}
+	_, result, err := b.runTraced(ctx, r)
+	if err != nil {
+		return err
+	}
+	return b.countNonces(ctx, r, senders(result.Accesses, r.overrides)...)
+}
+
+// senders returns the accounts that a run found to have a nonce, and no code.
+func senders(accesses []evm.Access, except stateOverrides) (addresses []common.Address) {
+	contracts := map[common.Address]bool{}
+	for _, a := range accesses {
+		if a.Key.Kind == entry.Code && a.Before != (common.Hash{}) {
+			contracts[a.Key.Address] = true
+		}
+	}
+	for _, a := range accesses {
+		if address := a.Key.Address; a.Key.Kind == entry.Nonce && a.Before != (common.Hash{}) && !contracts[address] && except[address].Nonce == nil {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// countNonces gives a replay the true nonces of some accounts. The state says only whether an account has sent.
+func (b *backend) countNonces(ctx context.Context, r *replay, addresses ...common.Address) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	head, err := b.chain.HeadFor(ctx, r.at)
+	if err != nil {
+		return err
+	}
+	if r.overrides == nil {
+		r.overrides = stateOverrides{}
+	}
+	for _, address := range addresses {
+		nonce, err := b.nonce(ctx, head, chain.Point{Position: r.at}, address, false)
+		if err != nil {
+			return err
+		}
+		r.overrides.add(stateOverrides{address: {Nonce: (*hexutil.Uint64)(&nonce)}})
+	}
+	return nil
+}
+
+// trace needs the caller to have room for a large reply.
+func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error) {
+	tracer, _, err := b.runTraced(ctx, r)
 	if err != nil {
 		return nil, err
-	}
-	if invalid != nil {
-		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", invalid)
 	}
 	return tracer.GetResult()
+}
+
+func (b *backend) runTraced(ctx context.Context, r *replay) (tracer *tracers.Tracer, result *evm.Result, err error) {
+	var invalid error
+	err = r.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
+		if tracer, invalid = b.newTracer(r.origin, r.config); invalid == nil {
+			result = machine.Trace(r.env, &r.message, overridden{state, r.overrides}, tracer.Hooks)
+		}
+	})
+	if err == nil && invalid != nil {
+		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", invalid)
+	}
+	return tracer, result, err
 }
 
 func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*tracers.Tracer, error) {
@@ -91,8 +180,8 @@ func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*trac
 		}
 		opcodes := logger.NewStructLogger(&options)
 		return &tracers.Tracer{Hooks: opcodes.Hooks(), GetResult: opcodes.GetResult}, nil
-	case "callTracer", "flatCallTracer", "4byteTracer":
+	case "callTracer", "flatCallTracer", "4byteTracer", prestateTracer:
 		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
 	}
-	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, 4byteTracer and, with no name, the opcode tracer")
+	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, prestateTracer, 4byteTracer and, with no name, the opcode tracer")
 }

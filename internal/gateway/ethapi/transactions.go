@@ -45,6 +45,10 @@ func newTransaction(raw []byte, sender common.Address, place *entry.Place) (*tra
 	if err := signed.UnmarshalBinary(raw); err != nil {
 		return nil, err
 	}
+	return describe(&signed, sender, place), nil
+}
+
+func describe(signed *types.Transaction, sender common.Address, place *entry.Place) *transaction {
 	v, r, s := signed.RawSignatureValues()
 	tx := &transaction{
 		Hash: signed.Hash(), Type: hexutil.Uint64(signed.Type()), From: sender, To: signed.To(),
@@ -66,7 +70,7 @@ func newTransaction(raw []byte, sender common.Address, place *entry.Place) (*tra
 		tx.BlockTimestamp = new(hexutil.Uint64(place.Time))
 		tx.Index, tx.Position = new(hexutil.Uint64(place.Index)), new(hexutil.Uint64(place.Position))
 	}
-	return tx, nil
+	return tx
 }
 
 // decode is for a transaction that is in the log, and so has passed its checks.

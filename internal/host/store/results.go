@@ -105,23 +105,11 @@ func (s *Store) Logs(request *protocol.LogsRequest) ([]protocol.Event, error) {
 // AppendEvents appends those of a result's events that Logs would return. It need not be stored.
 func (s *Store) AppendEvents(events []protocol.Event, r *protocol.Result, filter *protocol.Filter) []protocol.Event {
 	for i, log := range r.Outcome.Logs {
-		if matches(filter, &log) && log.Group == s.group {
+		if filter.Matches(&log) && log.Group == s.group {
 			events = append(events, protocol.Event{Record: r.Record, Index: uint32(i), Log: log})
 		}
 	}
 	return events
-}
-
-func matches(filter *protocol.Filter, log *entry.Log) bool {
-	if len(filter.Addresses) > 0 && !slices.Contains(filter.Addresses, log.Address) || len(filter.Topics) > len(log.Topics) {
-		return false
-	}
-	for i, choices := range filter.Topics {
-		if len(choices) > 0 && !slices.Contains(choices, log.Topics[i]) {
-			return false
-		}
-	}
-	return true
 }
 
 // A packVisitor borrows a pack and says whether it wants the next.

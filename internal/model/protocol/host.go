@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -100,6 +102,19 @@ type AwaitRequest struct {
 type Filter struct {
 	Addresses []common.Address
 	Topics    [][]common.Hash
+}
+
+// Matches reports whether the filter selects a log.
+func (f *Filter) Matches(log *entry.Log) bool {
+	if len(f.Addresses) > 0 && !slices.Contains(f.Addresses, log.Address) || len(f.Topics) > len(log.Topics) {
+		return false
+	}
+	for i, choices := range f.Topics {
+		if len(choices) > 0 && !slices.Contains(choices, log.Topics[i]) {
+			return false
+		}
+	}
+	return true
 }
 
 // A LogsRequest covers the positions from First to Last. More than Limit events is wire.Invalid.

@@ -27,6 +27,8 @@ var (
 	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", gateway, operator)
 	// Locate finds a block by its hash, by that of its Opening transaction, or by that of a settled void's Voided.
 	Locate = rpc.Define[FindRequest, LocateReply](47, "Locate", gateway, operator)
+	// Share lists a page of the entries that a group takes part in.
+	Share = rpc.Define[ShareRequest, ShareReply](48, "Share", gateway)
 	// Sender counts a sender's transactions.
 	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
@@ -127,6 +129,18 @@ type BlockReply struct {
 type LocateReply struct {
 	Found bool
 	Block uint64
+}
+
+// A ShareRequest asks about the saved positions after After, up to Last.
+type ShareRequest struct {
+	Group       entry.Group
+	After, Last entry.Position
+}
+
+// A ShareReply has all the group's entries up to Through, without their verdicts.
+type ShareReply struct {
+	Entries []Summary
+	Through entry.Position
 }
 
 // A Summary is an entry without its claims.

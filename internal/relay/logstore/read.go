@@ -102,6 +102,29 @@ func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry,
 	return page, max(after, v.Head.Position), v.failure
 }
 
+// shareEntries bounds a page of Share. The caller holds all their outcomes at once.
+const shareEntries = 64
+
+// Share returns a page of the summaries of a group's entries.
+func (v *View) Share(request *protocol.ShareRequest) (*protocol.ShareReply, error) {
+	if start := v.Dropped[request.Group]; request.After < start {
+		return nil, pruned("position", request.After+1, start+1)
+	}
+	page := &protocol.ShareReply{Through: request.Last}
+	for p := range v.positions(request.Group, request.After) {
+		if p > request.Last || len(page.Entries) == shareEntries {
+			page.Through = min(p-1, request.Last)
+			break
+		}
+		e, err := v.Entry(p)
+		if err != nil {
+			return nil, err
+		}
+		page.Entries = append(page.Entries, summarize(e, false))
+	}
+	return page, v.failure
+}
+
 // positions yields those of a group's entries after a position.
 func (v *View) positions(g entry.Group, after entry.Position) iter.Seq[entry.Position] {
 	return func(yield func(entry.Position) bool) {

@@ -1,0 +1,102 @@
+package ethapi
+
+import (
+	"cmp"
+	"context"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+)
+
+// txArgs is a call with the fields that only a transaction needs. Any of them may be missing.
+type txArgs struct {
+	callArgs
+	Type       *hexutil.Uint64 `json:"type"`
+	ChainID    *hexutil.Big    `json:"chainId"`
+	Nonce      *hexutil.Uint64 `json:"nonce"`
+	GasPrice   *hexutil.Big    `json:"gasPrice"`
+	FeeCap     *hexutil.Big    `json:"maxFeePerGas"`
+	TipCap     *hexutil.Big    `json:"maxPriorityFeePerGas"`
+	BlobHashes []hexutil.Bytes `json:"blobVersionedHashes"`
+}
+
+type filledTransaction struct {
+	Raw hexutil.Bytes      `json:"raw"`
+	Tx  *types.Transaction `json:"tx"`
+}
+
+// FillTransaction gives a transaction its nonce, gas and prices in one call. A client
+// that uses it need not ask for the latest block, which would wait for that block's end.
+func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransaction, error) {
+	if _, err := args.unsigned(e.chainID, 0, 0); err != nil {
+		return nil, err
+	}
+	var lookups errgroup.Group
+	nonce, gas := args.Nonce, args.Gas
+	if nonce == nil {
+		nonce = new(hexutil.Uint64)
+		lookups.Go(func() (err error) {
+			*nonce, err = e.GetTransactionCount(ctx, args.From, &blockRef{kind: pending})
+			return err
+		})
+	}
+	if gas == nil {
+		gas = new(hexutil.Uint64)
+		lookups.Go(func() (err error) {
+			*gas, err = e.EstimateGas(ctx, args.callArgs, nil, nil, nil)
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	tx, err := args.unsigned(e.chainID, uint64(*nonce), uint64(*gas))
+	if err != nil {
+		return nil, err
+	}
+	raw, err := tx.MarshalBinary()
+	return &filledTransaction{raw, tx}, err
+}
+
+// unsigned returns the transaction with the least prices that the arguments allow.
+func (args *txArgs) unsigned(chainID, nonce, gas uint64) (*types.Transaction, error) {
+	message, err := args.message(gas)
+	chain, kind := new(big.Int).SetUint64(chainID), args.kind()
+	tip := cmp.Or(args.TipCap.ToInt(), new(big.Int))
+	feeCap, price, value := cmp.Or(args.FeeCap.ToInt(), tip), cmp.Or(args.GasPrice.ToInt(), new(big.Int)), message.Value.ToBig()
+	switch {
+	case err != nil:
+		return nil, err
+	case args.ChainID != nil && args.ChainID.ToInt().Cmp(chain) != 0:
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "chainId does not match node's (have=%v, want=%v)", args.ChainID.ToInt(), chain)
+	case args.GasPrice != nil && (args.FeeCap != nil || args.TipCap != nil):
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified")
+	case feeCap.Cmp(tip) < 0:
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "maxFeePerGas (%v) < maxPriorityFeePerGas (%v)", feeCap, tip)
+	case kind == types.LegacyTxType:
+		return types.NewTx(&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: gas, To: args.To, Value: value, Data: message.Data}), nil
+	case kind == types.AccessListTxType:
+		return types.NewTx(&types.AccessListTx{ChainID: chain, Nonce: nonce, GasPrice: price, Gas: gas, To: args.To, Value: value, Data: message.Data, AccessList: args.AccessList}), nil
+	case kind == types.DynamicFeeTxType:
+		return types.NewTx(&types.DynamicFeeTx{ChainID: chain, Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: args.To, Value: value, Data: message.Data, AccessList: args.AccessList}), nil
+	}
+	return nil, jsonrpc.Errorf(jsonrpc.Failed, "%v: type %d", types.ErrTxTypeNotSupported, kind)
+}
+
+func (args *txArgs) kind() uint64 {
+	switch {
+	case len(args.BlobHashes) > 0:
+		return types.BlobTxType
+	case args.Type != nil:
+		return uint64(*args.Type)
+	case args.GasPrice == nil:
+		return types.DynamicFeeTxType
+	case args.AccessList != nil:
+		return types.AccessListTxType
+	}
+	return types.LegacyTxType
+}

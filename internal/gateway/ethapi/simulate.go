@@ -1,0 +1,224 @@
+package ethapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+)
+
+// maxSimulatedBlocks is the standard's. The calls are bounded by their gas: together they get as much as one eth_call.
+const maxSimulatedBlocks = 256
+
+// The error codes of eth_simulateV1.
+const (
+	codeNonceTooLow  = -38010
+	codeNonceTooHigh = -38011
+	codeIntrinsicGas = -38013
+	codeLacksFunds   = -38014
+	codeBlockNumber  = -38020
+	codeBlockTime    = -38021
+	codeOverLimit    = -38026
+	codeHalted       = -32015
+)
+
+type simulateArgs struct {
+	BlockStateCalls []struct {
+		BlockOverrides blockOverrides `json:"blockOverrides"`
+		StateOverrides stateOverrides `json:"stateOverrides"`
+		Calls          []txArgs       `json:"calls"`
+	} `json:"blockStateCalls"`
+	TraceTransfers         bool `json:"traceTransfers"`
+	Validation             bool `json:"validation"`
+	ReturnFullTransactions bool `json:"returnFullTransactions"`
+}
+
+type simulatedBlock struct {
+	block
+	Calls []simulatedCall `json:"calls"`
+	logs  uint
+}
+
+type simulatedCall struct {
+	Status     hexutil.Uint64 `json:"status"`
+	ReturnData hexutil.Bytes  `json:"returnData"`
+	GasUsed    hexutil.Uint64 `json:"gasUsed"`
+	MaxUsedGas hexutil.Uint64 `json:"maxUsedGas"`
+	Logs       []*types.Log   `json:"logs"`
+	Error      *jsonrpc.Error `json:"error,omitempty"`
+}
+
+// A simulator runs calls one after another, in blocks that would follow a real one.
+type simulator struct {
+	*backend
+	args *simulateArgs
+	head chain.Head
+	base chain.Point
+	view *dryrun.View
+
+	changes stateOverrides // by the overrides and the calls so far
+	place   entry.Place    // of the last block
+	blocks  []*simulatedBlock
+	gas     uint64 // that is left
+	bytes   int    // of the outputs so far
+}
+
+func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
+	if len(args.BlockStateCalls) == 0 {
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "empty input")
+	}
+	head, at, err := e.point(ctx, orLatest(r))
+	if err != nil {
+		return nil, err
+	}
+	parent := at.Ancestry.Header()
+	s := &simulator{
+		backend: e.backend, args: &args, head: head, base: at, view: e.runner.At(at.Position), changes: stateOverrides{}, gas: e.limits.CallGas,
+		place: entry.Place{Position: at.Position, Block: parent.Number.Uint64(), Time: parent.Time, Ancestry: at.Ancestry},
+	}
+	for _, b := range args.BlockStateCalls {
+		if err := errors.Join(b.BlockOverrides.check(), b.StateOverrides.check()); err != nil {
+			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", err)
+		}
+		if err := s.begin(&b.BlockOverrides); err != nil {
+			return nil, err
+		}
+		s.changes.add(b.StateOverrides)
+		for i := range b.Calls {
+			if err := s.call(ctx, &b.Calls[i]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s.blocks, nil
+}
+
+// begin adds a block, by default a second after the last, and empty blocks for any numbers that it skips.
+func (s *simulator) begin(o *blockOverrides) error {
+	number, time := s.place.Block+1, s.place.Time+1
+	if o.Number != nil {
+		number = uint64(*o.Number)
+	}
+	if o.Time != nil {
+		time = uint64(*o.Time)
+	}
+	switch {
+	case number <= s.place.Block:
+		return jsonrpc.Errorf(codeBlockNumber, "block numbers must be in order: %d <= %d", number, s.place.Block)
+	case time < s.place.Time:
+		return jsonrpc.Errorf(codeBlockTime, "block timestamps must be in order: %d < %d", time, s.place.Time)
+	case number-s.place.Block > uint64(maxSimulatedBlocks-len(s.blocks)):
+		return jsonrpc.Errorf(codeOverLimit, "too many blocks: at most %d can be simulated", maxSimulatedBlocks)
+	}
+	for p := &s.place; p.Block < number; {
+		if p.Block++; p.Block == number {
+			p.Time = time
+		}
+		p.Ancestry = p.Ancestry.Next(p.Time)
+		h := newHeader(&chain.Span{Number: p.Block, Time: p.Time, Ancestry: p.Ancestry, Last: p.Position})
+		s.blocks = append(s.blocks, &simulatedBlock{block: block{header: h, Transactions: []any{}}, Calls: []simulatedCall{}})
+	}
+	return nil
+}
+
+func (s *simulator) call(ctx context.Context, args *txArgs) error {
+	message, err := s.message(ctx, args)
+	if err != nil {
+		return err
+	}
+	tx, err := args.unsigned(s.chainID, message.Nonce, message.Gas)
+	if err != nil {
+		return err
+	}
+	var result *evm.Result
+	err = s.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
+		if env, state := evm.EnvOf(&s.place), (overridden{state, s.changes}); s.args.TraceTransfers {
+			result = machine.RunLoggingTransfers(env, &message, state)
+		} else {
+			result = machine.Run(env, &message, state)
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case errors.Is(result.Err, evm.ErrInsufficientFunds):
+		return jsonrpc.Errorf(codeLacksFunds, "%v: address %v", result.Err, args.From)
+	case errors.Is(result.Err, evm.ErrIntrinsicGas), errors.Is(result.Err, evm.ErrFloorDataGas):
+		return jsonrpc.Errorf(codeIntrinsicGas, "%v", result.Err)
+	}
+	if s.gas, s.bytes = s.gas-result.GasUsed, s.bytes+len(result.Output); s.bytes > limits.ListBytes/4 { // a revert's are in hex, twice
+		return jsonrpc.Errorf(codeOverLimit, "the calls return more than %d bytes", limits.ListBytes/4)
+	}
+	s.changes.apply(&message, result)
+	s.report(tx, args.From, result)
+	return nil
+}
+
+func (s *simulator) message(ctx context.Context, args *txArgs) (message evm.Message, err error) {
+	if s.gas < params.TxGas {
+		return message, jsonrpc.Errorf(codeOverLimit, "the calls need more than %d gas in all", s.limits.CallGas)
+	}
+	if message, err = args.message(s.gas); err != nil {
+		return message, err
+	}
+	if known := s.changes[args.From].Nonce; known != nil {
+		message.Nonce = uint64(*known)
+	} else if message.Nonce, err = s.nonce(ctx, s.head, s.base, args.From, false); err != nil {
+		return message, err
+	}
+	if !s.args.Validation {
+		return message, nil
+	}
+	message.Gas = min(message.Gas, evm.MaxTxGas)
+	wrongNonce := func(code int, what error) error {
+		return jsonrpc.Errorf(code, "%v: address %v, tx: %d state: %d", what, args.From, *args.Nonce, message.Nonce)
+	}
+	switch {
+	case args.Gas != nil && uint64(*args.Gas) > evm.MaxTxGas:
+		err = fmt.Errorf("%w (cap: %d, tx: %d)", core.ErrGasLimitTooHigh, evm.MaxTxGas, *args.Gas)
+	case args.Nonce == nil:
+	case uint64(*args.Nonce) < message.Nonce:
+		err = wrongNonce(codeNonceTooLow, core.ErrNonceTooLow)
+	case uint64(*args.Nonce) > message.Nonce:
+		err = wrongNonce(codeNonceTooHigh, core.ErrNonceTooHigh)
+	}
+	return message, err
+}
+
+// report adds a call to the last block.
+func (s *simulator) report(tx *types.Transaction, from common.Address, result *evm.Result) {
+	b, place := s.blocks[len(s.blocks)-1], s.place
+	place.Index = uint32(len(b.Calls))
+	call := simulatedCall{Status: 1, ReturnData: result.Output, GasUsed: hexutil.Uint64(result.GasUsed), MaxUsedGas: hexutil.Uint64(result.PeakGas), Logs: []*types.Log{}}
+	if result.Err != nil {
+		call.Status, call.Error = 0, &jsonrpc.Error{Code: codeHalted, Message: result.Err.Error()}
+		if revert, ok := errors.AsType[*jsonrpc.Error](failure(result)); ok {
+			call.Error = revert
+		}
+	}
+	for _, log := range result.Logs {
+		call.Logs = append(call.Logs, &types.Log{
+			Address: log.Address, Topics: append([]common.Hash{}, log.Topics...), Data: log.Data, Index: b.logs,
+			BlockNumber: place.Block, BlockHash: b.Hash, BlockTimestamp: place.Time, TxHash: tx.Hash(), TxIndex: uint(place.Index),
+		})
+		b.logs++
+	}
+	b.Calls, b.TotalGasUsed = append(b.Calls, call), b.TotalGasUsed+call.GasUsed
+	if s.args.ReturnFullTransactions {
+		b.Transactions = append(b.Transactions, describe(tx, from, &place))
+	} else {
+		b.Transactions = append(b.Transactions, tx.Hash())
+	}
+}

@@ -1,0 +1,81 @@
+package ethapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/limits"
+)
+
+const (
+	// A block's transactions are traced apart, each on the state before its own position.
+	// Fetching that state is mostly waiting. A trace takes a core and megabytes.
+	fetchedAtOnce = 64
+	tracedAtOnce  = 2
+)
+
+type transactionTrace struct {
+	TxHash common.Hash     `json:"txHash"`
+	Result json.RawMessage `json:"result"`
+}
+
+func (d debug) TraceBlockByHash(ctx context.Context, hash common.Hash, config *traceConfig) ([]transactionTrace, error) {
+	return d.TraceBlockByNumber(ctx, hashRef(hash), config)
+}
+
+// TraceBlockByNumber has a trace for each transaction, system transactions included.
+func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *traceConfig) ([]transactionTrace, error) {
+	head, number, err := d.number(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	found, err := d.chain.FullBlock(ctx, head, number)
+	if found == nil {
+		return nil, cmp.Or(err, errNoBlock)
+	}
+	replays := make([]*replay, len(found.Transactions))
+	err = inParallel(ctx, len(replays), fetchedAtOnce, func(ctx context.Context, i int) (err error) {
+		replays[i], err = d.replayOf(ctx, &found.Transactions[i], config)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := d.awaitRoom(ctx); err != nil {
+		return nil, err
+	}
+	traces := make([]transactionTrace, len(replays))
+	var bytes atomic.Int64
+	err = inParallel(ctx, len(replays), tracedAtOnce, func(ctx context.Context, i int) (err error) {
+		traces[i].TxHash = found.Transactions[i].Hash
+		if traces[i].Result, err = d.trace(ctx, replays[i]); bytes.Add(int64(len(traces[i].Result))) > limits.ListBytes {
+			return jsonrpc.Errorf(jsonrpc.LimitExceeded, "the block's traces have more than %d bytes: trace its transactions one by one", limits.ListBytes)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return traces, nil
+}
+
+// inParallel runs do for 0 to n-1, until one fails.
+func inParallel(ctx context.Context, n, atOnce int, do func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range n {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return do(ctx, i)
+		})
+	}
+	return group.Wait()
+}
