@@ -244,8 +244,7 @@ func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*prot
 	}
 	workers.Spare()
 	defer workers.EndSpare()
-	events, err := e.store.Logs(request)
-	return &protocol.LogsReply{Events: events}, err
+	return e.store.Logs(request)
 }
 
 func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*protocol.ScanReply, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
@@ -105,9 +106,10 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 // complete adds what a reply says of the log's end, and the settlements that are in memory. The lock is held.
 func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowRequest) {
 	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
+	size := 0
 	for _, p := range request.Unsettled {
-		if note := m.settled[p]; note != nil {
-			reply.Settled = append(reply.Settled, *note)
+		if note := m.settled[p]; note != nil && size < limits.PageBytes { // the host asks again for the rest
+			reply.Settled, size = append(reply.Settled, *note), size+note.Msgsize()
 		}
 	}
 	for _, e := range reply.Entries {

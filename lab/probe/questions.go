@@ -94,7 +94,7 @@ var questions = map[string]question{
 	},
 	"logs": func(ctx context.Context, s *subject, t *topics) error {
 		last := t.position()
-		return askBoth(ctx, s, protocol.Logs, &protocol.LogsRequest{First: last - min(last, stretch), Last: last, Limit: 1 << 20})
+		return askBoth(ctx, s, protocol.Logs, &protocol.LogsRequest{First: last - min(last, stretch), Last: last})
 	},
 }
 

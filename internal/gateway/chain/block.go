@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -88,6 +89,13 @@ func (c *Chain) FullBlock(ctx context.Context, head Head, number uint64) (*Block
 func (c *Chain) load(ctx context.Context, request *protocol.BlockRequest) (*Block, error) {
 	reply, err := c.describe(ctx, request)
 	if err != nil {
+		return nil, err
+	}
+	rawBytes := 0
+	for i := range reply.Entries {
+		rawBytes += len(reply.Entries[i].Raw)
+	}
+	if err := share.Reserve(ctx, 2*rawBytes); err != nil {
 		return nil, err
 	}
 	block := &Block{Span: spanOf(reply)}

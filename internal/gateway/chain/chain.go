@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -32,16 +33,12 @@ type Chain struct {
 	network    *peers.Network
 	blocks     *lru.Cache[uint64, *Block]
 	loading    singleflight.Group
-	large      *semaphore.Weighted // turns at reading many events
 	rebuilding *semaphore.Weighted
 }
 
 // New returns the chain of a network.
 func New(n *peers.Network) *Chain {
-	return &Chain{
-		network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks),
-		large: semaphore.NewWeighted(largeAtOnce), rebuilding: semaphore.NewWeighted(rebuiltAtOnce),
-	}
+	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), rebuilding: semaphore.NewWeighted(rebuiltAtOnce)}
 }
 
 // A Head is the end of the log, as a quorum confirmed it.
@@ -157,6 +154,9 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 	if outcome.Verdict == entry.Void {
 		return last, nil, nil
 	}
+	if err := ReserveReceipt(ctx, outcome.Output, outcome.Logs); err != nil {
+		return nil, nil, err
+	}
 	return last, outcome, nil
 }
 
@@ -168,28 +168,43 @@ func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary) ([]*en
 			outcomes[i] = &entry.Outcome{Position: s.Place.Position, Verdict: s.Verdict}
 			return nil
 		}
-		outcomes[i], err = c.network.Outcome(ctx, &entries[i].Place)
-		return err
+		if outcomes[i], err = c.network.Outcome(ctx, &entries[i].Place); err != nil {
+			return err
+		}
+		return ReserveReceipt(ctx, outcomes[i].Output, outcomes[i].Logs)
 	})
+}
+
+// ReserveReceipt makes room in the reply for the part of a receipt that may be large.
+func ReserveReceipt(ctx context.Context, output []byte, logs []entry.Log) error {
+	size := len(output)
+	for i := range logs {
+		size += logs[i].Size()
+	}
+	return share.Reserve(ctx, 2*size)
 }
 
 // fillVerdicts fills in the verdicts that the log has not noted yet, and returns the voids among those.
 func (c *Chain) fillVerdicts(ctx context.Context, entries []protocol.Summary) (voids []entry.Position, _ error) {
-	var unsettled []protocol.Summary
-	for _, s := range entries {
-		if s.Verdict == 0 {
-			unsettled = append(unsettled, s)
+	var unsettled []*protocol.Summary
+	for i := range entries {
+		if entries[i].Verdict == 0 {
+			unsettled = append(unsettled, &entries[i])
 		}
 	}
-	outcomes, err := c.Outcomes(ctx, unsettled)
+	err := each(ctx, len(unsettled), func(ctx context.Context, i int) error {
+		outcome, err := c.network.Outcome(ctx, &unsettled[i].Place)
+		if err == nil {
+			unsettled[i].Verdict, unsettled[i].GasUsed = outcome.Verdict, outcome.GasUsed
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	for i := range entries {
-		if s := &entries[i]; s.Verdict == 0 {
-			if s.Verdict, s.GasUsed, outcomes = outcomes[0].Verdict, outcomes[0].GasUsed, outcomes[1:]; s.Verdict == entry.Void {
-				voids = append(voids, s.Place.Position)
-			}
+	for _, s := range unsettled {
+		if s.Verdict == entry.Void {
+			voids = append(voids, s.Place.Position)
 		}
 	}
 	return voids, nil

@@ -3,84 +3,121 @@ package chain
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-const (
-	// MaxEvents bounds one answer. It is more than one transaction has the gas to emit.
-	MaxEvents = 50_000
-	// Reads of more than fewEvents take turns, which bounds their memory. The others
-	// do not, so that those that wait for a group hold up nobody else.
-	fewEvents   = 1000
-	largeAtOnce = 8
-)
-
-// ErrTooMany means that a range has more than MaxEvents that match.
-var ErrTooMany = errors.New("too many events")
+// ErrTooMany means that a range has more matching events than one answer may hold.
+var ErrTooMany = fmt.Errorf("query returned more than %d results or %d MiB", limits.Events, limits.EventBytes>>20)
 
 // Events returns the matching events from first to last, in log order. It asks
 // only the groups that hosted the filter's addresses, or all if it names none.
 func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last entry.Position) ([]protocol.Event, error) {
-	if first > last {
-		return nil, nil
-	}
-	events, err := c.events(ctx, &protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: fewEvents})
-	if !errors.Is(err, ErrTooMany) {
-		return events, err
-	}
-	if err := c.large.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer c.large.Release(1)
-	return c.events(ctx, &protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: MaxEvents})
+	return c.gather(ctx, filter, first, &gathering{last: last, maxBytes: limits.EventBytes, whole: true})
 }
 
-func (c *Chain) events(ctx context.Context, request *protocol.LogsRequest) ([]protocol.Event, error) {
-	var (
-		groups = c.groupsOf(request.Filter, request.First, request.Last)
-		mu     sync.Mutex
-		events []protocol.Event
-	)
+// EventsAfter returns all the matching events after a position, up to last or, if those
+// are too many or more than maxBytes, to an earlier one. It says which. A reader that goes
+// on from there misses none and sees none twice, whichever hosts answer.
+func (c *Chain) EventsAfter(ctx context.Context, filter protocol.Filter, after, last entry.Position, maxBytes int) ([]protocol.Event, entry.Position, error) {
+	g := &gathering{last: max(last, after), maxBytes: maxBytes}
+	events, err := c.gather(ctx, filter, after+1, g)
+	if err != nil {
+		return nil, after, err
+	}
+	return events, g.last, nil
+}
+
+func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.Position, g *gathering) ([]protocol.Event, error) {
+	if first > g.last {
+		return nil, nil
+	}
+	groups := c.groupsOf(filter, first, g.last)
 	err := each(ctx, len(groups), func(ctx context.Context, i int) error {
-		found, err := c.eventsOf(ctx, groups[i], request)
-		if err != nil {
-			return err
+		for next := first; next != 0 && next <= g.end(); {
+			request := &protocol.LogsRequest{First: next, Last: g.end(), Filter: filter}
+			page, err := c.eventsOf(ctx, groups[i], request)
+			if err != nil {
+				return err
+			}
+			if err := g.add(ctx, page.Events); err != nil {
+				return err
+			}
+			next = page.Next
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		if len(events)+len(found) > request.Limit {
-			return ErrTooMany
-		}
-		events = append(events, found...)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(events, func(a, b protocol.Event) int {
-		return cmp.Or(cmp.Compare(a.Record.Position, b.Record.Position), cmp.Compare(a.Index, b.Index))
-	})
-	return events, nil
+	g.sort()
+	return g.events, nil
 }
 
-// EventsAfter returns all the matching events after a position, up to last or, if
-// those are too many, to an earlier one. It says which. A reader that goes on from
-// there misses none and sees none twice, whichever hosts answer.
-func (c *Chain) EventsAfter(ctx context.Context, filter protocol.Filter, after, last entry.Position) ([]protocol.Event, entry.Position, error) {
-	for last = max(last, after); ; last = after + (last-after)/2 {
-		events, err := c.Events(ctx, filter, after+1, last)
-		if err == nil {
-			return events, last, nil
-		}
-		if !errors.Is(err, ErrTooMany) || last == after+1 {
-			return nil, after, err
-		}
+// A gathering merges the groups' pages. It keeps within its bounds by ending the range earlier.
+type gathering struct {
+	maxBytes int
+	whole    bool // fail instead
+
+	mu       sync.Mutex
+	last     entry.Position
+	events   []protocol.Event
+	bytes    int
+	reserved int
+}
+
+func (g *gathering) end() entry.Position {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.last
+}
+
+func (g *gathering) add(ctx context.Context, page []protocol.Event) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := 0; i < len(page) && page[i].Record.Position <= g.last; i++ {
+		g.events, g.bytes = append(g.events, page[i]), g.bytes+page[i].Log.Size()
 	}
+	if g.full(len(g.events)) {
+		if g.whole {
+			return ErrTooMany
+		}
+		g.trim()
+	}
+	more := g.bytes - g.reserved
+	if more <= 0 {
+		return nil
+	}
+	g.reserved = g.bytes
+	return share.Reserve(ctx, 2*more)
+}
+
+func (g *gathering) full(count int) bool { return count > limits.Events || g.bytes > g.maxBytes }
+
+// trim drops the latest transactions' events, but never those of the first.
+func (g *gathering) trim() {
+	g.sort()
+	n, first := len(g.events), g.events[0].Record.Position
+	for ; ; n-- {
+		e := &g.events[n-1]
+		if e.Record.Position == first || e.Record.Position <= g.last && !g.full(n) {
+			break
+		}
+		g.last, g.bytes = e.Record.Position-1, g.bytes-e.Log.Size()
+	}
+	g.events = slices.Delete(g.events, n, len(g.events))
+}
+
+func (g *gathering) sort() {
+	slices.SortFunc(g.events, func(a, b protocol.Event) int {
+		return cmp.Or(cmp.Compare(a.Record.Position, b.Record.Position), cmp.Compare(a.Index, b.Index))
+	})
 }
 
 func (c *Chain) groupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group {

@@ -2,14 +2,12 @@ package chain
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -19,14 +17,14 @@ const (
 	rebuiltAtOnce = 8
 )
 
-// eventsOf returns the matching events of a group's contracts. If the group is
+// eventsOf returns a page of the matching events of a group's contracts. If the group is
 // suspected to be down, they are rebuilt from the log, unless the group comes back first.
-func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.LogsRequest) ([]protocol.Event, error) {
+func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		events []protocol.Event
-		err    error
+		page *protocol.LogsReply
+		err  error
 	}
 	answers := make(chan answer, 2)
 	rescue := time.AfterFunc(suspectAfter, func() {
@@ -34,24 +32,15 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 			time.Sleep(suspectAfter)
 		}
 		// After any other failure, such as a log that has been pruned, only the group can answer.
-		if events, err := c.rebuild(ctx, g, request); err == nil || errors.Is(err, ErrTooMany) {
-			answers <- answer{events, err}
+		if page, err := c.rebuild(ctx, g, request); err == nil {
+			answers <- answer{page: page}
 		}
 	})
 	defer rescue.Stop()
-	peers.Go(ctx, c.network.Hosts(g), protocol.Logs, request, slowPatience, func(reply *protocol.LogsReply, err error) {
-		switch {
-		case rpc.CodeOf(err) == rpc.Invalid:
-			answers <- answer{err: ErrTooMany}
-		case err != nil:
-			answers <- answer{err: err}
-		default:
-			answers <- answer{events: reply.Events}
-		}
-	})
+	peers.Go(ctx, c.network.Hosts(g), protocol.Logs, request, slowPatience, func(page *protocol.LogsReply, err error) { answers <- answer{page, err} })
 	select {
 	case a := <-answers:
-		return a.events, a.err
+		return a.page, a.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -59,33 +48,49 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 
 // rebuild takes a group's events from the outcomes of its entries. Another participant
 // has each of those, or else some host recomputes it.
-func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (events []protocol.Event, _ error) {
+func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
 	if err := c.rebuilding.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer c.rebuilding.Release(1)
+	page := new(protocol.LogsReply)
 	for after, bytes := request.First-1, 0; after < request.Last; {
-		page, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, slowPatience)
+		listed, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, slowPatience)
 		if err != nil {
 			return nil, err
 		}
-		outcomes, err := c.Outcomes(ctx, page.Entries)
+		events := make([][]protocol.Event, len(listed.Entries))
+		err = each(ctx, len(events), func(ctx context.Context, i int) (err error) {
+			events[i], err = c.eventsIn(ctx, &listed.Entries[i], g, &request.Filter)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
-		for i, outcome := range outcomes {
-			s := &page.Entries[i]
-			for n, log := range outcome.Logs {
-				if log.Group == g && request.Filter.Matches(&log) {
-					events = append(events, protocol.Event{Record: protocol.RecordOf(&s.Place, s.Hash), Index: uint32(n), Log: log})
-					bytes += len(log.Data)
-				}
+		for i := range events {
+			if bytes >= limits.PageBytes {
+				page.Next = listed.Entries[i].Place.Position
+				return page, nil
+			}
+			for _, e := range events[i] {
+				page.Events, bytes = append(page.Events, e), bytes+e.Log.Size()
 			}
 		}
-		if len(events) > request.Limit || bytes > limits.ListBytes {
-			return nil, ErrTooMany
+		after = listed.Through
+	}
+	return page, nil
+}
+
+// eventsIn returns an entry's matching events of a group's contracts.
+func (c *Chain) eventsIn(ctx context.Context, s *protocol.Summary, g entry.Group, filter *protocol.Filter) (events []protocol.Event, _ error) {
+	outcome, err := c.network.Outcome(ctx, &s.Place)
+	if err != nil {
+		return nil, err
+	}
+	for n, log := range outcome.Logs {
+		if log.Group == g && filter.Matches(&log) {
+			events = append(events, protocol.Event{Record: protocol.RecordOf(&s.Place, s.Hash), Index: uint32(n), Log: log})
 		}
-		after = page.Through
 	}
 	return events, nil
 }

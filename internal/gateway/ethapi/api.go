@@ -13,12 +13,13 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
-	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/peers"
@@ -39,7 +40,7 @@ type backend struct {
 	runner   *dryrun.Runner
 	pipeline Pipeline
 	filters  *filters
-	large    *semaphore.Weighted
+	large    *share.Turns
 }
 
 // largeAtOnce bounds the replies of many megabytes that are being put together.
@@ -47,11 +48,7 @@ const largeAtOnce = 8
 
 // awaitRoom takes a turn at building a large reply. It lasts until the call's context ends.
 func (b *backend) awaitRoom(ctx context.Context) error {
-	err := b.large.Acquire(ctx, 1)
-	if err == nil {
-		context.AfterFunc(ctx, func() { b.large.Release(1) })
-	}
-	return err
+	return b.large.Take(ctx, identity.Of(ctx))
 }
 
 type (
@@ -74,7 +71,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		runner:   runner,
 		pipeline: pipeline,
 		filters:  newFilters(limits.Subscriptions),
-		large:    semaphore.NewWeighted(largeAtOnce),
+		large:    share.NewTurns(largeAtOnce),
 	}
 	reads := rpc.NewServer()
 	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -120,6 +121,9 @@ func (e eth) Call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 	}
 	result, err := s.run(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
 	return result.Output, failure(result)

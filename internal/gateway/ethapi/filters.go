@@ -3,15 +3,17 @@ package ethapi
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -20,12 +22,16 @@ const (
 	filterLife = 5 * time.Minute
 	// maxBlockChanges is more blocks than a filter's life has.
 	maxBlockChanges = 1 << 12
+	// A filter moves only once its whole reply has room, or its client would miss what was in it.
+	envelopeBytes = 256
+	hashBytes     = len(`"0x",`) + 2*common.HashLength
 )
 
 var errNoFilter = errors.New("filter not found")
 
 // A filter is only a cursor: the hosts keep its events. It moves once they have been read.
 type filter struct {
+	client   string
 	criteria *criteria // nil for blocks
 	used     time.Time // under the table's lock
 
@@ -35,21 +41,27 @@ type filter struct {
 }
 
 type filters struct {
-	limit int
-	mu    sync.Mutex
-	byID  map[string]*filter
+	room *share.Pool
+	mu   sync.Mutex
+	byID map[string]*filter
 }
 
-func newFilters(limit int) *filters { return &filters{limit: limit, byID: map[string]*filter{}} }
+func newFilters(limit int) *filters {
+	return &filters{room: share.NewPool(limit), byID: map[string]*filter{}}
+}
 
 func (fs *filters) add(f *filter) (string, error) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if len(fs.byID) >= fs.limit {
-		maps.DeleteFunc(fs.byID, func(_ string, old *filter) bool { return time.Since(old.used) > filterLife })
-	}
-	if len(fs.byID) >= fs.limit {
-		return "", jsonrpc.Errorf(jsonrpc.LimitExceeded, "filter limit exceeded")
+	if !fs.room.Take(f.client, 1) {
+		for id, old := range fs.byID {
+			if time.Since(old.used) > filterLife {
+				fs.drop(id)
+			}
+		}
+		if !fs.room.Take(f.client, 1) {
+			return "", jsonrpc.Errorf(jsonrpc.LimitExceeded, "filter limit exceeded: uninstall one first")
+		}
 	}
 	id := jsonrpc.NewID()
 	fs.byID[id], f.used = f, time.Now()
@@ -69,8 +81,15 @@ func (fs *filters) get(id string) *filter {
 func (fs *filters) remove(id string) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	_, found := fs.byID[id]
-	delete(fs.byID, id)
+	return fs.drop(id)
+}
+
+func (fs *filters) drop(id string) bool {
+	f, found := fs.byID[id]
+	if found {
+		delete(fs.byID, id)
+		fs.room.Return(f.client, 1)
+	}
 	return found
 }
 
@@ -80,7 +99,7 @@ func (b *backend) newFilter(ctx context.Context, c *criteria) (*filter, error) {
 	if err == nil && c != nil {
 		err = b.resolveRange(ctx, head, c)
 	}
-	return &filter{criteria: c, position: head.Position, block: head.Number()}, err
+	return &filter{client: identity.Of(ctx), criteria: c, position: head.Position, block: head.Number()}, err
 }
 
 func (b *backend) install(ctx context.Context, c *criteria) (string, error) {
@@ -127,6 +146,9 @@ func (b *backend) nextBlocks(ctx context.Context, f *filter) ([]common.Hash, err
 	}
 	hashes := []common.Hash{}
 	wanted := int(min(max(head.Number(), f.block)-f.block, maxBlockChanges))
+	if err := share.Reserve(ctx, envelopeBytes+wanted*hashBytes); err != nil {
+		return nil, err
+	}
 	for len(hashes) < wanted {
 		more, err := b.chain.Hashes(ctx, head, f.block+1+uint64(len(hashes)))
 		if err != nil {
@@ -144,7 +166,11 @@ func (b *backend) nextEvents(ctx context.Context, f *filter) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, through, err := b.chain.EventsAfter(ctx, f.criteria.filter, f.position, head.Position)
+	// The events' JSON is up to twice their size, and must fit in a reply with room to spare.
+	found, through, err := b.chain.EventsAfter(ctx, f.criteria.filter, f.position, head.Position, min(limits.EventBytes, b.limits.ReplyBytes*3/8))
+	if err == nil {
+		err = share.Reserve(ctx, envelopeBytes)
+	}
 	if err == nil {
 		err = ctx.Err() // nobody would get them
 	}

@@ -105,7 +105,7 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	}
 	found, err := e.chain.Events(ctx, c.filter, first, last)
 	if errors.Is(err, chain.ErrTooMany) {
-		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "query returned more than %d results: ask for a shorter range", chain.MaxEvents)
+		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v: ask for a shorter range", err)
 	}
 	if rpc.CodeOf(err) == rpc.Pruned { // many tools start from block 0 unless they are told
 		return nil, fmt.Errorf("%w; give a later fromBlock, or run the network with a longer --retention", err)

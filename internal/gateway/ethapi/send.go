@@ -26,7 +26,7 @@ const (
 
 // The error codes of EIP-7966.
 const (
-	codeUnknown  = 4
+	codeUnknown  = jsonrpc.Unknown
 	codeRefused  = 5
 	codeNonceGap = 6
 )

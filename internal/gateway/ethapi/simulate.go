@@ -161,6 +161,9 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if s.gas, s.bytes = s.gas-result.GasUsed, s.bytes+len(result.Output); s.bytes > limits.ListBytes/4 { // a revert's are in hex, twice
 		return jsonrpc.Errorf(codeOverLimit, "the calls return more than %d bytes", limits.ListBytes/4)
 	}
+	if err := chain.ReserveReceipt(ctx, result.Output, result.Logs); err != nil {
+		return err
+	}
 	s.changes.apply(&message, result)
 	s.report(tx, args.From, result)
 	return nil

@@ -3,11 +3,13 @@ package ethapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -37,7 +39,8 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc
 	return func(ctx context.Context, emit func(any) error) error {
 		for {
 			// Any other failure passes, and the filter has not moved.
-			if err := poll(ctx, f, emit); rpc.CodeOf(err) == rpc.Pruned {
+			err := poll(ctx, f, emit)
+			if limit, _ := errors.AsType[share.LimitError](err); limit.Bytes > 0 || rpc.CodeOf(err) == rpc.Pruned {
 				return err
 			}
 			// Subscriptions wake together, and so share one question to the leader.
@@ -51,6 +54,7 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc
 }
 
 func (b *backend) emitEvents(ctx context.Context, f *filter, emit func(any) error) error {
+	defer share.Release(ctx)
 	found, err := b.nextEvents(ctx, f)
 	for i := 0; i < len(found) && err == nil; i++ {
 		err = emit(json.RawMessage(appendEvent(nil, &found[i])))

@@ -16,12 +16,11 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
-
-// opcodeTraceBytes is where the opcode tracer's output is cut off.
-const opcodeTraceBytes = 16 << 20
 
 const prestateTracer = "prestateTracer"
 
@@ -39,6 +38,8 @@ type replay struct {
 	*simulation
 	origin *tracers.Context
 	config *traceConfig
+	// codeBytes is how much code its last traced run loaded.
+	codeBytes int
 }
 
 // TraceTransaction replays a transaction on the state just before its position.
@@ -63,7 +64,7 @@ func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, confi
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{s, new(tracers.Context), config}
+	r := &replay{simulation: s, origin: new(tracers.Context), config: config}
 	if err := d.fetch(ctx, r); err != nil {
 		return nil, err
 	}
@@ -84,9 +85,9 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 		before--
 	}
 	r := &replay{
-		&simulation{at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
-		&tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
-		cmp.Or(config, new(traceConfig)),
+		simulation: &simulation{at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
+		origin:     &tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
+		config:     cmp.Or(config, new(traceConfig)),
 	}
 	return r, b.fetch(ctx, r)
 }
@@ -151,18 +152,28 @@ func (b *backend) countNonces(ctx context.Context, r *replay, addresses ...commo
 
 // trace needs the caller to have room for a large reply.
 func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error) {
-	tracer, _, err := b.runTraced(ctx, r)
+	tracer, result, err := b.runTraced(ctx, r)
+	switch {
+	case err != nil:
+		return nil, err
+	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
+		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", result.Err)
+	case r.config.Tracer == prestateTracer && 2*r.codeBytes > limits.TraceBytes:
+		return nil, traceTooLarge("it would hold the code of every contract")
+	}
+	trace, err := tracer.GetResult()
 	if err != nil {
 		return nil, err
 	}
-	return tracer.GetResult()
+	return trace, share.Reserve(ctx, len(trace))
 }
 
 func (b *backend) runTraced(ctx context.Context, r *replay) (tracer *tracers.Tracer, result *evm.Result, err error) {
 	var invalid error
 	err = r.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
 		if tracer, invalid = b.newTracer(r.origin, r.config); invalid == nil {
-			result = machine.Trace(r.env, &r.message, overridden{state, r.overrides}, tracer.Hooks)
+			r.codeBytes = 0
+			result = machine.Trace(r.env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
 		}
 	})
 	if err == nil && invalid != nil {
@@ -174,13 +185,14 @@ func (b *backend) runTraced(ctx context.Context, r *replay) (tracer *tracers.Tra
 func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*tracers.Tracer, error) {
 	switch config.Tracer {
 	case "":
-		options := config.Config
-		if options.Limit <= 0 || options.Limit > opcodeTraceBytes {
-			options.Limit = opcodeTraceBytes
+		return opcodeTracer(config.Config), nil
+	case "callTracer", "flatCallTracer":
+		tracer, err := tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
+		if err != nil {
+			return nil, err
 		}
-		opcodes := logger.NewStructLogger(&options)
-		return &tracers.Tracer{Hooks: opcodes.Hooks(), GetResult: opcodes.GetResult}, nil
-	case "callTracer", "flatCallTracer", "4byteTracer", prestateTracer:
+		return boundCalls(tracer, config), nil
+	case "4byteTracer", prestateTracer:
 		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
 	}
 	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, prestateTracer, 4byteTracer and, with no name, the opcode tracer")

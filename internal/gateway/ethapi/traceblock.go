@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,7 +23,8 @@ const (
 
 type transactionTrace struct {
 	TxHash common.Hash     `json:"txHash"`
-	Result json.RawMessage `json:"result"`
+	Result json.RawMessage `json:"result,omitempty"`
+	Error  string          `json:"error,omitempty"` // it is over a limit, which must not hide the rest of the block
 }
 
 func (d debug) TraceBlockByHash(ctx context.Context, hash common.Hash, config *traceConfig) ([]transactionTrace, error) {
@@ -56,6 +58,9 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 		traces[i].TxHash = found.Transactions[i].Hash
 		if traces[i].Result, err = d.trace(ctx, replays[i]); bytes.Add(int64(len(traces[i].Result))) > limits.ListBytes {
 			return jsonrpc.Errorf(jsonrpc.LimitExceeded, "the block's traces have more than %d bytes: trace its transactions one by one", limits.ListBytes)
+		}
+		if over, ok := errors.AsType[*jsonrpc.Error](err); ok && over.Code == jsonrpc.LimitExceeded {
+			traces[i].Error, err = over.Message, nil
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -78,6 +79,9 @@ type attempt struct {
 	Claims      []claim        `json:"claims"`
 }
 
+// claimBytes is about the size of a claim as JSON.
+const claimBytes = 200
+
 type claim struct {
 	Address common.Address `json:"address"`
 	Kind    string         `json:"kind"`
@@ -100,6 +104,9 @@ func (w weft) Attempts(ctx context.Context, hash common.Hash) ([]attempt, error)
 	}
 	attempts := make([]attempt, len(entries))
 	for i, e := range entries {
+		if err := share.Reserve(ctx, claimBytes*len(e.Claims)); err != nil {
+			return nil, err
+		}
 		outcome, err := w.network.Outcome(ctx, &e.Place)
 		if err != nil {
 			return nil, err

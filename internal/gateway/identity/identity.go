@@ -9,6 +9,7 @@ package identity
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -54,14 +55,11 @@ func Address(r *http.Request, trustedProxies []netip.Prefix) string {
 	if !ok {
 		address = netip.IPv4Unspecified()
 	}
-	trusted := func() bool {
-		return slices.ContainsFunc(trustedProxies, func(p netip.Prefix) bool { return p.Contains(address) })
-	}
-	if trusted() {
+	if within(trustedProxies, address) {
 		hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
 		for _, hop := range slices.Backward(hops) {
 			previous, ok := parse(strings.TrimSpace(hop))
-			if !ok || !trusted() {
+			if !ok || !within(trustedProxies, address) {
 				break
 			}
 			address = previous
@@ -71,6 +69,19 @@ func Address(r *http.Request, trustedProxies []netip.Prefix) string {
 		return netip.PrefixFrom(address, 64).Masked().String()
 	}
 	return address.String()
+}
+
+// Peer names the far end of a connection before it has sent anything. Each
+// connection of a trusted proxy has a name of its own, since it may be anybody's.
+func Peer(remote net.Addr, trustedProxies []netip.Prefix) string {
+	if address, _ := parse(remote.String()); within(trustedProxies, address) {
+		return remote.String()
+	}
+	return Address(&http.Request{RemoteAddr: remote.String()}, nil)
+}
+
+func within(prefixes []netip.Prefix, address netip.Addr) bool {
+	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(address) })
 }
 
 // parse reads an IP address, with or without a port.

@@ -7,70 +7,117 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"weft.dev/weft/internal/gateway/share"
 )
 
-// backlogBytes is how much may wait for a client before writers wait too.
-const backlogBytes = 1 << 20
-
-// mostOwedBytes is how much may wait for a client before it loses its connection. Replies to sends do not wait for room.
-const mostOwedBytes = 256 << 20
+const (
+	// backlogBytes is how much may wait for a client before writers wait too.
+	backlogBytes = 1 << 20
+	// What waits for a client counts against its share of memory in steps of owedStepBytes, all but the first.
+	owedStepBytes = 32 << 10
+	// flushInterval is the least time between two writes to a client.
+	flushInterval = time.Millisecond
+)
 
 var errOwedTooMuch = errors.New("the client does not take its replies")
 
-// flushInterval is the least time between two writes to a client.
-const flushInterval = time.Millisecond
+// writeBuffers are shared, so that an idle connection holds none.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // coalescing hands whoever hijacks it a coalescer.
-type coalescing struct{ http.ResponseWriter }
+type coalescing struct {
+	http.ResponseWriter
+	server *Server
+	client string
+}
 
 func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &coalescer{Conn: conn, most: mostOwedBytes}
-	c.changed.L = &c.mu
-	go c.drain()
-	return c, buffers, nil
+	return newCoalescer(conn, w.server.heldReplyBytes, w.client, w.server.stall), buffers, nil
 }
 
 // A coalescer is a connection on which everything written during one system
 // call, or just after it, leaves in the next, so that the cost of a reply falls as load rises.
 type coalescer struct {
 	net.Conn
-	most    int
+	memory *share.Pool
+	client string
+	stall  time.Duration
+	// messageDue is when the message being read must be complete; zero between messages. Only the reader uses it.
+	messageDue time.Time
+
 	mu      sync.Mutex
 	changed sync.Cond
-	waiting []byte
+	waiting *[]byte // nil if there is nothing
+	owed    int     // bytes that are waiting or leaving
+	taken   int     // of memory
 	closed  bool
+}
+
+func newCoalescer(conn net.Conn, memory *share.Pool, client string, stall time.Duration) *coalescer {
+	c := &coalescer{Conn: conn, memory: memory, client: client, stall: stall}
+	c.changed.L = &c.mu
+	go c.drain()
+	return c
 }
 
 func (c *coalescer) awaitRoom() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.waiting) >= backlogBytes && !c.closed {
+	for c.waiting != nil && len(*c.waiting) >= backlogBytes && !c.closed {
 		c.changed.Wait()
 	}
 }
 
-// Read takes no more requests from a client that does not take its replies.
+// Read takes no more requests from a client that does not take its replies. It
+// gives up on one that stalls in a message, or has answered neither of the last two pings.
 func (c *coalescer) Read(b []byte) (int, error) {
+	began := time.Now()
 	c.awaitRoom()
+	now := time.Now()
+	due := now.Add(2*pingInterval + c.stall)
+	if !c.messageDue.IsZero() {
+		c.messageDue = c.messageDue.Add(now.Sub(began)) // drain has a deadline for that wait
+		due = c.messageDue
+	}
+	if err := c.Conn.SetReadDeadline(due); err != nil {
+		return 0, err
+	}
 	return c.Conn.Read(b)
 }
 
+// Write does not wait. It fails once the client is owed more than its share of memory.
 func (c *coalescer) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return 0, net.ErrClosed
 	}
-	if len(c.waiting) > c.most {
+	if !c.owe(c.owed + len(b)) {
 		return 0, errOwedTooMuch
 	}
-	c.waiting = append(c.waiting, b...)
+	if c.waiting == nil {
+		c.waiting = writeBuffers.Get().(*[]byte)
+	}
+	*c.waiting = append(*c.waiting, b...)
 	c.changed.Broadcast()
 	return len(b), nil
+}
+
+func (c *coalescer) owe(bytes int) bool {
+	need := bytes - bytes%owedStepBytes
+	if need > c.taken && !c.memory.Take(c.client, need-c.taken) {
+		return false
+	}
+	if need < c.taken {
+		c.memory.Return(c.client, c.taken-need)
+	}
+	c.owed, c.taken = bytes, need
+	return true
 }
 
 // Close lets what was written leave first.
@@ -87,25 +134,34 @@ func (c *coalescer) SetWriteDeadline(time.Time) error { return nil }
 
 func (c *coalescer) drain() {
 	defer c.Conn.Close()
-	defer c.Close()
-	var leaving []byte
-	for {
-		if cap(leaving) > 2*backlogBytes {
-			leaving = nil
-		}
-		c.mu.Lock()
-		for len(c.waiting) == 0 && !c.closed {
-			c.changed.Wait()
-		}
-		leaving, c.waiting = c.waiting, leaving[:0]
-		c.changed.Broadcast()
-		c.mu.Unlock()
-		if len(leaving) == 0 || c.Conn.SetWriteDeadline(time.Now().Add(stall)) != nil {
-			return
-		}
-		if _, err := c.Conn.Write(leaving); err != nil {
-			return
-		}
+	for leaving := c.next(); leaving != nil; leaving = c.next() {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.stall)) // if it fails, so does the write
+		_, err := c.Conn.Write(*leaving)
+		c.left(leaving, err)
 		time.Sleep(flushInterval)
+	}
+}
+
+// next waits for something to write. It returns nil once there will be no more.
+func (c *coalescer) next() (leaving *[]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.waiting == nil && !c.closed {
+		c.changed.Wait()
+	}
+	leaving, c.waiting = c.waiting, nil
+	c.changed.Broadcast()
+	return leaving
+}
+
+func (c *coalescer) left(buffer *[]byte, failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.owe(c.owed - len(*buffer)); failure != nil {
+		c.closed, c.waiting = true, nil
+		c.owe(0)
+	}
+	if *buffer = (*buffer)[:0]; cap(*buffer) <= 2*backlogBytes {
+		writeBuffers.Put(buffer)
 	}
 }

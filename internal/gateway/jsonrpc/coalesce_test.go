@@ -4,14 +4,14 @@ import (
 	"errors"
 	"net"
 	"testing"
+
+	"weft.dev/weft/internal/gateway/share"
 )
 
 func TestAClientThatTakesNoRepliesIsOwedOnlySoMuch(t *testing.T) {
 	server, client := net.Pipe()
 	defer client.Close()
-	c := &coalescer{Conn: server, most: 10_000}
-	c.changed.L = &c.mu
-	go c.drain()
+	c := newCoalescer(server, share.NewPool(10_000), "", stall)
 	for range 100 {
 		if _, err := c.Write(make([]byte, 1000)); errors.Is(err, errOwedTooMuch) {
 			return

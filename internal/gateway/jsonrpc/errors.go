@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"weft.dev/weft/internal/gateway/share"
 )
 
 // Error codes of JSON-RPC 2.0 and EIP-1474.
@@ -15,6 +17,8 @@ const (
 	Internal       = -32603
 	Failed         = -32000 // any error without a code of its own
 	LimitExceeded  = -32005
+	// Unknown is the code of EIP-7966 for a send that has neither a receipt nor a refusal.
+	Unknown = 4
 )
 
 // An Error is a failure as the client sees it.
@@ -49,6 +53,9 @@ func appendFailure(b []byte, id string, err error) []byte {
 	failure, ok := errors.AsType[*Error](err)
 	if !ok {
 		failure = &Error{Code: Failed, Message: err.Error()}
+		if limit, ok := errors.AsType[share.LimitError](err); ok {
+			failure.Code = limit.ErrorCode()
+		}
 	}
 	encoded, err := json.Marshal(failure)
 	if err != nil {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/semaphore"
+
+	"weft.dev/weft/internal/gateway/share"
 )
 
 const (
@@ -23,8 +25,6 @@ const (
 	readsAtOnce = 32
 	// maxDepth bounds the nesting of a request, which validation follows by recursion.
 	maxDepth = 64
-	// smallReplyBytes is what a request may always get back, however full the gateway is.
-	smallReplyBytes = 4 << 10
 	// maxParams is more than any method takes.
 	maxParams = 8
 )
@@ -32,13 +32,18 @@ const (
 // An exchange is one request and its reply.
 type exchange struct {
 	*Server
+	name   string // the client's
 	from   *client
 	socket *socket // nil over HTTP
 
 	turns      *semaphore.Weighted // for a batch's reads
-	replyBytes atomic.Int64        // of its reads
-	heldReply  atomic.Int64        // the part of that which counts against HeldBytes
-	answered   chan struct{}       // closed once the reply is on its way; nil unless a feed may wait for that
+	budget     share.Budget
+	overflowed atomic.Bool   // its replies have passed ReplyBytes, so no more are built
+	answered   chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
+}
+
+func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
+	return &exchange{Server: s, name: name, from: from, socket: k, budget: share.Budget{Pool: s.heldReplyBytes, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // A call is one well-formed element of a request.
@@ -69,11 +74,7 @@ func (e *exchange) answer(ctx context.Context, parsed gjson.Result, deliver func
 		e.answered = make(chan struct{})
 		defer close(e.answered)
 	}
-	defer func() {
-		if held := e.heldReply.Load(); held > 0 {
-			e.heldReplyBytes.Release(held)
-		}
-	}()
+	defer e.budget.Close()
 	if parsed.IsArray() {
 		deliver(e.batch(ctx, parsed))
 		return
@@ -161,11 +162,11 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 			return
 		}
 		if admitted {
-			e.sends.Release(1)
+			e.sends.Return(e.name, 1)
 		}
 		withBuffer(func(b []byte) (reply []byte) {
 			if err == nil {
-				reply = append(result(appendReply(b, c.id, "result")), '}')
+				reply, err = e.appendSent(ctx, b, c, result)
 			}
 			return c.conclude(b, reply, err)
 		}, deliver)
@@ -173,7 +174,7 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 	defer e.survive(c, func(err error) { done(nil, err) })
 	if !e.from.Allow() {
 		done(nil, e.exceeded("rate"))
-	} else if admitted = e.sends.TryAcquire(1); !admitted {
+	} else if admitted = e.sends.Take(e.name, 1); !admitted {
 		done(nil, e.exceeded("sends in flight"))
 	} else {
 		e.calls.WithLabelValues("send").Inc()
@@ -200,10 +201,10 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 		}
 		defer e.turns.Release(1)
 	}
-	if !e.reads.TryAcquire(1) {
+	if !e.reads.Take(e.name, 1) {
 		return nil, e.exceeded("reads in flight")
 	}
-	defer e.reads.Release(1)
+	defer e.reads.Return(e.name, 1)
 	e.calls.WithLabelValues("read").Inc()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -216,29 +217,49 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 
 // read has go-ethereum's server answer a call, as if it were a request of its own.
 func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) {
-	reply := recorder{bytes.NewBuffer(b)}
-	if e.replyBytes.Load() <= int64(e.limits.ReplyBytes) {
-		request := &http.Request{
-			Method:        http.MethodPost,
-			URL:           &url.URL{},
-			Header:        http.Header{"Content-Type": {"application/json"}},
-			Body:          io.NopCloser(strings.NewReader(c.raw)),
-			ContentLength: int64(len(c.raw)),
-		}
-		e.api.Reads.ServeHTTP(reply, request.WithContext(ctx))
+	if e.overflowed.Load() {
+		return nil, share.LimitError{Bytes: e.limits.ReplyBytes}
 	}
-	switch size, total := int64(reply.Len()), e.replyBytes.Add(int64(reply.Len())); {
-	case total > int64(e.limits.ReplyBytes):
-		e.limited.WithLabelValues("reply size").Inc()
-		return nil, Errorf(LimitExceeded, "response too large: at most %d bytes", e.limits.ReplyBytes)
-	case total <= smallReplyBytes:
-	case e.heldReplyBytes.TryAcquire(size):
-		e.heldReply.Add(size)
-	default:
+	room, reply := &share.Reply{Budget: &e.budget}, recorder{bytes.NewBuffer(b)}
+	request := &http.Request{
+		Method:        http.MethodPost,
+		URL:           &url.URL{},
+		Header:        http.Header{"Content-Type": {"application/json"}},
+		Body:          io.NopCloser(strings.NewReader(c.raw)),
+		ContentLength: int64(len(c.raw)),
+	}
+	e.api.Reads.ServeHTTP(reply, request.WithContext(share.WithReply(ctx, room)))
+	return bytes.TrimSpace(reply.Bytes()), e.keep(room, reply.Len())
+}
+
+// keep makes room for a finished reply until the exchange ends.
+func (e *exchange) keep(room *share.Reply, bytes int) error {
+	err := room.Resize(bytes)
+	if err == (share.LimitError{}) {
 		e.limited.WithLabelValues("memory").Inc()
-		return nil, errNoRoom
+	} else if err != nil {
+		e.limited.WithLabelValues("reply size").Inc()
+		e.overflowed.Store(true)
 	}
-	return bytes.TrimSpace(reply.Bytes()), nil
+	return err
+}
+
+// appendSent appends the reply to a send that has run. A receipt may have megabytes of logs.
+func (e *exchange) appendSent(ctx context.Context, b []byte, c *call, result Result) ([]byte, error) {
+	err := ctx.Err() // the client has left
+	if e.overflowed.Load() {
+		err = share.LimitError{Bytes: e.limits.ReplyBytes}
+	}
+	if err == nil {
+		// A socket counts a lone reply itself.
+		if b = append(result(appendReply(b, c.id, "result")), '}'); e.socket == nil || e.turns != nil {
+			err = e.keep(&share.Reply{Budget: &e.budget}, len(b))
+		}
+	}
+	if err != nil {
+		return nil, Errorf(Unknown, "the transaction is saved, but its reply was dropped (%v): ask for its receipt", err)
+	}
+	return b, nil
 }
 
 // A recorder is an http.ResponseWriter that keeps the body.

@@ -6,7 +6,7 @@
 // skip it, because they are most of the traffic, and so do subscriptions, because
 // a slow subscriber has to slow its feed and not fill a queue.
 //
-// A call that a limit turns away has not run.
+// Each client has only a share of every limit: see package share. A call that a limit turns away has not run.
 package jsonrpc
 
 import (
@@ -26,9 +26,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/tidwall/gjson"
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 )
 
@@ -62,10 +62,11 @@ type Server struct {
 	clients *clients
 
 	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
-	starting                    chan struct{}
-	sends, reads, subscriptions *semaphore.Weighted
+	starting                             chan struct{}
+	stall                                time.Duration
+	sends, reads, sockets, subscriptions *share.Pool
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
-	heldBytes, heldReplyBytes *semaphore.Weighted
+	heldBytes, heldReplyBytes *share.Pool
 
 	calls   *prometheus.CounterVec
 	limited *prometheus.CounterVec
@@ -84,11 +85,13 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		log:            log,
 		clients:        newClients(limits),
 		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
-		sends:          semaphore.NewWeighted(int64(limits.Sends)),
-		reads:          semaphore.NewWeighted(int64(limits.Reads)),
-		subscriptions:  semaphore.NewWeighted(int64(limits.Subscriptions)),
-		heldBytes:      semaphore.NewWeighted(int64(limits.HeldBytes)),
-		heldReplyBytes: semaphore.NewWeighted(int64(limits.HeldBytes)),
+		stall:          stall,
+		sockets:        share.NewPool(limits.Connections),
+		sends:          share.NewPool(limits.Sends),
+		reads:          share.NewPool(limits.Reads),
+		subscriptions:  share.NewPool(limits.Subscriptions),
+		heldBytes:      share.NewPool(limits.HeldBytes),
+		heldReplyBytes: share.NewPool(limits.HeldBytes),
 		calls: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "weft_rpc_calls_total", Help: "JSON-RPC calls that ran, by kind: send or read.",
 		}, []string{"kind"}),
@@ -103,12 +106,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           s,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: stall,
+		ReadHeaderTimeout: s.stall,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
+	listener = sharedListener{listener, s, share.NewPool(s.limits.Connections)}
 	if err := server.Serve(netutil.LimitListener(listener, s.limits.Connections)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -117,6 +121,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	setDeadline(w, time.Now().Add(s.stall))
 	// Any web page may call: a gateway holds no keys and trusts no cookie.
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if r.Method == http.MethodOptions {
@@ -144,10 +149,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client) {
-	// Deadlines fail only on a connection that is gone, and then so does the read.
-	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(stall))
-	request, err := s.hold(r.Body)
+	name := identity.Of(r.Context())
+	request, err := s.hold(name, r.Body)
 	if err != nil {
 		status := http.StatusBadRequest
 		if errors.Is(err, errTooLarge) {
@@ -159,12 +162,18 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 		respond(w, status, appendFailure(nil, nullID, err))
 		return
 	}
-	defer s.release(request)
-	_ = control.SetReadDeadline(time.Time{})
-	(&exchange{Server: s, from: from}).answer(r.Context(), parse(request), func(reply []byte) {
-		_ = control.SetWriteDeadline(time.Now().Add(stall))
+	defer s.release(name, request)
+	setDeadline(w, time.Time{})
+	s.newExchange(name, from, nil).answer(r.Context(), parse(request), func(reply []byte) {
+		setDeadline(w, time.Now().Add(s.stall))
 		respond(w, http.StatusOK, reply)
 	})
+}
+
+// setDeadline fails only on a connection that is gone, and then so does all else.
+func setDeadline(w http.ResponseWriter, t time.Time) {
+	control := http.NewResponseController(w)
+	_, _ = control.SetReadDeadline(t), control.SetWriteDeadline(t)
 }
 
 func respond(w http.ResponseWriter, status int, body []byte) {
@@ -176,15 +185,15 @@ func respond(w http.ResponseWriter, status int, body []byte) {
 
 var (
 	errTooLarge = &Error{Code: LimitExceeded, Message: "the request is larger than this gateway accepts"}
-	errNoRoom   = &Error{Code: LimitExceeded, Message: "this gateway has no room for the request or its reply: try again"}
+	errNoRoom   = &Error{Code: LimitExceeded, Message: "this gateway has no room for the request: try again"}
 )
 
-// hold reads a request, which counts against HeldBytes from its first byte until release.
-func (s *Server) hold(body io.Reader) (request []byte, err error) {
+// hold reads a request, which counts against its client's share of HeldBytes from its first byte until release.
+func (s *Server) hold(client string, body io.Reader) (request []byte, err error) {
 	for err == nil {
 		if len(request) == cap(request) {
 			size := min(max(2*cap(request), 1024), s.limits.RequestBytes+1)
-			if !s.heldBytes.TryAcquire(int64(size - cap(request))) {
+			if !s.heldBytes.Take(client, size-cap(request)) {
 				s.limited.WithLabelValues("memory").Inc()
 				err = errNoRoom
 				break
@@ -199,13 +208,13 @@ func (s *Server) hold(body io.Reader) (request []byte, err error) {
 		}
 	}
 	if err != io.EOF {
-		s.release(request)
+		s.release(client, request)
 		return nil, err
 	}
 	return request, nil
 }
 
-func (s *Server) release(request []byte) { s.heldBytes.Release(int64(cap(request))) }
+func (s *Server) release(client string, request []byte) { s.heldBytes.Return(client, cap(request)) }
 
 // exceeded counts a call that a limit turns away, and words its error.
 func (s *Server) exceeded(limit string) error {

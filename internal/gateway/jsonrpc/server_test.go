@@ -138,10 +138,9 @@ func FuzzRequest(f *testing.F) {
 		if _, reply := post(s, "/", body); reply != "" && !json.Valid([]byte(reply)) {
 			t.Fatalf("the reply is not JSON: %q", reply)
 		}
-		if !s.heldBytes.TryAcquire(int64(s.limits.HeldBytes)) {
+		if s.heldBytes.Free() != s.limits.HeldBytes || s.heldReplyBytes.Free() != s.limits.HeldBytes {
 			t.Fatal("the request's bytes are still held")
 		}
-		s.heldBytes.Release(int64(s.limits.HeldBytes))
 	})
 }
 
@@ -189,7 +188,7 @@ func TestWaitingSendsAreBoundedAndLeaveReadsAlone(t *testing.T) {
 
 func TestRepliesInMemoryAreBounded(t *testing.T) {
 	s, large := newServer(t, cluster.Limits{HeldBytes: 50_000}, nil), request(1, "test_pad", "30000")
-	(&exchange{Server: s}).answer(t.Context(), parse([]byte(large)), func([]byte) { // a client that is slow to read
+	s.newExchange("", nil, nil).answer(t.Context(), parse([]byte(large)), func([]byte) { // a client that is slow to read
 		if _, reply := post(s, "/", large); !strings.Contains(reply, "no room") {
 			t.Errorf("a second large reply: %.80s", reply)
 		}

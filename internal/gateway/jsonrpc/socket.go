@@ -14,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/gorilla/websocket"
 
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -39,7 +41,13 @@ type socket struct {
 }
 
 func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *client) {
-	conn, err := upgrader.Upgrade(coalescing{w}, r, nil)
+	name := identity.Of(r.Context())
+	if !s.sockets.Take(name, 1) {
+		respond(w, http.StatusTooManyRequests, appendFailure(nil, nullID, s.exceeded("connections")))
+		return
+	}
+	defer s.sockets.Return(name, 1)
+	conn, err := upgrader.Upgrade(coalescing{w, s, name}, r, nil)
 	if err != nil {
 		return // the upgrader has told the client
 	}
@@ -48,12 +56,14 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	context.AfterFunc(ctx, func() { conn.Close() })
 	k := &socket{ctx: ctx, hangUp: cancel, conn: conn}
 	go k.ping()
-	for {
+	for wire := conn.NetConn().(*coalescer); ; {
 		_, message, err := conn.NextReader()
 		if err != nil {
 			return
 		}
-		request, err := s.hold(message)
+		wire.messageDue = time.Now().Add(s.stall)
+		request, err := s.hold(name, message)
+		wire.messageDue = time.Time{}
 		if err != nil {
 			if failure, ok := errors.AsType[*Error](err); ok {
 				k.closeWith(websocket.CloseMessageTooBig, failure)
@@ -61,7 +71,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			return
 		}
 		s.starting <- struct{}{}
-		workers.Go(func() { (&exchange{Server: s, from: from, socket: k}).start(request) })
+		workers.Go(func() { s.newExchange(name, from, k).start(request) })
 	}
 }
 
@@ -69,16 +79,16 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 func (e *exchange) start(request []byte) {
 	k, parsed := e.socket, parse(request)
 	if c, err := parseCall(parsed); err == nil && e.api.Sends[c.method] != nil {
-		held := int64(cap(request)) // it stands for what the pipeline keeps
+		held := cap(request) // it stands for what the pipeline keeps
 		e.send(k.ctx, &c, e.api.Sends[c.method], func(reply []byte) {
 			k.push(reply)
-			e.heldBytes.Release(held)
+			e.heldBytes.Return(e.name, held)
 		})
 		<-e.starting
 		return
 	}
 	<-e.starting
-	defer e.release(request)
+	defer e.release(e.name, request)
 	e.answer(k.ctx, parsed, k.write)
 }
 
@@ -141,16 +151,18 @@ func (e *exchange) subscription(ctx context.Context, c *call, reply []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	if !e.subscriptions.TryAcquire(1) {
+	if !e.subscriptions.Take(e.name, 1) {
 		return nil, e.exceeded("subscription")
 	}
 	id := NewID()
 	fed, stop := context.WithCancel(k.ctx)
 	k.feeds.Store(id, stop)
 	go func() {
-		defer e.subscriptions.Release(1)
+		defer e.subscriptions.Return(e.name, 1)
+		reply := &share.Reply{Budget: &share.Budget{Pool: e.heldReplyBytes, Client: e.name, Bytes: e.limits.ReplyBytes}}
+		defer reply.Budget.Close()
 		<-e.answered // the client must learn the id before the first event
-		k.feed(fed, id, feed)
+		k.feed(share.WithReply(fed, reply), id, feed)
 	}()
 	return strconv.AppendQuote(reply, id), nil
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
 // Result returns the result at a stored position, or nil if the group has no entry there.
@@ -68,27 +68,38 @@ func (s *Store) Results(after, last entry.Position, maxBytes int) (results []pro
 	return results, through, nil
 }
 
-// Logs returns the events of the group's own contracts in a range of stored positions.
-func (s *Store) Logs(request *protocol.LogsRequest) ([]protocol.Event, error) {
+// Logs returns a page of the events of the group's own contracts in a range of stored positions.
+func (s *Store) Logs(request *protocol.LogsRequest) (*protocol.LogsReply, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
 	defer s.leave()
+	page, size := &protocol.LogsReply{}, 0
 	if request.First > request.Last {
-		return nil, nil
+		return page, nil
 	}
 	h := s.head.Load()
 	if err := cmp.Or(h.holds(request.Last), s.retained(request.First)); err != nil {
 		return nil, err
 	}
-	var events []protocol.Event
 	search := func(pack []byte) (bool, error) {
-		return !reaches(pack, request.Last), unpack(pack, request.First, request.Last, func(r protocol.Result, _ int) error {
-			if events = s.AppendEvents(events, &r, &request.Filter); len(events) > request.Limit {
-				return rpc.Errorf(rpc.Invalid, "more than %d events match: ask for a smaller range", request.Limit)
+		if page.Next != 0 {
+			return false, nil
+		}
+		err := unpack(pack, request.First, request.Last, func(r protocol.Result, _ int) error {
+			if page.Next != 0 {
+				return nil
+			}
+			found := s.AppendEvents(page.Events, &r, &request.Filter)
+			for i := len(page.Events); i < len(found); i++ {
+				size += found[i].Log.Size()
+			}
+			if page.Events = found; size >= limits.PageBytes && r.Record.Position < request.Last {
+				page.Next = r.Record.Position + 1
 			}
 			return nil
 		})
+		return page.Next == 0 && !reaches(pack, request.Last), err
 	}
 	var err error
 	if len(request.Filter.Addresses) == 0 {
@@ -99,7 +110,7 @@ func (s *Store) Logs(request *protocol.LogsRequest) ([]protocol.Event, error) {
 	if err := cmp.Or(s.retained(request.First), err); err != nil {
 		return nil, err
 	}
-	return events, nil
+	return page, nil
 }
 
 // AppendEvents appends those of a result's events that Logs would return. It need not be stored.

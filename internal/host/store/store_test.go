@@ -159,7 +159,7 @@ func (m *model) checkResults(t *testing.T, s *store.Store, first, last entry.Pos
 		filter.Addresses = append(filter.Addresses, m.key().Address, foreign)
 	}
 	results, through, resultsErr := s.Results(first-1, last, m.IntN(100_000))
-	events, logsErr := s.Logs(&protocol.LogsRequest{First: first, Last: last, Filter: filter, Limit: 1 << 20})
+	page, logsErr := s.Logs(&protocol.LogsRequest{First: first, Last: last, Filter: filter})
 	one, resultErr := s.Result(first)
 	if first < s.Oldest() {
 		if rpc.CodeOf(resultsErr) != rpc.Pruned || rpc.CodeOf(logsErr) != rpc.Pruned || rpc.CodeOf(resultErr) != rpc.Pruned {
@@ -175,7 +175,7 @@ func (m *model) checkResults(t *testing.T, s *store.Store, first, last entry.Pos
 		t.Fatalf("result at %d: got %v, want %v", first, one, want)
 	}
 	var got, want []entry.Position
-	for _, e := range events {
+	for _, e := range page.Events {
 		got = append(got, e.Record.Position)
 	}
 	for _, r := range m.between(first, last) {

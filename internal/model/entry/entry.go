@@ -161,6 +161,9 @@ type Log struct {
 	Group   Group // the address's host at the time
 }
 
+// Size estimates the log's bytes in memory, together with its origin. Its JSON is less than twice that.
+func (l *Log) Size() int { return 256 + 36*len(l.Topics) + len(l.Data) }
+
 // An Outcome is the call result of one entry: a pure function of the log.
 type Outcome struct {
 	Position Position

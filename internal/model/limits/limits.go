@@ -53,3 +53,12 @@ const (
 	// ListBytes bounds a reply that is not cut into pages.
 	ListBytes = 48 << 20
 )
+
+// The limits of one read.
+const (
+	// Events and EventBytes bound an answer of eth_getLogs. Each is more than one transaction has the gas to emit.
+	Events     = 50_000
+	EventBytes = 24 << 20
+	// TraceBytes bounds a trace, as JSON.
+	TraceBytes = 16 << 20
+)

@@ -117,16 +117,16 @@ func (f *Filter) Matches(log *entry.Log) bool {
 	return true
 }
 
-// A LogsRequest covers the positions from First to Last. More than Limit events is wire.Invalid.
+// A LogsRequest covers the positions from First to Last.
 type LogsRequest struct {
 	First, Last entry.Position
 	Filter      Filter
-	Limit       int
 }
 
-// A LogsReply holds events in log order.
+// A LogsReply holds a page of events in log order. It never parts those of one transaction.
 type LogsReply struct {
 	Events []Event
+	Next   entry.Position // where the next page begins; 0 if this one is the last
 }
 
 // An Event is a log with its origin.

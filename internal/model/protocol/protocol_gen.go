@@ -3257,9 +3257,9 @@ func (z LogEnd) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Events"
-	o = append(o, 0x81, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
+	o = append(o, 0x82, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
 	for za0001 := range z.Events {
 		// map header, size 3
@@ -3281,6 +3281,9 @@ func (z *LogsReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Next))
 	return
 }
 
@@ -3356,6 +3359,16 @@ func (z *LogsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Next":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Next")
+					return
+				}
+				z.Next = entry.Position(zb0004)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3374,15 +3387,16 @@ func (z *LogsReply) Msgsize() (s int) {
 	for za0001 := range z.Events {
 		s += 1 + 7 + z.Events[za0001].Record.Msgsize() + 6 + msgp.Uint32Size + 4 + z.Events[za0001].Log.Msgsize()
 	}
+	s += 5 + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LogsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 3
 	// string "First"
-	o = append(o, 0x84, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = append(o, 0x83, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.First))
 	// string "Last"
 	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
@@ -3394,9 +3408,6 @@ func (z *LogsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Filter")
 		return
 	}
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
 	return
 }
 
@@ -3444,12 +3455,6 @@ func (z *LogsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Filter")
 				return
 			}
-		case "Limit":
-			z.Limit, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Limit")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3464,7 +3469,7 @@ func (z *LogsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogsRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + z.Filter.Msgsize() + 6 + msgp.IntSize
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + z.Filter.Msgsize()
 	return
 }
 

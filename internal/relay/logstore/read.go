@@ -152,17 +152,21 @@ func walk(steps []byte) iter.Seq[entry.Position] {
 	}
 }
 
-// Find returns a transaction's attempts, oldest first.
+// Find returns a transaction's attempts, oldest first. Of more than a reply can hold, it returns the latest.
 func (v *View) Find(hash common.Hash) []*entry.Entry {
 	var attempts []*entry.Entry
-	lately := v.sieves.mayHold(hash)
+	lately, size := v.sieves.mayHold(hash), 0
 	for _, in := range v.Eras {
 		if !lately && in.First >= v.sieves.from {
 			break
 		}
 		for k := range v.ascend(in.table(hashes).bytes(hash[:hashBytes]), prefixBytes+hashBytes) {
 			if e := v.entry(in.table(entries).position(k.lastPosition())); e.Hash == hash {
-				attempts = append(attempts, e)
+				attempts, size = append(attempts, e), size+EntrySize(e)
+			}
+			for size > limits.ListBytes {
+				size -= EntrySize(attempts[0])
+				attempts = slices.Delete(attempts, 0, 1)
 			}
 		}
 	}
@@ -200,8 +204,12 @@ func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error
 	if !list || v.failure != nil {
 		return block, v.failure
 	}
-	for p := block.First; p <= block.Last; p++ {
-		block.Entries = append(block.Entries, summarize(v.entry(in.table(entries).position(p)), raw))
+	for p, size := block.First, 0; p <= block.Last; p++ {
+		s := summarize(v.entry(in.table(entries).position(p)), raw)
+		if size += len(s.Raw); size > limits.ListBytes {
+			return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)
+		}
+		block.Entries = append(block.Entries, s)
 	}
 	for i := range block.Entries { // a pass of its own, so that each seeks only forwards
 		s := &block.Entries[i]

@@ -1,0 +1,41 @@
+package jsonrpc
+
+import (
+	"net"
+	"sync"
+
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
+)
+
+// A sharedListener closes the connections of an address that has its share already.
+type sharedListener struct {
+	net.Listener
+	server      *Server
+	connections *share.Pool
+}
+
+func (l sharedListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		client := identity.Peer(conn.RemoteAddr(), l.server.limits.TrustedProxies)
+		if l.connections.Take(client, 1) {
+			return &sharedConn{conn, sync.OnceFunc(func() { l.connections.Return(client, 1) })}, nil
+		}
+		l.server.limited.WithLabelValues("connections").Inc()
+		conn.Close()
+	}
+}
+
+type sharedConn struct {
+	net.Conn
+	giveBack func()
+}
+
+func (c *sharedConn) Close() error {
+	c.giveBack()
+	return c.Conn.Close()
+}

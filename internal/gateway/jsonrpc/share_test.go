@@ -1,0 +1,157 @@
+package jsonrpc
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// greedy connects from another address than everybody else.
+var greedy = &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+
+func listen(t *testing.T, s *Server) (addr string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.Serve(t.Context(), listener)
+	conn, err := greedy.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Skipf("loopback has no second address: %v", err)
+	}
+	conn.Close()
+	return listener.Addr().String()
+}
+
+func greedySocket(t *testing.T, addr string) (*websocket.Conn, error) {
+	conn, _, err := (&websocket.Dialer{NetDial: greedy.Dial}).Dial("ws://"+addr, nil)
+	if err == nil {
+		t.Cleanup(func() { conn.Close() })
+	}
+	return conn, err
+}
+
+// beginMessage sends so many bytes of a longer message.
+func beginMessage(t *testing.T, addr string, size int) {
+	conn, err := greedySocket(t, addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.NetConn().Write(append(binary.BigEndian.AppendUint64([]byte{0x81, 0xff}, 5<<20), make([]byte, 4+size)...))
+}
+
+func expectServed(t *testing.T, addr string) {
+	t.Helper()
+	client := &http.Client{Timeout: time.Minute}
+	response, err := client.Post("http://"+addr, "application/json", strings.NewReader(request(1, "test_pad", "30000")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(response.Body); len(gjson.GetBytes(reply, "result").Str) != 30000 {
+		t.Fatalf("another client got %.200s", reply)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func TestHalfSentMessagesTakeOnlyTheirClientsShare(t *testing.T) {
+	const memory = 1 << 20
+	s := newServer(t, cluster.Limits{HeldBytes: memory}, nil)
+	addr := listen(t, s)
+	for size := 64 << 10; size > 256; size /= 2 {
+		for range 20 {
+			beginMessage(t, addr, size-1)
+		}
+	}
+	eventually(t, "the client has its share", func() bool { return s.heldBytes.Free() <= memory/2 })
+	if expectServed(t, addr); s.heldBytes.Free() < memory/3 {
+		t.Errorf("one client left only %d bytes", s.heldBytes.Free())
+	}
+}
+
+func TestStalledClientsGiveBackWhatTheyHold(t *testing.T) {
+	s := newServer(t, cluster.Limits{}, nil)
+	s.stall = 300 * time.Millisecond
+	addr := listen(t, s)
+	beginMessage(t, addr, 1000)
+	for _, method := range []string{http.MethodPost, http.MethodGet} {
+		conn, err := greedy.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		fmt.Fprintf(conn, "%s / HTTP/1.1\r\nHost: weft\r\nContent-Length: 1000\r\n\r\n{", method)
+		conn.SetReadDeadline(time.Now().Add(time.Minute))
+		if _, err := io.ReadAll(conn); err != nil {
+			t.Fatalf("half a %s keeps its connection: %v", method, err)
+		}
+	}
+	eventually(t, "all is free", func() bool {
+		return s.heldBytes.Free() == s.limits.HeldBytes && s.sockets.Free() == s.limits.Connections
+	})
+}
+
+func TestOneClientCannotTakeEveryConnection(t *testing.T) {
+	addr, opened := listen(t, newServer(t, cluster.Limits{Connections: 20}, nil)), 0
+	for range 15 {
+		if _, err := greedySocket(t, addr); err == nil {
+			opened++
+		}
+	}
+	if expectServed(t, addr); opened < 10 || opened > 11 {
+		t.Errorf("one client opened %d connections of 20", opened)
+	}
+}
+
+var largeReceipts = map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+	done(raw(`"`+strings.Repeat("x", 1<<20)+`"`), nil)
+}}
+
+func TestReceiptsCountTowardsTheReplyLimit(t *testing.T) {
+	s := newServer(t, cluster.Limits{ReplyBytes: 4 << 20}, largeReceipts)
+	_, reply := post(s, "/", "["+strings.Repeat(request(1, "send", "")+",", 99)+request(1, "send", "")+"]")
+	// The others have run too, so their error must not be one that says otherwise.
+	if dropped := gjson.Get(reply, fmt.Sprintf("#(error.code==%d)#", Unknown)).Array(); len(dropped) != 97 || len(reply) > 4<<20 {
+		t.Errorf("a reply of %d bytes, with %d receipts dropped", len(reply), len(dropped))
+	}
+}
+
+func TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare(t *testing.T) {
+	const memory = 16 << 20
+	s := newServer(t, cluster.Limits{HeldBytes: memory}, largeReceipts)
+	s.stall = time.Second
+	addr := listen(t, s)
+	for range 8 {
+		conn, err := greedySocket(t, addr)
+		for i := 0; i < 40 && err == nil; i++ {
+			err = conn.WriteMessage(websocket.TextMessage, []byte(request(1, "send", "")))
+		}
+	}
+	eventually(t, "replies wait", func() bool { return s.heldReplyBytes.Free() < memory })
+	expectServed(t, addr)
+	eventually(t, "all is free", func() bool {
+		if free := s.heldReplyBytes.Free(); free < memory/3 {
+			t.Fatalf("one client left only %d bytes", free)
+		}
+		return s.heldReplyBytes.Free() == memory && s.sockets.Free() == s.limits.Connections
+	})
+}

@@ -1,0 +1,108 @@
+package share
+
+import (
+	"context"
+	"fmt"
+	"sync"
+)
+
+// smallReplyBytes is what a request may always get back, however full the gateway is.
+const smallReplyBytes = 4 << 10
+
+// A LimitError says that a reply does not fit.
+type LimitError struct {
+	// Bytes is the limit that it exceeds, or 0 if it might fit another time.
+	Bytes int
+}
+
+func (e LimitError) Error() string {
+	if e.Bytes == 0 {
+		return "this gateway has no room for the reply: try again"
+	}
+	return fmt.Sprintf("response too large: at most %d bytes", e.Bytes)
+}
+
+// ErrorCode is that of EIP-1474 for a limit exceeded.
+func (LimitError) ErrorCode() int { return -32005 }
+
+// A Budget is the memory for the replies to one request. It is safe for concurrent use.
+type Budget struct {
+	Pool   *Pool
+	Client string
+	Bytes  int // the most for all its replies
+
+	mu     sync.Mutex
+	used   int
+	closed bool
+}
+
+// Close gives everything back. Work that goes on for one of its replies finds no more room.
+func (b *Budget) Close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_ = b.grow(-b.used) // shrinking never fails
+	b.closed = true
+}
+
+func (b *Budget) grow(n int) error {
+	switch more := max(b.used+n, smallReplyBytes) - max(b.used, smallReplyBytes); {
+	case b.closed:
+		return LimitError{}
+	case b.used+n > b.Bytes:
+		return LimitError{b.Bytes}
+	case more > 0 && !b.Pool.Take(b.Client, more):
+		return LimitError{}
+	case more < 0:
+		b.Pool.Return(b.Client, -more)
+	}
+	b.used += n
+	return nil
+}
+
+// A Reply is one call's part of a budget. It is reserved by estimate while
+// the reply is put together, and then set to the true size.
+type Reply struct {
+	Budget *Budget
+	bytes  int
+}
+
+// Resize changes nothing if it fails. It can't fail to shrink.
+func (r *Reply) Resize(bytes int) error {
+	r.Budget.mu.Lock()
+	defer r.Budget.mu.Unlock()
+	return r.grow(bytes - r.bytes)
+}
+
+func (r *Reply) grow(n int) error {
+	err := r.Budget.grow(n)
+	if err == nil {
+		r.bytes += n
+	}
+	return err
+}
+
+type replyKey struct{}
+
+// WithReply returns the context for the work on a reply.
+func WithReply(ctx context.Context, r *Reply) context.Context {
+	return context.WithValue(ctx, replyKey{}, r)
+}
+
+// Reserve makes room for so many more bytes of JSON in the context's reply, if it has one.
+// Whatever may be large calls it before it builds that, and stops at its error.
+func Reserve(ctx context.Context, bytes int) error {
+	r, ok := ctx.Value(replyKey{}).(*Reply)
+	if !ok {
+		return nil
+	}
+	r.Budget.mu.Lock()
+	defer r.Budget.mu.Unlock()
+	return r.grow(bytes)
+}
+
+// Release gives back all that was reserved, for a context that goes on to build another reply.
+func Release(ctx context.Context) {
+	if r, ok := ctx.Value(replyKey{}).(*Reply); ok {
+		_ = r.Resize(0)
+	}
+}

@@ -1,0 +1,57 @@
+// Package share divides what a gateway has only so much of among its clients: memory,
+// connections, filters and the like. Clients are named as in package identity.
+//
+// A client may take more only while it holds no more than is free. So one client gets
+// about half, n greedy ones get about 1/(n+1) each, and some is left for a newcomer.
+// This is the dynamic threshold that switches use for their shared buffers. It needs no
+// setting, and no count of clients.
+package share
+
+import "sync"
+
+// A Pool is an amount of something. It is safe for concurrent use, and nothing waits for it.
+type Pool struct {
+	mu   sync.Mutex
+	free int
+	held map[string]int // only clients that hold some
+}
+
+// NewPool returns a pool of which nothing is taken.
+func NewPool(size int) *Pool { return &Pool{free: size, held: map[string]int{}} }
+
+// Take gives the client n more, unless it has its share or there are not so many.
+func (p *Pool) Take(client string, n int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if max(p.held[client], n) > p.free {
+		return false
+	}
+	p.add(client, n)
+	return true
+}
+
+// Return gives back n of what the client took.
+func (p *Pool) Return(client string, n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.add(client, -n)
+}
+
+// Free is how much nobody holds.
+func (p *Pool) Free() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.free
+}
+
+func (p *Pool) add(client string, n int) {
+	p.free -= n
+	switch held := p.held[client] + n; {
+	case held > 0:
+		p.held[client] = held
+	case held == 0:
+		delete(p.held, client)
+	default:
+		panic("share: a client returned more than it took")
+	}
+}
