@@ -106,3 +106,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} turns calls away at its limit on {{ $labels.limit }}."
+
+      - alert: WeftDiskFilling
+        expr: weft_node_disk_free_bytes < 0.2 * weft_node_disk_bytes or weft_node_disk_free_bytes < 0.5 * weft_node_disk_bytes and predict_linear(weft_node_disk_free_bytes[30m], 6 * 3600) < 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 80% full, or will be full within six hours. \"weft status\" shows the largest contracts and teams."
+
+      - alert: WeftDiskNearlyFull
+        expr: weft_node_disk_free_bytes < 0.05 * weft_node_disk_bytes or predict_linear(weft_node_disk_free_bytes[5m], 1800) < 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 95% full, or will be full within half an hour. Lower a team's quota, or move a contract."
+
+      - alert: WeftTeamNearQuota
+        expr: max by (team) (weft_team_state_bytes) > 0.9 * max by (team) (weft_team_state_quota_bytes)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Team {{ $labels.team }} has used over nine tenths of its quota of state.

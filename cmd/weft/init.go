@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -25,6 +26,11 @@ MACHINES is a file, or - for standard input, with a line for each machine:
 A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smaller
 share. Replicas never share a machine, and are spread over the zones.`
 
+const safeSequencers = 5
+
+// anonymousQuota lets strangers try a network out, but not fill it.
+var anonymousQuota = cluster.Quota{GasPerSecond: 10_000_000, StateBytes: 64 << 20}
+
 func initCommand() *cobra.Command {
 	var (
 		shape       = devnet.DefaultShape
@@ -34,9 +40,13 @@ func initCommand() *cobra.Command {
 		out         string
 		devAccounts bool
 		funds       map[string]int64
+		proxies     []string
+		pem         cluster.TLS
 	)
 	cmd := &cobra.Command{Use: "init MACHINES", Short: "Lay a network out on a list of machines", Long: initHelp, Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
+	// With three, one dead and one restarting leave no quorum: see docs/nodes.md.
+	shape.Sequencers = safeSequencers
 	shapeFlags(cmd, &shape)
 	retentionFlag(cmd, &retention)
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
@@ -44,8 +54,13 @@ func initCommand() *cobra.Command {
 	flags.IntVar(&ports.RPC, "port", 8545, "each machine's first port for clients")
 	flags.Uint64Var(&file.ChainID, "chain-id", cluster.DevChainID, "the chain ID; give a real network one of its own")
 	flags.StringToInt64Var(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
-	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and limit no rate unless told to")
+	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
 	flags.Float64Var(&file.Limits.CallsPerSecond, "rate-limit", 1000, "calls a second from each client address (0: no limit)")
+	flags.BoolVar(&file.Limits.RequireKey, "require-key", false, "turn away every client that shows no team's API key")
+	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "an address or a network, such as 10.0.0.0/8, whose X-Forwarded-For names the client; may be repeated")
+	flags.StringVar(&pem.CertFile, "tls-cert", "", "have gateways serve HTTPS with this certificate: its path on their machines")
+	flags.StringVar(&pem.KeyFile, "tls-key", "", "the path of that certificate's key")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		machines, err := readMachines(args[0])
@@ -53,11 +68,21 @@ func initCommand() *cobra.Command {
 			return err
 		}
 		if file.Nodes, err = deploy.Place(machines, shape, ports); err != nil {
+			if !flags.Changed("sequencers") && strings.Contains(err.Error(), "for sequencer-") {
+				err = fmt.Errorf("%w (--sequencers 3 needs fewer machines, but stops if one restarts while another is dead)", err)
+			}
 			return err
 		}
+		if file.Limits.TrustedProxies, err = parseNetworks(proxies); err != nil {
+			return fmt.Errorf("--trusted-proxy: %w", err)
+		}
+		if pem.CertFile != "" {
+			file.GatewayTLS = &pem
+		}
+		file.Anonymous, file.DiskWarningPercent = &anonymousQuota, 80
 		file.Groups, file.RetentionSeconds, file.Genesis = shape.Groups, int(retention.Seconds()), cluster.StandardGenesis()
 		if devAccounts {
-			file.Genesis = cluster.DevGenesis()
+			file.Genesis, file.Anonymous = cluster.DevGenesis(), nil
 			if !flags.Changed("rate-limit") {
 				file.Limits.CallsPerSecond = 0
 			}
@@ -75,6 +100,21 @@ func initCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// parseNetworks takes a lone address as a network of one.
+func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
+	for _, text := range texts {
+		if address, err := netip.ParseAddr(text); err == nil {
+			text = fmt.Sprint(address, "/", address.BitLen())
+		}
+		network, err := netip.ParsePrefix(text)
+		if err != nil {
+			return nil, err
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }
 
 func readMachines(path string) ([]deploy.Machine, error) {
@@ -103,6 +143,9 @@ func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 	table.Flush()
 	if rate := file.Limits.CallsPerSecond; rate > 0 {
 		fmt.Printf("\nEach client may make %.0f calls a second (--rate-limit).", rate)
+	}
+	if file.Anonymous != nil {
+		fmt.Print("\nClients without an API key share a small quota, and may not deploy: \"weft team add NAME\" makes a key.")
 	}
 	fmt.Printf(`
 JSON-RPC: %s

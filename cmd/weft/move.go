@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +13,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/mover"
 )
@@ -23,7 +20,6 @@ import (
 const leaderTimeout = 30 * time.Second
 
 func moveCommand() *cobra.Command {
-	var target checkedNetwork
 	cmd := &cobra.Command{
 		Use:   "move [ADDRESS[..ADDRESS] (--to GROUP | --cancel)]",
 		Short: "Move a contract, or a range of addresses, to a group; alone, list the moves",
@@ -34,22 +30,17 @@ there starts in that group. The network finishes a move by itself; this command
 only watches. Without an address it lists what has been moved and is being moved.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	target.addFlags(cmd)
 	to := cmd.Flags().Uint16("to", 0, "the group that is to host it")
 	cancel := cmd.Flags().Bool("cancel", false, "undo a move that is still copying")
 	detach := cmd.Flags().Bool("detach", false, "return as soon as the request is in the log")
 	cmd.MarkFlagsMutuallyExclusive("to", "cancel")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		if (len(args) == 1) != (*cancel || cmd.Flags().Changed("to")) {
 			return errors.New("give an address together with --to or --cancel, or neither")
 		}
-		n, err := node.Dial(cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)))
-		if err != nil {
-			return err
-		}
-		defer n.Close()
-		ctx, stop := context.WithTimeout(cmd.Context(), leaderTimeout)
-		defer stop()
+		return nil
+	}
+	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) (err error) {
 		if len(args) == 0 {
 			return listMoves(ctx, cmd.OutOrStdout(), n)
 		}
@@ -61,8 +52,7 @@ only watches. Without an address it lists what has been moved and is being moved
 			return err
 		}
 		return watchMove(cmd.Context(), cmd.OutOrStdout(), n, request)
-	}
-	return cmd
+	})
 }
 
 func parseRange(text string) (entry.Range, error) {

@@ -5,12 +5,14 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"weft.dev/weft/internal/gateway/console"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/platform/node"
 )
@@ -22,24 +24,35 @@ func Run(ctx context.Context, env *node.Env) error {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
 	defer listener.Close()
+	if files := env.Cluster.GatewayTLS; files != nil {
+		if listener, err = listenTLS(listener, *files, env.Log); err != nil {
+			return err
+		}
+	}
+	meter := quota.NewMeter(env.Cluster.AnonymousQuota())
 	runner := dryrun.New(env.Network, env.Cluster.ChainID)
-	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner))
+	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner).WithQuotas(meter))
 	if err != nil {
 		return err
 	}
-	api.Pages = console.New(env.Network)
-	go readyOnceLed(ctx, env)
+	api.Pages, api.Keys = console.New(env.Network), meter.Grant
+	var metering sync.WaitGroup
+	defer metering.Wait() // for its last report
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	metering.Go(func() { meter.Run(ctx, env) })
+	go readyOnceLed(ctx, env, meter)
 	return jsonrpc.NewServer(api, env.Cluster.Limits, env.Log, env.Metrics).Serve(ctx, listener)
 }
 
 // readyOnceLed waits for the sequencers, without which a gateway can answer next to nothing.
-func readyOnceLed(ctx context.Context, env *node.Env) {
+func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter) {
 	env.SetNotReady("waiting for a leading sequencer")
 	for ctx.Err() == nil {
-		if _, err := env.Network.Latest(ctx); err == nil {
+		if _, err := env.Network.Latest(ctx); err == nil && meter.Loaded() {
 			env.SetReady()
 			return
 		}
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(20 * time.Millisecond)
 	}
 }

@@ -36,6 +36,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.life = newLifeMetrics(h)
 	h.serve()
 	env.OnHealth(h.describe)
+	h.reportLargest()
 	h.servePeers()
 	ctx, cancel := context.WithCancel(ctx)
 	var snapshots sync.WaitGroup

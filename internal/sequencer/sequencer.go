@@ -92,6 +92,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.applier = newApplier(s, embedded, c)
 	s.serveClients()
 	s.serveMoves()
+	s.serveTeams()
 	s.servePeers()
 	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })

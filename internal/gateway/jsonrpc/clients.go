@@ -1,10 +1,9 @@
 package jsonrpc
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
+	"context"
+	"errors"
 	"net/http"
-	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -17,58 +16,72 @@ import (
 // rememberedAddresses bounds the table of rates. A forgotten address starts afresh.
 const rememberedAddresses = 1 << 16
 
-// A client is an API key or an address, with its allowance of calls. Nil has no limit.
-type client rate.Limiter
+// Keys looks up an API key. With neither a grant nor an error, the key is ignored.
+type Keys func(ctx context.Context, key string) (*identity.Grant, error)
 
-func newClient(callsPerSecond float64) *client {
-	if callsPerSecond <= 0 {
-		return nil
-	}
-	return (*client)(rate.NewLimiter(rate.Limit(callsPerSecond), max(1, int(2*callsPerSecond))))
+// A client is a team or an address.
+type client struct {
+	name  string
+	calls *rate.Limiter   // nil if there is no limit
+	valid context.Context // ends when its key is revoked; nil if it has none
 }
 
 // Allow takes one call from the allowance, if there is one left.
-func (c *client) Allow() bool { return c == nil || (*rate.Limiter)(c).Allow() }
+func (c *client) Allow() bool {
+	return c == nil || (c.valid == nil || c.valid.Err() == nil) && (c.calls == nil || c.calls.Allow())
+}
 
 type clients struct {
 	limits cluster.Limits
-	byKey  map[string]*client
+	keys   Keys
 
 	mu        sync.Mutex
 	byAddress lru.BasicLRU[string, *client]
 }
 
-func newClients(limits cluster.Limits) *clients {
-	c := &clients{limits: limits, byKey: map[string]*client{}, byAddress: lru.NewBasicLRU[string, *client](rememberedAddresses)}
-	for digest, callsPerSecond := range limits.Keys {
-		c.byKey[strings.ToLower(digest)] = newClient(callsPerSecond)
-	}
-	return c
+func newClients(limits cluster.Limits, keys Keys) *clients {
+	return &clients{limits: limits, keys: keys, byAddress: lru.NewBasicLRU[string, *client](rememberedAddresses)}
 }
 
-// identify returns the name of the request's client, and its allowance.
-func (c *clients) identify(r *http.Request) (string, *client, error) {
-	if key := identity.Key(r); key != "" && len(c.byKey) > 0 {
-		digest := sha256.Sum256([]byte(key))
-		known, ok := c.byKey[hex.EncodeToString(digest[:])]
-		if !ok {
-			return "", nil, Errorf(Failed, "unknown API key")
+var (
+	errNoKey   = errors.New("this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
+	errRevoked = errors.New("the API key has been revoked")
+)
+
+func (c *clients) identify(r *http.Request) (*client, error) {
+	key := identity.Key(r)
+	if key != "" && c.keys != nil {
+		switch grant, err := c.keys(r.Context(), key); {
+		case err != nil:
+			return nil, err
+		case grant != nil:
+			return &client{grant.Team, grant.Calls, grant.Valid}, nil
 		}
-		return "key-" + hex.EncodeToString(digest[:4]), known, nil
 	}
-	if c.limits.RequireKey {
-		return "", nil, Errorf(Failed, "this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
+	switch {
+	case c.limits.RequireKey && key == "":
+		return nil, errNoKey
+	case c.limits.RequireKey:
+		return nil, identity.ErrUnknownKey
 	}
-	address := identity.Address(r, c.limits.TrustedProxies)
-	if c.limits.CallsPerSecond <= 0 {
-		return address, nil, nil
+	address, perSecond := identity.Address(r, c.limits.TrustedProxies), c.limits.CallsPerSecond
+	if perSecond <= 0 {
+		return &client{name: address}, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	known, ok := c.byAddress.Get(address)
 	if !ok {
-		known = newClient(c.limits.CallsPerSecond)
+		known = &client{name: address, calls: rate.NewLimiter(rate.Limit(perSecond), max(1, int(2*perSecond)))}
 		c.byAddress.Add(address, known)
 	}
-	return address, known, nil
+	return known, nil
+}
+
+// statusOf is the HTTP status for an error of identify.
+func statusOf(err error) int {
+	if errors.Is(err, identity.ErrKeysNotLoaded) {
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusUnauthorized
 }

@@ -52,6 +52,8 @@ type API struct {
 	Subscribe func(ctx context.Context, params []gjson.Result) (Feed, error)
 	// Pages answers the GET requests that are not WebSocket upgrades. It may be nil.
 	Pages http.Handler
+	// Keys may be nil, and then every client is known by its address.
+	Keys Keys
 }
 
 // A Server is an http.Handler for an API.
@@ -83,7 +85,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		api:            api,
 		limits:         limits,
 		log:            log,
-		clients:        newClients(limits),
+		clients:        newClients(limits, api.Keys),
 		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
@@ -129,12 +131,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Max-Age", "600")
 		return
 	}
-	name, from, err := s.clients.identify(r)
-	r = r.WithContext(identity.With(r.Context(), name))
+	from, err := s.clients.identify(r)
+	if err == nil {
+		r = r.WithContext(identity.With(r.Context(), from.name))
+	}
 	switch {
 	case err != nil:
 		s.limited.WithLabelValues("key").Inc()
-		respond(w, http.StatusUnauthorized, appendFailure(nil, nullID, err))
+		respond(w, statusOf(err), appendFailure(nil, nullID, err))
 	case websocket.IsWebSocketUpgrade(r):
 		s.serveSocket(w, r, from)
 	case r.Method == http.MethodPost:

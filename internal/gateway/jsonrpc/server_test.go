@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,7 +29,7 @@ func (reads) Pad(n uint16) string  { return strings.Repeat("x", int(n)) }
 func (reads) Fail() error          { return &Error{Code: 3, Message: "no", Data: "0x01"} }
 
 func newServer(t testing.TB, limits cluster.Limits, sends map[string]Send) *Server {
-	api := API{Reads: rpc.NewServer(), Sends: sends, Pages: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "page") })}
+	api := API{Keys: secretKey, Reads: rpc.NewServer(), Sends: sends, Pages: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "page") })}
 	if err := api.Reads.RegisterName("test", reads{}); err != nil {
 		t.Fatal(err)
 	}
@@ -214,9 +213,8 @@ func TestAClientThatDoesNotReadIsNotRead(t *testing.T) {
 
 func TestRatesAndKeys(t *testing.T) {
 	const slow = 1e-6 // an allowance of one call
-	keys := map[string]float64{fmt.Sprintf("%x", sha256.Sum256([]byte("secret"))): 0}
-	open := newServer(t, cluster.Limits{CallsPerSecond: slow, Keys: keys}, nil)
-	closed := newServer(t, cluster.Limits{RequireKey: true, Keys: keys}, nil)
+	open := newServer(t, cluster.Limits{CallsPerSecond: slow}, nil)
+	closed := newServer(t, cluster.Limits{RequireKey: true}, nil)
 	for i, step := range []struct {
 		server       *Server
 		target, want string

@@ -55,6 +55,9 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	k := &socket{ctx: ctx, hangUp: cancel, conn: conn}
+	if from.valid != nil {
+		defer context.AfterFunc(from.valid, func() { k.closeWith(websocket.ClosePolicyViolation, errRevoked) })()
+	}
 	go k.ping()
 	for wire := conn.NetConn().(*coalescer); ; {
 		_, message, err := conn.NextReader()

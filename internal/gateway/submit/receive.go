@@ -30,6 +30,7 @@ func (i Invalid) Unwrap() error { return i.error }
 //
 // done is called once, and must not block. Unless the error is an Invalid, it is given at least the transaction's hash.
 func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(*evm.Tx, Result, error)) {
+	done = p.charging(ctx, done)
 	overloaded := p.lobbies.any.Load()
 	spotCheck := overloaded && rand.N(spotCheckEvery) == 0
 	if overloaded && !spotCheck && p.keepInLobby(ctx, raw, done) {
@@ -41,6 +42,9 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(*evm.Tx, R
 		return
 	}
 	s := p.newSend(ctx, tx, done)
+	if s.overQuota(ctx) {
+		return
+	}
 	if s.passed = spotCheck; !resent || !p.holdBack(ctx, len(raw), s.start) {
 		s.start()
 	}

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -56,6 +57,7 @@ type Pipeline struct {
 	absences absences
 	lobbies  *lobbies
 	refusals refusals
+	quotas   *quota.Meter // may be nil
 
 	maxWaiting int64
 	hiccup     time.Duration

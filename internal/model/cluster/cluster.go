@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:ignore File Account
+//msgp:ignore File Account TLS
 //msgp:replace entry.Group with:uint16
 
 // A Role is what a node does. It is also in the node's certificate.
@@ -47,6 +47,14 @@ type File struct {
 	// RetentionSeconds is how long the log, receipts and old versions are kept at least.
 	RetentionSeconds int    `json:"retentionSeconds"`
 	Limits           Limits `json:"limits,omitzero"`
+	// Anonymous is the first quota of the clients that show no API key. Without it they have none.
+	Anonymous *Quota `json:"anonymous,omitempty"`
+	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else.
+	GatewayTLS *TLS `json:"gatewayTLS,omitempty"`
+	// OpenProfiles serves /debug/pprof to other machines too.
+	OpenProfiles bool `json:"openProfiles,omitempty"`
+	// DiskWarningPercent is how full a node's disk may be before status calls it a problem; 0 for never.
+	DiskWarningPercent int `json:"diskWarningPercent,omitempty"`
 	// SimulatedRTTMicros is added to the round trip between any two nodes, which must then all be on one machine.
 	SimulatedRTTMicros int64 `json:"simulatedRttMicros,omitempty"`
 	// Version counts the changes that "weft node" has made to Nodes. A node that
@@ -54,6 +62,12 @@ type File struct {
 	Version uint64                     `json:"version,omitempty"`
 	Nodes   []Node                     `json:"nodes"`
 	Genesis map[common.Address]Account `json:"genesis"`
+}
+
+// A TLS names PEM files on each gateway's machine.
+type TLS struct {
+	CertFile string `json:"certFile"` // the certificate, and then its chain
+	KeyFile  string `json:"keyFile"`
 }
 
 // An Account is an address's state at position 0.

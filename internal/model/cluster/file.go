@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -82,6 +83,12 @@ func (f *File) Validate() error {
 		return fmt.Errorf("a simulated round trip must be from 0 to %v", maxSimulatedRTT)
 	case f.SimulatedRTTMicros > 0 && slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Machine() != f.Nodes[0].Machine() }):
 		return errors.New("a round trip can be simulated only between nodes on one machine")
+	case f.AnonymousQuota().Validate() != nil:
+		return fmt.Errorf("anonymous: %w", f.AnonymousQuota().Validate())
+	case f.GatewayTLS != nil && !(filepath.IsAbs(f.GatewayTLS.CertFile) && filepath.IsAbs(f.GatewayTLS.KeyFile)):
+		return errors.New("gatewayTLS needs a certFile and a keyFile, each an absolute path")
+	case f.DiskWarningPercent < 0 || f.DiskWarningPercent > 100:
+		return errors.New("diskWarningPercent must be from 0 to 100")
 	case len(f.WithRole(Sequencer)) == 0:
 		return errors.New("there is no sequencer")
 	}
@@ -157,8 +164,12 @@ func (n Node) Machine() string {
 // URLs returns each gateway's JSON-RPC endpoint.
 func (f *File) URLs() []string {
 	var urls []string
+	scheme := "http://"
+	if f.GatewayTLS != nil {
+		scheme = "https://"
+	}
 	for _, n := range f.WithRole(Gateway) {
-		urls = append(urls, "http://"+n.RPC)
+		urls = append(urls, scheme+n.RPC)
 	}
 	return urls
 }

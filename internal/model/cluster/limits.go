@@ -5,8 +5,8 @@ import (
 	"net/netip"
 )
 
-// Limits bound what clients may ask of each gateway. Gas is free, so nothing
-// else does. A zero takes the default, except for the rates, where it means no limit.
+// Limits bound what clients may ask of each gateway. Quotas bound their transactions.
+// A zero takes the default, except for the rates, where it means no limit.
 type Limits struct {
 	RequestBytes  int `json:"requestBytes,omitempty"` // one HTTP body or WebSocket message
 	ReplyBytes    int `json:"replyBytes,omitempty"`   // all the replies to one request
@@ -24,9 +24,8 @@ type Limits struct {
 	CallGas uint64 `json:"callGas,omitempty"`
 	// CallsPerSecond is the rate of each client address that shows no key.
 	CallsPerSecond float64 `json:"callsPerSecond,omitempty"`
-	// Keys maps the SHA-256 of each API key, in hex, to its calls a second.
-	Keys       map[string]float64 `json:"keys,omitempty"`
-	RequireKey bool               `json:"requireKey,omitempty"`
+	// RequireKey turns away every client that shows no team's API key.
+	RequireKey bool `json:"requireKey,omitempty"`
 	// TrustedProxies are the networks, such as "10.0.0.0/8", whose X-Forwarded-For header names the client.
 	TrustedProxies []netip.Prefix `json:"trustedProxies,omitempty"`
 }

@@ -40,7 +40,7 @@ func fill(v reflect.Value, r *rand.Rand) {
 		v.SetString("weft")
 	default:
 		if v.CanUint() {
-			v.SetUint(r.Uint64() >> r.IntN(64))
+			v.SetUint(max(1, r.Uint64()>>r.IntN(64))) // a claim without a Writer has no Lead
 		} else if v.CanInt() {
 			v.SetInt(r.Int64() >> r.IntN(64))
 		}

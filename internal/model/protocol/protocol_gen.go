@@ -10,14 +10,76 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Team)
+	o, err = z.Total.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Total")
+		return
+	}
+	o, err = z.Recent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recent")
+		return
+	}
+	o = msgp.AppendInt64(o, z.GasDebt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	bts, err = z.Total.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Total")
+		return
+	}
+	bts, err = z.Recent.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recent")
+		return
+	}
+	z.GasDebt, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasDebt")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Account) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 7
 	// string "NextBlocks"
 	o = append(o, 0x87, 0xaa, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NextBlocks)))
-	for za0018 := range z.NextBlocks {
-		o = msgp.AppendUint64(o, z.NextBlocks[za0018])
+	for za0001 := range z.NextBlocks {
+		o = msgp.AppendUint64(o, z.NextBlocks[za0001])
 	}
 	// string "Rate"
 	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
@@ -28,54 +90,54 @@ func (z *ActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GroupRates"
 	o = append(o, 0xaa, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x52, 0x61, 0x74, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.GroupRates)))
-	for za0019 := range z.GroupRates {
-		o = msgp.AppendFloat64(o, z.GroupRates[za0019])
+	for za0002 := range z.GroupRates {
+		o = msgp.AppendFloat64(o, z.GroupRates[za0002])
 	}
 	// string "Contracts"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
-	for za0020 := range z.Contracts {
+	for za0003 := range z.Contracts {
 		// map header, size 3
 		// string "Key"
 		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-		o, err = z.Contracts[za0020].Key.MarshalMsg(o)
+		o, err = z.Contracts[za0003].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Contracts", za0020, "Key")
+			err = msgp.WrapError(err, "Contracts", za0003, "Key")
 			return
 		}
 		// string "Group"
 		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Contracts[za0020].Group))
+		o = msgp.AppendUint16(o, uint16(z.Contracts[za0003].Group))
 		// string "Rate"
 		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-		o = msgp.AppendFloat64(o, z.Contracts[za0020].Rate)
+		o = msgp.AppendFloat64(o, z.Contracts[za0003].Rate)
 	}
 	// string "Keys"
 	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0021 := range z.Keys {
+	for za0004 := range z.Keys {
 		// map header, size 3
 		// string "Key"
 		o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-		o, err = z.Keys[za0021].Key.MarshalMsg(o)
+		o, err = z.Keys[za0004].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0021, "Key")
+			err = msgp.WrapError(err, "Keys", za0004, "Key")
 			return
 		}
 		// string "Group"
 		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Keys[za0021].Group))
+		o = msgp.AppendUint16(o, uint16(z.Keys[za0004].Group))
 		// string "Rate"
 		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-		o = msgp.AppendFloat64(o, z.Keys[za0021].Rate)
+		o = msgp.AppendFloat64(o, z.Keys[za0004].Rate)
 	}
 	// string "Latest"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Latest)))
-	for za0022 := range z.Latest {
-		o, err = z.Latest[za0022].MarshalMsg(o)
+	for za0005 := range z.Latest {
+		o, err = z.Latest[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Latest", za0022)
+			err = msgp.WrapError(err, "Latest", za0005)
 			return
 		}
 	}
@@ -112,10 +174,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.NextBlocks = make([]uint64, zb0002)
 			}
-			for za0018 := range z.NextBlocks {
-				z.NextBlocks[za0018], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0001 := range z.NextBlocks {
+				z.NextBlocks[za0001], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "NextBlocks", za0018)
+					err = msgp.WrapError(err, "NextBlocks", za0001)
 					return
 				}
 			}
@@ -143,10 +205,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.GroupRates = make([]float64, zb0003)
 			}
-			for za0019 := range z.GroupRates {
-				z.GroupRates[za0019], bts, err = msgp.ReadFloat64Bytes(bts)
+			for za0002 := range z.GroupRates {
+				z.GroupRates[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "GroupRates", za0019)
+					err = msgp.WrapError(err, "GroupRates", za0002)
 					return
 				}
 			}
@@ -162,25 +224,25 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Contracts = make([]Heat, zb0004)
 			}
-			for za0020 := range z.Contracts {
+			for za0003 := range z.Contracts {
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Contracts", za0020)
+					err = msgp.WrapError(err, "Contracts", za0003)
 					return
 				}
 				for zb0005 > 0 {
 					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Contracts", za0020)
+						err = msgp.WrapError(err, "Contracts", za0003)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Key":
-						bts, err = z.Contracts[za0020].Key.UnmarshalMsg(bts)
+						bts, err = z.Contracts[za0003].Key.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0020, "Key")
+							err = msgp.WrapError(err, "Contracts", za0003, "Key")
 							return
 						}
 					case "Group":
@@ -188,21 +250,21 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0006 uint16
 							zb0006, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Contracts", za0020, "Group")
+								err = msgp.WrapError(err, "Contracts", za0003, "Group")
 								return
 							}
-							z.Contracts[za0020].Group = entry.Group(zb0006)
+							z.Contracts[za0003].Group = entry.Group(zb0006)
 						}
 					case "Rate":
-						z.Contracts[za0020].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Contracts[za0003].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0020, "Rate")
+							err = msgp.WrapError(err, "Contracts", za0003, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Contracts", za0020)
+							err = msgp.WrapError(err, "Contracts", za0003)
 							return
 						}
 					}
@@ -220,25 +282,25 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Keys = make([]Heat, zb0007)
 			}
-			for za0021 := range z.Keys {
+			for za0004 := range z.Keys {
 				var zb0008 uint32
 				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0021)
+					err = msgp.WrapError(err, "Keys", za0004)
 					return
 				}
 				for zb0008 > 0 {
 					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Keys", za0021)
+						err = msgp.WrapError(err, "Keys", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Key":
-						bts, err = z.Keys[za0021].Key.UnmarshalMsg(bts)
+						bts, err = z.Keys[za0004].Key.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0021, "Key")
+							err = msgp.WrapError(err, "Keys", za0004, "Key")
 							return
 						}
 					case "Group":
@@ -246,21 +308,21 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0009 uint16
 							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Keys", za0021, "Group")
+								err = msgp.WrapError(err, "Keys", za0004, "Group")
 								return
 							}
-							z.Keys[za0021].Group = entry.Group(zb0009)
+							z.Keys[za0004].Group = entry.Group(zb0009)
 						}
 					case "Rate":
-						z.Keys[za0021].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Keys[za0004].Rate, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0021, "Rate")
+							err = msgp.WrapError(err, "Keys", za0004, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Keys", za0021)
+							err = msgp.WrapError(err, "Keys", za0004)
 							return
 						}
 					}
@@ -278,10 +340,10 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Latest = make([]Sighting, zb0010)
 			}
-			for za0022 := range z.Latest {
-				bts, err = z.Latest[za0022].UnmarshalMsg(bts)
+			for za0005 := range z.Latest {
+				bts, err = z.Latest[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Latest", za0022)
+					err = msgp.WrapError(err, "Latest", za0005)
 					return
 				}
 			}
@@ -300,16 +362,16 @@ func (z *ActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ActivityReply) Msgsize() (s int) {
 	s = 1 + 11 + msgp.ArrayHeaderSize + (len(z.NextBlocks) * (msgp.Uint64Size)) + 5 + msgp.Float64Size + 9 + msgp.Float64Size + 11 + msgp.ArrayHeaderSize + (len(z.GroupRates) * (msgp.Float64Size)) + 10 + msgp.ArrayHeaderSize
-	for za0020 := range z.Contracts {
-		s += 1 + 4 + z.Contracts[za0020].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	for za0003 := range z.Contracts {
+		s += 1 + 4 + z.Contracts[za0003].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0021 := range z.Keys {
-		s += 1 + 4 + z.Keys[za0021].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
+	for za0004 := range z.Keys {
+		s += 1 + 4 + z.Keys[za0004].Key.Msgsize() + 6 + msgp.Uint16Size + 5 + msgp.Float64Size
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0022 := range z.Latest {
-		s += z.Latest[za0022].Msgsize()
+	for za0005 := range z.Latest {
+		s += z.Latest[za0005].Msgsize()
 	}
 	return
 }
@@ -1333,6 +1395,67 @@ func (z *CodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CodeRequest) Msgsize() (s int) {
 	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ContractSize) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Address"
+	o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendBytes(o, (z.Address)[:])
+	// string "Bytes"
+	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContractSize) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Address":
+			bts, err = msgp.ReadExactBytes(bts, (z.Address)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Address")
+				return
+			}
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContractSize) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size
 	return
 }
 
@@ -2470,9 +2593,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 16
 	// string "NotReady"
-	o = append(o, 0x8b, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x10, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Progress"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
@@ -2483,6 +2606,15 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MemoryBytes"
 	o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendUint64(o, z.MemoryBytes)
+	// string "DiskBytes"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.DiskBytes)
+	// string "FreeBytes"
+	o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.FreeBytes)
+	// string "DiskWarning"
+	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.DiskWarning)
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Position))
@@ -2492,17 +2624,32 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Leads"
 	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x64, 0x73)
 	o = msgp.AppendBool(o, z.Leads)
+	// string "Largest"
+	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
+	for za0001 := range z.Largest {
+		// map header, size 2
+		// string "Address"
+		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendBytes(o, (z.Largest[za0001].Address)[:])
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendUint64(o, z.Largest[za0001].Bytes)
+	}
+	// string "TeamsVersion"
+	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.TeamsVersion)
 	// string "Waits"
 	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-	for za0001 := range z.Waits {
+	for za0003 := range z.Waits {
 		// map header, size 2
 		// string "UpToMs"
 		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-		o = msgp.AppendFloat64(o, z.Waits[za0001].UpToMs)
+		o = msgp.AppendFloat64(o, z.Waits[za0003].UpToMs)
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendUint64(o, z.Waits[za0001].Count)
+		o = msgp.AppendUint64(o, z.Waits[za0003].Count)
 	}
 	// string "InFlight"
 	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -2513,14 +2660,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0002 := range z.Waiting {
+	for za0004 := range z.Waiting {
 		// map header, size 2
 		// string "Group"
 		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0002].Group))
+		o = msgp.AppendUint16(o, uint16(z.Waiting[za0004].Group))
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0002].Count)
+		o = msgp.AppendInt(o, z.Waiting[za0004].Count)
 	}
 	return
 }
@@ -2567,6 +2714,24 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MemoryBytes")
 				return
 			}
+		case "DiskBytes":
+			z.DiskBytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskBytes")
+				return
+			}
+		case "FreeBytes":
+			z.FreeBytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FreeBytes")
+				return
+			}
+		case "DiskWarning":
+			z.DiskWarning, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskWarning")
+				return
+			}
 		case "Position":
 			{
 				var zb0002 uint64
@@ -2589,49 +2754,103 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Leads")
 				return
 			}
-		case "Waits":
+		case "Largest":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Waits")
+				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Waits) >= int(zb0003) {
-				z.Waits = (z.Waits)[:zb0003]
+			if cap(z.Largest) >= int(zb0003) {
+				z.Largest = (z.Largest)[:zb0003]
 			} else {
-				z.Waits = make([]Bucket, zb0003)
+				z.Largest = make([]ContractSize, zb0003)
 			}
-			for za0001 := range z.Waits {
+			for za0001 := range z.Largest {
 				var zb0004 uint32
 				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0001)
+					err = msgp.WrapError(err, "Largest", za0001)
 					return
 				}
 				for zb0004 > 0 {
 					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0001)
+						err = msgp.WrapError(err, "Largest", za0001)
 						return
 					}
 					switch msgp.UnsafeString(field) {
-					case "UpToMs":
-						z.Waits[za0001].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+					case "Address":
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0001].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0001, "UpToMs")
+							err = msgp.WrapError(err, "Largest", za0001, "Address")
 							return
 						}
-					case "Count":
-						z.Waits[za0001].Count, bts, err = msgp.ReadUint64Bytes(bts)
+					case "Bytes":
+						z.Largest[za0001].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0001, "Count")
+							err = msgp.WrapError(err, "Largest", za0001, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0001)
+							err = msgp.WrapError(err, "Largest", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "TeamsVersion":
+			z.TeamsVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TeamsVersion")
+				return
+			}
+		case "Waits":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waits")
+				return
+			}
+			if cap(z.Waits) >= int(zb0005) {
+				z.Waits = (z.Waits)[:zb0005]
+			} else {
+				z.Waits = make([]Bucket, zb0005)
+			}
+			for za0003 := range z.Waits {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waits", za0003)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Waits", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "UpToMs":
+						z.Waits[za0003].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waits", za0003, "UpToMs")
+							return
+						}
+					case "Count":
+						z.Waits[za0003].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waits", za0003, "Count")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waits", za0003)
 							return
 						}
 					}
@@ -2650,52 +2869,52 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0005) {
-				z.Waiting = (z.Waiting)[:zb0005]
+			if cap(z.Waiting) >= int(zb0007) {
+				z.Waiting = (z.Waiting)[:zb0007]
 			} else {
-				z.Waiting = make([]GroupCount, zb0005)
+				z.Waiting = make([]GroupCount, zb0007)
 			}
-			for za0002 := range z.Waiting {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0004 := range z.Waiting {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0002)
+					err = msgp.WrapError(err, "Waiting", za0004)
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0002)
+						err = msgp.WrapError(err, "Waiting", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0007 uint16
-							zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0009 uint16
+							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0002, "Group")
+								err = msgp.WrapError(err, "Waiting", za0004, "Group")
 								return
 							}
-							z.Waiting[za0002].Group = entry.Group(zb0007)
+							z.Waiting[za0004].Group = entry.Group(zb0009)
 						}
 					case "Count":
-						z.Waiting[za0002].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0004].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0002, "Count")
+							err = msgp.WrapError(err, "Waiting", za0004, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0002)
+							err = msgp.WrapError(err, "Waiting", za0004)
 							return
 						}
 					}
@@ -2715,7 +2934,7 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
 	return
 }
 
@@ -7435,8 +7654,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -7473,6 +7692,14 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x81, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c)
 		o = msgp.AppendString(o, z.Move.Refusal)
 	}
+	if z.Team == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Team.Refusal)
+		o = msgp.AppendUint64(o, z.Team.Version)
+	}
 	return
 }
 
@@ -7484,8 +7711,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -7625,6 +7852,37 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Team = nil
+	} else {
+		if z.Team == nil {
+			z.Team = new(TeamChanged)
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Team")
+			return
+		}
+		if zb0009 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+			return
+		}
+		z.Team.Refusal, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Team", "Refusal")
+			return
+		}
+		z.Team.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Team", "Version")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -7648,14 +7906,19 @@ func (z *SubmitReply) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.StringPrefixSize + len(z.Move.Refusal)
 	}
+	if z.Team == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Team.Refusal) + msgp.Uint64Size
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
 	for za0001 := range z.Code {
@@ -7694,6 +7957,24 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Team == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Team.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Team")
+			return
+		}
+	}
+	if z.Usage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Usage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Usage")
+			return
+		}
+	}
 	return
 }
 
@@ -7705,8 +7986,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -7802,6 +8083,38 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Team = nil
+	} else {
+		if z.Team == nil {
+			z.Team = new(TeamChange)
+		}
+		bts, err = z.Team.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Team")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Usage = nil
+	} else {
+		if z.Usage == nil {
+			z.Usage = new(UsageReport)
+		}
+		bts, err = z.Usage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usage")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -7828,6 +8141,16 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Move.Msgsize()
+	}
+	if z.Team == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Team.Msgsize()
+	}
+	if z.Usage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Usage.Msgsize()
 	}
 	return
 }
@@ -8174,6 +8497,611 @@ func (z Tally) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Team) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Name"
+	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Quota"
+	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+	o, err = z.Quota.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
+	// string "CallsPerSecond"
+	o = append(o, 0xae, 0x43, 0x61, 0x6c, 0x6c, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	o = msgp.AppendInt64(o, z.CallsPerSecond)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendBytes(o, (z.Keys[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Team) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Quota":
+			bts, err = z.Quota.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+		case "CallsPerSecond":
+			z.CallsPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CallsPerSecond")
+				return
+			}
+		case "Keys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0002) {
+				z.Keys = (z.Keys)[:zb0002]
+			} else {
+				z.Keys = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.Keys {
+				bts, err = msgp.ReadExactBytes(bts, (z.Keys[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Team) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + z.Quota.Msgsize() + 15 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "Name"
+	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Add"
+	o = append(o, 0xa3, 0x41, 0x64, 0x64)
+	o = msgp.AppendBool(o, z.Add)
+	// string "GasPerSecond"
+	o = append(o, 0xac, 0x47, 0x61, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	if z.GasPerSecond == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.GasPerSecond)
+	}
+	// string "StateBytes"
+	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	if z.StateBytes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.StateBytes)
+	}
+	// string "CallsPerSecond"
+	o = append(o, 0xae, 0x43, 0x61, 0x6c, 0x6c, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	if z.CallsPerSecond == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.CallsPerSecond)
+	}
+	// string "Deploy"
+	o = append(o, 0xa6, 0x44, 0x65, 0x70, 0x6c, 0x6f, 0x79)
+	if z.Deploy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBool(o, *z.Deploy)
+	}
+	// string "NewKeys"
+	o = append(o, 0xa7, 0x4e, 0x65, 0x77, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NewKeys)))
+	for za0001 := range z.NewKeys {
+		o = msgp.AppendBytes(o, (z.NewKeys[za0001])[:])
+	}
+	// string "RevokedKeys"
+	o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedKeys)))
+	for za0003 := range z.RevokedKeys {
+		o = msgp.AppendBytes(o, (z.RevokedKeys[za0003])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Add":
+			z.Add, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Add")
+				return
+			}
+		case "GasPerSecond":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.GasPerSecond = nil
+			} else {
+				if z.GasPerSecond == nil {
+					z.GasPerSecond = new(int64)
+				}
+				*z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GasPerSecond")
+					return
+				}
+			}
+		case "StateBytes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.StateBytes = nil
+			} else {
+				if z.StateBytes == nil {
+					z.StateBytes = new(int64)
+				}
+				*z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StateBytes")
+					return
+				}
+			}
+		case "CallsPerSecond":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CallsPerSecond = nil
+			} else {
+				if z.CallsPerSecond == nil {
+					z.CallsPerSecond = new(int64)
+				}
+				*z.CallsPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CallsPerSecond")
+					return
+				}
+			}
+		case "Deploy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Deploy = nil
+			} else {
+				if z.Deploy == nil {
+					z.Deploy = new(bool)
+				}
+				*z.Deploy, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deploy")
+					return
+				}
+			}
+		case "NewKeys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewKeys")
+				return
+			}
+			if cap(z.NewKeys) >= int(zb0002) {
+				z.NewKeys = (z.NewKeys)[:zb0002]
+			} else {
+				z.NewKeys = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.NewKeys {
+				bts, err = msgp.ReadExactBytes(bts, (z.NewKeys[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "NewKeys", za0001)
+					return
+				}
+			}
+		case "RevokedKeys":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedKeys")
+				return
+			}
+			if cap(z.RevokedKeys) >= int(zb0003) {
+				z.RevokedKeys = (z.RevokedKeys)[:zb0003]
+			} else {
+				z.RevokedKeys = make([]common.Hash, zb0003)
+			}
+			for za0003 := range z.RevokedKeys {
+				bts, err = msgp.ReadExactBytes(bts, (z.RevokedKeys[za0003])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedKeys", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TeamChange) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 4 + msgp.BoolSize + 13
+	if z.GasPerSecond == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 11
+	if z.StateBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 15
+	if z.CallsPerSecond == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 7
+	if z.Deploy == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.BoolSize
+	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TeamChanged) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Refusal)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamChanged) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Refusal, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusal")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TeamChanged) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Refusal) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Team)
+	o, err = z.Usage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	bts, err = z.Usage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TeamUsage) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Usage.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Version"
+	o = append(o, 0x84, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Count"
+	o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Count)
+	// string "Teams"
+	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0001 := range z.Teams {
+		o, err = z.Teams[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001)
+			return
+		}
+	}
+	// string "Accounts"
+	o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
+	for za0002 := range z.Accounts {
+		o, err = z.Accounts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accounts", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Count":
+			z.Count, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count")
+				return
+			}
+		case "Teams":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Teams")
+				return
+			}
+			if cap(z.Teams) >= int(zb0002) {
+				z.Teams = (z.Teams)[:zb0002]
+			} else {
+				z.Teams = make([]Team, zb0002)
+			}
+			for za0001 := range z.Teams {
+				bts, err = z.Teams[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001)
+					return
+				}
+			}
+		case "Accounts":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts")
+				return
+			}
+			if cap(z.Accounts) >= int(zb0003) {
+				z.Accounts = (z.Accounts)[:zb0003]
+			} else {
+				z.Accounts = make([]Account, zb0003)
+			}
+			for za0002 := range z.Accounts {
+				bts, err = z.Accounts[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Accounts", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TeamsReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Teams {
+		s += z.Teams[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Accounts {
+		s += z.Accounts[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TeamsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "After"
+	o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.After)
+	// string "Top"
+	o = append(o, 0xa3, 0x54, 0x6f, 0x70)
+	o = msgp.AppendInt(o, z.Top)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "After":
+			z.After, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "Top":
+			z.Top, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Top")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TeamsRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 4 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *TimelineReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -8324,6 +9252,180 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transaction) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt64(o, z.Transactions)
+	o = msgp.AppendInt64(o, z.Refused)
+	o = msgp.AppendInt64(o, z.Gas)
+	o = msgp.AppendInt64(o, z.StateBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Transactions, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Transactions")
+		return
+	}
+	z.Refused, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refused")
+		return
+	}
+	z.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gas")
+		return
+	}
+	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateBytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Usage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UsageReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Gateway"
+	o = append(o, 0x84, 0xa7, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79)
+	o = msgp.AppendString(o, z.Gateway)
+	// string "Life"
+	o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Life)
+	// string "Number"
+	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Number)
+	// string "Teams"
+	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0001 := range z.Teams {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Teams[za0001].Team)
+		o, err = z.Teams[za0001].Usage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001, "Usage")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UsageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Gateway":
+			z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gateway")
+				return
+			}
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Teams":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Teams")
+				return
+			}
+			if cap(z.Teams) >= int(zb0002) {
+				z.Teams = (z.Teams)[:zb0002]
+			} else {
+				z.Teams = make([]TeamUsage, zb0002)
+			}
+			for za0001 := range z.Teams {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001)
+					return
+				}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+					return
+				}
+				z.Teams[za0001].Team, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001, "Team")
+					return
+				}
+				bts, err = z.Teams[za0001].Usage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001, "Usage")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UsageReport) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Gateway) + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Teams {
+		s += 1 + msgp.StringPrefixSize + len(z.Teams[za0001].Team) + z.Teams[za0001].Usage.Msgsize()
+	}
 	return
 }
 

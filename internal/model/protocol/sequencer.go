@@ -43,6 +43,8 @@ type SubmitRequest struct {
 	Leases      []LeaseRequest
 	Submissions []Submission
 	Move        *MoveRequest // comes alone, and not from a gateway
+	Team        *TeamChange  // likewise
+	Usage       *UsageReport // comes alone
 }
 
 // A Submission asks for a position.
@@ -69,6 +71,7 @@ type SubmitReply struct {
 	Leases     []LeaseReply
 	Admissions []Admission
 	Move       *MoveReply
+	Team       *TeamChanged
 }
 
 // A LeaseReply says who holds the keys now.

@@ -23,16 +23,37 @@ type HealthReply struct {
 	Progress    float64 // of a rebuild, from 0 to 1
 	UptimeMs    int64
 	MemoryBytes uint64
+	// DiskBytes is the size of the file system that holds the node's folder, and FreeBytes what is left of it.
+	DiskBytes, FreeBytes uint64
+	DiskWarning          bool // it is fuller than the cluster file allows
 
 	Position entry.Position // the end of the log; for a host, of its executed prefix
 	Block    uint64         // sequencers and relays: the open block
 	Leads    bool
 
+	// Hosts only.
+	Largest []ContractSize // as measured lately, largest first
+
 	// Gateways only.
-	Waits    []Bucket // of all its receipts so far, shortest first
-	InFlight int
-	AtGate   int          // senders that wait for a congested key
-	Waiting  []GroupCount // transactions that a group holds up
+	TeamsVersion uint64   // see TeamChanged
+	Waits        []Bucket // of all its receipts so far, shortest first
+	InFlight     int
+	AtGate       int          // senders that wait for a congested key
+	Waiting      []GroupCount // transactions that a group holds up
+}
+
+// DiskPercent says how full the disk is, or 0 if that is unknown.
+func (h *HealthReply) DiskPercent() int {
+	if h.DiskBytes == 0 {
+		return 0
+	}
+	return int(100 - 100*h.FreeBytes/h.DiskBytes)
+}
+
+// A ContractSize is about what an address's keys take on a host's disk.
+type ContractSize struct {
+	Address common.Address
+	Bytes   uint64
 }
 
 // A Bucket counts the waits that took up to a bound, and longer than the bucket before.

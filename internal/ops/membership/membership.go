@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -218,11 +219,8 @@ func (e *Editor) ask(ctx context.Context, request *protocol.ChangeRequest) (*pro
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	for {
-		if _, err := e.network.Latest(ctx); err != nil { // which finds the leader
-			if ctx.Err() != nil {
-				return nil, fmt.Errorf("no sequencer has confirmed the list of nodes; it is safe to try again: %w", err)
-			}
-			continue
+		if err := health.AwaitLeader(ctx, e.network, e.out); err != nil {
+			return nil, fmt.Errorf("no sequencer has confirmed the list of nodes; it is safe to try again: %w", err)
 		}
 		roster, err := protocol.ChangeNodes.Call(ctx, e.network.Leader().Peer, request)
 		switch rpc.CodeOf(err) {
@@ -259,12 +257,12 @@ func (e *Editor) notReady(ctx context.Context, name string) string {
 	}
 	time.Sleep(pollInterval)
 	m := e.network.Member(name)
-	health, err := protocol.Health.Call(ctx, m.Peer, &protocol.None{})
+	reply, err := protocol.Health.Call(ctx, m.Peer, &protocol.None{})
 	switch {
 	case err != nil:
 		return err.Error()
-	case health.NotReady == "" && m.Role == cluster.Sequencer && health.Block < head.Block:
-		return fmt.Sprintf("its relay is at block %d of %d", health.Block, head.Block)
+	case reply.NotReady == "" && m.Role == cluster.Sequencer && reply.Block < head.Block:
+		return fmt.Sprintf("its relay is at block %d of %d", reply.Block, head.Block)
 	}
-	return health.NotReady
+	return reply.NotReady
 }

@@ -50,6 +50,8 @@ func (s *survey) report() *Report {
 		r.Latest = append(r.Latest, Sighting(sighting))
 	}
 	r.findProblems()
+	r.Largest = s.largest()
+	r.Problems = append(r.Problems, s.fullDisks()...)
 	return r
 }
 
@@ -69,6 +71,7 @@ func (s *survey) node(member *peers.Member, block uint64) Node {
 	}
 	n.Why, n.Progress, n.Position = reply.NotReady, reply.Progress, reply.Position
 	n.MemoryMiB, n.UptimeS = reply.MemoryBytes>>20, reply.UptimeMs/1000
+	n.DiskPercent, n.FreeMiB = reply.DiskPercent(), reply.FreeBytes>>20
 	if next := s.next[member.Name]; next != 0 && next < block {
 		n.LagMs = int(block-next-1) * int(entry.BlockInterval.Milliseconds())
 	}

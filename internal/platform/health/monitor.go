@@ -55,6 +55,9 @@ func (m *Monitor) Look() *Report {
 	s := m.survey()
 	m.report = s.report()
 	m.report.Moves = m.moves()
+	if m.report.Leader != "" {
+		m.report.TeamCount, m.report.Teams = m.teams()
+	}
 	m.report.UnixMs = m.askedAt.UnixMilli()
 	if age < stale {
 		m.report.Latency = latency(m.last, s)

@@ -57,6 +57,7 @@ func (r *Report) Print(w io.Writer, limit int) {
 	for _, k := range r.Keys[:min(3, len(r.Keys))] {
 		fmt.Fprintf(table, "%s\t%d\t%.0f\t%s\n", k.Address, k.Group, k.Rate, k.Key)
 	}
+	r.printUse(table)
 }
 
 func more(w io.Writer, count int, things string) {

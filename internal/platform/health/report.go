@@ -44,6 +44,10 @@ type Report struct {
 	Contracts []Heat     `json:"contracts"`
 	Keys      []Heat     `json:"keys"`
 	Latest    []Sighting `json:"latest"`
+
+	TeamCount int            `json:"teamCount"` // without the anonymous one
+	Teams     []Team         `json:"teams"`     // the busiest and the largest
+	Largest   []ContractSize `json:"largest"`
 }
 
 // A Move is a range of addresses on its way to another group.
@@ -79,6 +83,9 @@ type Node struct {
 	LagMs     int    `json:"lagMs,omitempty"`
 	MemoryMiB uint64 `json:"memoryMiB,omitempty"`
 	UptimeS   int64  `json:"uptimeS,omitempty"`
+	// DiskPercent says how full the file system of the node's folder is.
+	DiskPercent int    `json:"diskPercent,omitempty"`
+	FreeMiB     uint64 `json:"freeMiB,omitempty"`
 }
 
 // A Group is one group's health.

@@ -33,6 +33,8 @@ func serveHealth(env *Env) {
 			UptimeMs:    time.Since(started).Milliseconds(),
 			MemoryBytes: memory[0].Value.Uint64() - memory[1].Value.Uint64(),
 		}
+		reply.DiskBytes, reply.FreeBytes = env.disk()
+		reply.DiskWarning = env.Cluster.DiskWarningPercent > 0 && reply.DiskPercent() >= env.Cluster.DiskWarningPercent
 		env.mu.Lock()
 		describers := env.describers
 		reply.Progress = env.progress

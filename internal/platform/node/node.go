@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -39,6 +40,7 @@ type Env struct {
 	mu         sync.Mutex
 	progress   float64
 	describers []func(*protocol.HealthReply)
+	registry   *prometheus.Registry
 }
 
 // Wall returns what the node's wall clock shows at a moment, as the time since 1970. Durations never depend on it.

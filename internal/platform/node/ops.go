@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,11 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_rejections_total", Help: "Messages without a reply that another node would not take."},
 		func() float64 { return float64(rpc.Rejections.Load()) })
 
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_bytes", Help: "The size of the file system that holds the node's folder."},
+		func() float64 { size, _ := env.disk(); return float64(size) })
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_free_bytes", Help: "What the node can still write to that file system."},
+		func() float64 { _, free := env.disk(); return float64(free) })
+
 	calls := prometheus.NewDesc("weft_wire_calls_total", "Calls made to other nodes.", []string{"method"}, nil)
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		for method, n := range rpc.Calls {
@@ -55,12 +61,43 @@ func serveOps(ctx context.Context, listener net.Listener, env *Env, registry *pr
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		if !env.Cluster.OpenProfiles {
+			handler = onlyLocal(handler)
+		}
+		mux.Handle("/debug/pprof/"+path, handler)
+	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); ctx.Err() == nil {
 		env.Log.Error("the ops port has stopped", "err", err)
 	}
+}
+
+// onlyLocal keeps a page from other machines. Profiles show what a node is doing, and slow it while they are taken.
+func onlyLocal(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if peer, _ := netip.ParseAddrPort(r.RemoteAddr); !peer.Addr().IsLoopback() {
+			http.Error(w, "profiles are served only at localhost, unless the cluster file sets openProfiles", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	}
+}
+
+// OnScrape adds metrics whose labels are known only when they are collected.
+func (e *Env) OnScrape(collect func(chan<- prometheus.Metric)) {
+	e.registry.MustRegister(scraped(collect))
+}
+
+// A scraped describes nothing in advance, so it is not run when it is registered.
+type scraped func(chan<- prometheus.Metric)
+
+func (scraped) Describe(chan<- *prometheus.Desc)           {}
+func (s scraped) Collect(metrics chan<- prometheus.Metric) { s(metrics) }
+
+// disk measures the file system of the node's folder. Both are 0 if it can't be measured.
+func (e *Env) disk() (size, free uint64) {
+	usage, _ := e.FS.GetDiskUsage(e.Dir)
+	return usage.TotalBytes, usage.AvailBytes
 }

@@ -93,7 +93,7 @@ func Serve(ctx context.Context, c Config, role Role) error {
 		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log, clockError: c.ClockError,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
-		Metrics: promauto.With(registry),
+		Metrics: promauto.With(registry), registry: registry,
 	}
 	defer env.Network.Close()
 	registerMetrics(env, registry)

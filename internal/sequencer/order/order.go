@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/teams"
 )
 
 const (
@@ -39,6 +40,7 @@ type Machine struct {
 	leases    map[entry.Key]lease
 	code      map[common.Hash]struct{} // all that the log holds
 	gateways  map[string]int64         // when each was last heard
+	teams     *teams.Registry
 }
 
 // New returns the machine at genesis.
@@ -50,6 +52,7 @@ func New(file *cluster.File) *Machine {
 		leases:    map[entry.Key]lease{},
 		code:      map[common.Hash]struct{}{},
 		gateways:  map[string]int64{},
+		teams:     teams.New(file.AnonymousQuota()),
 	}
 	for address, nonce := range file.GenesisNonces() {
 		m.senders.nonces.set(address, nonce)
@@ -99,6 +102,9 @@ func (m *Machine) tick(wallMs int64) {
 }
 
 func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
+	if reply := m.serveTeams(request); reply != nil {
+		return reply
+	}
 	if request.Move != nil {
 		reply := &protocol.MoveReply{}
 		if err := m.move(request.Move, batch); err != nil {

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/teams"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -33,6 +34,7 @@ type image struct {
 	Gateways        map[string]int64
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
+	Teams           teams.State
 }
 
 type writerImage struct {
@@ -70,7 +72,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	im := &image{
 		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor,
 		Code: slices.Collect(maps.Keys(m.code)), Gateways: maps.Clone(m.gateways),
-		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves),
+		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 	}
 	for _, pending := range m.senders.pending {
 		for _, a := range pending {
@@ -126,6 +128,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.code[hash] = struct{}{}
 	}
 	maps.Copy(m.gateways, im.Gateways)
+	m.teams = teams.Restore(im.Teams)
 	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
 	return m, nil
 }

@@ -89,9 +89,9 @@ func (z *attemptImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Head"
-	o = append(o, 0x8c, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0x8d, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -177,6 +177,13 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Moves", za0011)
 			return
 		}
+	}
+	// string "Teams"
+	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+	o, err = z.Teams.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Teams")
+		return
 	}
 	return
 }
@@ -403,6 +410,12 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Teams":
+			bts, err = z.Teams.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Teams")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -444,6 +457,7 @@ func (z *image) Msgsize() (s int) {
 	for za0011 := range z.Moves {
 		s += z.Moves[za0011].Msgsize()
 	}
+	s += 6 + z.Teams.Msgsize()
 	return
 }
 

@@ -21,6 +21,7 @@ function fill(id, ...children) {
 
 const number = n => Math.round(n).toLocaleString('en-US');
 const millis = ms => ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms < 1 ? 2 : ms < 100 ? 1 : 0)} ms`;
+const bytes = n => n >= 2 ** 30 ? `${(n / 2 ** 30).toFixed(1)} GiB` : n >= 2 ** 20 ? `${(n / 2 ** 20).toFixed(1)} MiB` : `${number(n / 1024)} KiB`;
 const short = hex => hex.length > 14 ? `${hex.slice(0, 8)}…${hex.slice(-4)}` : hex;
 
 // Steps of the golden angle keep neighbouring numbers far apart in hue.

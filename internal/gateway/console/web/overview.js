@@ -21,6 +21,8 @@ function showReport(report) {
   fill('nodes', report.nodes.map(n => pill(n.state, n.name + (n.name === report.leader ? ' · leads' : ''), n.why ?? n.state)));
   showHeats('contracts', report.contracts ?? []);
   showHeats('keys', report.keys ?? []);
+  showTeams(report.teams ?? []);
+  showLargest(report.largest ?? []);
   fill('latest', report.latest?.map(e => row(dim(number(e.position)), link('tx', e.hash), el('span.end'), groupTags(e.groups))) ?? note('Nothing in the last second.'));
 }
 
@@ -101,4 +103,25 @@ function showHeats(id, heats) {
     heat.key && el('span.mono.dim', {title: heat.key}, heat.key.length > 8 ? `${heat.key.slice(0, 7)}…` : heat.key),
     el('span.end'),
     el('span.row', {style: `width: ${heat.key ? 28 : 45}%`}, bar(heat.rate / heats[0].rate), el('span.count', {}, number(heat.rate))))));
+}
+
+function showTeams(teams) {
+  // A negative quota is no limit.
+  const share = (used, quota, format) => el('span.row', {style: 'width: 30%', title: quota < 0 ? 'no quota' : `of ${format(quota)}`},
+    quota < 0 ? el('span.end') : bar(Math.min(1, used / Math.max(1, quota)), used >= 0.9 * quota ? 'degraded' : 'ok'), el('span.count', {}, format(used)));
+  const gas = n => `${(n / 1e6).toFixed(1)} Mgas/s`;
+  fill('teams', teams.length === 0 ? note('No team has used anything.') : teams.map(t => row(
+    t.name,
+    t.refusedRate > 0 && pill('degraded', `${number(t.refusedRate)} refused/s`),
+    el('span.end'),
+    share(t.gasPerSecond, t.quota.gasPerSecond, gas),
+    share(t.total.stateBytes, t.quota.stateBytes, bytes))));
+}
+
+function showLargest(sizes) {
+  fill('largest', sizes.length === 0 ? note('No contract is large.') : sizes.map(size => row(
+    link('address', size.address),
+    groupTag(size.group),
+    el('span.end'),
+    el('span.row', {style: 'width: 45%'}, bar(size.bytes / sizes[0].bytes), el('span.count', {}, bytes(size.bytes))))));
 }

@@ -1,0 +1,200 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+func teamCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "team",
+		Short: "Manage the teams, API keys and quotas of a live network",
+		Long: "Manage the teams, API keys and quotas of a live network, through the log.\n" +
+			"All clients without a key are one team, named " + cluster.Anonymous + ".",
+	}
+	cmd.AddCommand(teamAddCommand(), teamListCommand(), teamSetCommand(), teamRevokeCommand())
+	return cmd
+}
+
+// onNetwork gives a command the flags that name a network, a connection to it, and a time limit.
+func onNetwork(cmd *cobra.Command, run func(context.Context, *peers.Network, []string) error) *cobra.Command {
+	var target checkedNetwork
+	target.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		n, err := node.Dial(cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)))
+		if err != nil {
+			return err
+		}
+		defer n.Close()
+		ctx, stop := context.WithTimeout(cmd.Context(), leaderTimeout)
+		defer stop()
+		if err := health.AwaitLeader(ctx, n, cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		return run(ctx, n, args)
+	}
+	return cmd
+}
+
+// An amount is a flag that takes a number with a unit, such as 30M or 2GiB, or "unlimited".
+type amount struct {
+	target **int64
+	text   string
+}
+
+func (a *amount) String() string { return a.text }
+func (a *amount) Type() string   { return "amount" }
+
+func (a *amount) Set(text string) error {
+	value := int64(cluster.Unlimited)
+	if text != "unlimited" {
+		n, err := humanize.ParseBytes(text)
+		if value = int64(n); err != nil || value < 0 {
+			return errors.New(`want a number such as 5000, 30M or 2GiB, or "unlimited"`)
+		}
+	}
+	a.text, *a.target = text, &value
+	return nil
+}
+
+// quotaFlags has flags fill in a change, and returns the value of --deploy. An empty default leaves a field as it is.
+func quotaFlags(cmd *cobra.Command, change *protocol.TeamChange, gas, state, calls string) (deploy *bool) {
+	define := func(target **int64, name, initial, usage string) {
+		a := &amount{target: target}
+		if initial != "" {
+			_ = a.Set(initial) // the defaults are valid
+		}
+		cmd.Flags().Var(a, name, usage+`, or "unlimited"`)
+	}
+	define(&change.GasPerSecond, "gas", gas, "gas a second, over all gateways")
+	define(&change.StateBytes, "state", state, "bytes of state that the team may add in all")
+	define(&change.CallsPerSecond, "calls", calls, "JSON-RPC calls a second at each gateway")
+	return cmd.Flags().Bool("deploy", change.Add, "whether the team may create contracts: --deploy or --deploy=false")
+}
+
+// changeTeam makes a change, with a new key if asked to. The key is all that goes to standard output.
+func changeTeam(ctx context.Context, cmd *cobra.Command, n *peers.Network, change *protocol.TeamChange, withKey bool, done string) error {
+	key := teamadmin.NewKey()
+	if withKey {
+		change.NewKeys = []common.Hash{protocol.KeyDigest(key)}
+	}
+	unconfirmed, err := teamadmin.Change(ctx, n, change)
+	if ctx.Err() != nil && err != nil {
+		return fmt.Errorf("the change may or may not have been made, which \"weft team list\" will show: %w", err)
+	} else if err != nil {
+		return err
+	}
+	cmd.PrintErrln(done)
+	if len(unconfirmed) > 0 {
+		cmd.PrintErrf("No confirmation from %s. A gateway takes the change up as soon as it reaches the leader.\n", strings.Join(unconfirmed, ", "))
+	}
+	if withKey {
+		cmd.PrintErrf("Its API key, with the ID %s, is shown only this once:\n", teamadmin.KeyID(change.NewKeys[0]))
+		fmt.Fprintln(cmd.OutOrStdout(), key)
+	}
+	return nil
+}
+
+func teamAddCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add NAME", Short: "Add a team, and print its API key", Example: "  weft team add payments --gas 50M --state 2GiB", Args: cobra.ExactArgs(1)}
+	change := &protocol.TeamChange{Add: true}
+	change.Deploy = quotaFlags(cmd, change, "100M", "1GiB", "5000")
+	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
+		change.Name = args[0]
+		return changeTeam(ctx, cmd, n, change, true, "Added team "+change.Name+".")
+	})
+}
+
+func teamSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "set NAME", Short: "Change a team's quotas, or give it another key", Args: cobra.ExactArgs(1),
+		Example: "  weft team set payments --gas unlimited --new-key\n  weft team set anonymous --gas 0",
+	}
+	change := new(protocol.TeamChange)
+	deploy := quotaFlags(cmd, change, "", "", "")
+	newKey := cmd.Flags().Bool("new-key", false, "print another API key; the old ones work until they are revoked")
+	cmd.MarkFlagsOneRequired("gas", "state", "calls", "deploy", "new-key")
+	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
+		if change.Name = args[0]; cmd.Flags().Changed("deploy") {
+			change.Deploy = deploy
+		}
+		return changeTeam(ctx, cmd, n, change, *newKey, "Changed team "+change.Name+".")
+	})
+}
+
+func teamRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a team's API keys, and close their connections; its contracts stay", Args: cobra.ExactArgs(1)}
+	id := cmd.Flags().String("key", "", "revoke only the key with this ID")
+	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
+		if args[0] == cluster.Anonymous {
+			return errors.New("the anonymous team has no key: to stop its transactions, set its --gas to 0")
+		}
+		keys, err := teamadmin.Keys(ctx, n, args[0], *id)
+		if err != nil {
+			return err
+		}
+		return changeTeam(ctx, cmd, n, &protocol.TeamChange{Name: args[0], RevokedKeys: keys}, false, fmt.Sprintf("Revoked %d of team %s's keys.", len(keys), args[0]))
+	})
+}
+
+func teamListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list [NAME...]", Short: "List teams with their quotas, their use and their keys' IDs"}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON, with each team's totals")
+	type listing struct {
+		health.Team
+		CallsPerSecond int64    `json:"callsPerSecond"`
+		Keys           []string `json:"keys"`
+	}
+	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, names []string) error {
+		all, err := teamadmin.List(ctx, n)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if !slices.ContainsFunc(all.Teams, func(t protocol.Team) bool { return t.Name == name }) {
+				return fmt.Errorf("there is no team %q", name)
+			}
+		}
+		var teams []listing
+		for i, team := range health.TeamsOf(all) {
+			l := listing{team, all.Teams[i].CallsPerSecond, []string{}}
+			for _, digest := range all.Teams[i].Keys {
+				l.Keys = append(l.Keys, teamadmin.KeyID(digest))
+			}
+			if len(names) == 0 || slices.Contains(names, team.Name) {
+				teams = append(teams, l)
+			}
+		}
+		slices.SortFunc(teams, func(a, b listing) int { return cmp.Compare(a.Name, b.Name) })
+		if *asJSON {
+			return printJSON(teams)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, health.TeamHeader+"\tCALLS/S\tKEYS")
+		for _, l := range teams {
+			calls := "-"
+			if l.CallsPerSecond != cluster.Unlimited {
+				calls = humanize.Comma(l.CallsPerSecond)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\n", l.Row(), calls, cmp.Or(strings.Join(l.Keys, " "), "none"))
+		}
+		return table.Flush()
+	})
+}

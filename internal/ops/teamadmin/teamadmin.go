@@ -1,0 +1,82 @@
+// Package teamadmin is the operator's side of changing teams on a live network.
+package teamadmin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// confirmWait is how long gateways get to learn of a change. They ask twice a second.
+const confirmWait = 3 * time.Second
+
+// NewKey returns an API key. The network keeps only its digest, so it can't be shown again.
+func NewKey() string { return "weft_" + rand.Text() }
+
+// KeyID names a key in lists, without giving it away.
+func KeyID(digest common.Hash) string { return hex.EncodeToString(digest[:4]) }
+
+// List returns every team with its account.
+func List(ctx context.Context, n *peers.Network) (*protocol.TeamsReply, error) {
+	reply, _, err := peers.AskLeader(ctx, n, protocol.Teams, &protocol.TeamsRequest{})
+	return reply, err
+}
+
+// Keys returns the digests of a team's keys: all of them, or the one with an ID.
+func Keys(ctx context.Context, n *peers.Network, team, id string) ([]common.Hash, error) {
+	all, err := List(ctx, n)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(all.Teams, func(t protocol.Team) bool { return t.Name == team })
+	if i < 0 {
+		return nil, fmt.Errorf("there is no team %q", team)
+	}
+	keys := slices.DeleteFunc(all.Teams[i].Keys, func(digest common.Hash) bool { return id != "" && id != KeyID(digest) })
+	if id != "" && len(keys) == 0 {
+		return nil, fmt.Errorf("team %s has no key with the ID %q: \"weft team list\" shows the IDs", team, id)
+	}
+	return keys, nil
+}
+
+// Change puts a change in the log, and waits until it is in force at every gateway.
+// It returns the gateways that did not confirm that in time: each takes the change
+// up as soon as it reaches the leader, and one that starts accepts no key before then.
+func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) (unconfirmed []string, err error) {
+	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeTeam, change)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	_ = n.UpdateNodes(ctx) // failing that, the cluster file's gateways are asked
+	gateways := n.WithRole(cluster.Gateway)
+	late := make(chan string, len(gateways))
+	for _, gateway := range gateways {
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				if health, err := protocol.Health.Call(ctx, gateway.Peer, &protocol.None{}); err == nil && health.TeamsVersion >= changed.Version {
+					late <- ""
+					return
+				}
+			}
+			late <- gateway.Name
+		}()
+	}
+	for range gateways {
+		if name := <-late; name != "" {
+			unconfirmed = append(unconfirmed, name)
+		}
+	}
+	slices.Sort(unconfirmed)
+	return unconfirmed, nil
+}

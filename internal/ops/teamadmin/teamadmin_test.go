@@ -1,0 +1,79 @@
+package teamadmin_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/roles"
+)
+
+func TestARevokedKeyStopsWorkingEverywhere(t *testing.T) {
+	n := start(t)
+	key, other := n.addTeam(protocol.TeamChange{Name: "a"}), n.addTeam(protocol.TeamChange{Name: "b"})
+	open := []*rpc.Client{n.dial("http", 0, key), n.dial("ws", 0, key), n.dial("ws", 1, key)}
+	for _, client := range open {
+		n.runs(client, sign(newSender(), 0, nil, setter))
+	}
+	n.change(protocol.TeamChange{Name: "a", RevokedKeys: []common.Hash{protocol.KeyDigest(key)}})
+	for i, client := range open {
+		if err := client.Call(nil, "eth_chainId"); err == nil {
+			t.Errorf("client %d is still served", i)
+		}
+	}
+
+	// A gateway that comes back with nothing learns the keys before it judges one.
+	n.Stop("gateway-1")
+	n.SetFS("gateway-1", vfs.NewMem())
+	n.Start("gateway-1", roles.Run)
+	var err error
+	n.eventually("the gateway answers", func() bool {
+		err = n.dial("http", 1, key).Call(nil, "eth_chainId")
+		return err == nil || strings.Contains(err.Error(), "401")
+	})
+	if err == nil {
+		t.Error("a restarted gateway takes the revoked key")
+	}
+	n.runs(n.dial("http", 1, other), sign(newSender(), 0, nil, setter))
+}
+
+func TestAQuotaRefusesForGoodButNeverADuplicate(t *testing.T) {
+	n := start(t)
+	key := n.addTeam(protocol.TeamChange{Name: "a"})
+	team, elsewhere, stranger := n.dial("ws", 0, key), n.dial("http", 1, key), n.dial("http", 0, "")
+	n.change(protocol.TeamChange{Name: cluster.Anonymous, Deploy: new(false)})
+	sender := newSender()
+	deployment := sign(sender, 0, nil, setter)
+	n.refuses(stranger, deployment, "the anonymous client may not deploy")
+	deployed := n.runs(team, deployment)
+	call := sign(sender, 1, &deployed.ContractAddress, store(common.Hash{1}, 1))
+	called := n.runs(team, call)
+
+	// The sender's nonce, the contract's nonce and code, and a slot.
+	want := protocol.Usage{Transactions: 2, Gas: int64(deployed.GasUsed + called.GasUsed), StateBytes: 4*100 + 8}
+	n.eventually("the team is charged what ran", func() bool { return n.total("a") == want })
+
+	// The accounts outlive the leader.
+	n.Stop(n.operator.Leader().Name)
+	n.change(protocol.TeamChange{Name: "a", GasPerSecond: new(int64(0))})
+	if got := n.total("a"); got != want {
+		t.Errorf("under a new leader the account is %+v, want %+v", got, want)
+	}
+	late := sign(sender, 2, &deployed.ContractAddress, store(common.Hash{2}, 1))
+	for _, client := range []*rpc.Client{team, elsewhere} {
+		n.refuses(client, late, "quota exceeded: team a")
+		if again := n.runs(client, call); again.BlockNumber.Cmp(called.BlockNumber) != 0 {
+			t.Errorf("a duplicate got %+v, want %+v", again, called)
+		}
+	}
+	if again := n.runs(stranger, deployment); again.ContractAddress != deployed.ContractAddress {
+		t.Errorf("a duplicate deployment got %+v", again)
+	}
+	// The refusal was final: its nonce is free for another transaction.
+	n.runs(stranger, sign(sender, 2, &deployed.ContractAddress, store(common.Hash{3}, 1)))
+}

@@ -1,0 +1,217 @@
+// Package teams is the part of the sequencers' replicated state that holds the
+// teams: their API keys, their quotas, and what they have used.
+//
+// It only keeps the books. Gateways enforce the quotas before they submit, so
+// nothing here has a say in a transaction's position or outcome.
+//
+// A Registry is a pure function of the changes and reports applied to it, and of
+// the log's clock that comes with each. It is not safe for concurrent use.
+package teams
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// With these, a list of all teams stays within limits.ListBytes.
+	maxTeams = 50_000
+	maxKeys  = 16 // of one team
+
+	periodMs = 1000 * protocol.RecentSeconds
+)
+
+// A name has no dot or colon, so that it can't be taken for a client's address.
+var validName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
+
+// A Registry holds every team. Teams are never removed: their state stays on the hosts.
+type Registry struct {
+	state  State
+	byName map[string]int // indexes state.Teams
+}
+
+// New returns a registry that has only the anonymous team.
+func New(anonymous cluster.Quota) *Registry {
+	team := protocol.Team{Name: cluster.Anonymous, Quota: anonymous, CallsPerSecond: cluster.Unlimited}
+	return Restore(State{Version: 1, Teams: []record{{Team: team, Changed: 1, Charged: 1}}})
+}
+
+// Restore takes over a state that came from State.
+func Restore(state State) *Registry {
+	r := &Registry{state: state, byName: map[string]int{}}
+	if state.Reports == nil {
+		r.state.Reports = map[string]lastReport{}
+	}
+	for i := range state.Teams {
+		r.byName[state.Teams[i].Team.Name] = i
+	}
+	return r
+}
+
+// State returns a copy that later changes leave alone.
+func (r *Registry) State() State {
+	return State{Version: r.state.Version, Teams: slices.Clone(r.state.Teams), Reports: maps.Clone(r.state.Reports)}
+}
+
+// Change applies an operator's change, or else nothing of it.
+func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamChanged {
+	i, known := r.byName[c.Name]
+	next := record{Team: protocol.Team{Name: c.Name, Quota: cluster.NoQuota, CallsPerSecond: cluster.Unlimited}}
+	if known {
+		next = r.state.Teams[i]
+	}
+	// A key is random, so an addition that brings one the team has is the same request again.
+	if known && c.Add && len(c.NewKeys) > 0 && slices.Contains(next.Team.Keys, c.NewKeys[0]) {
+		return &protocol.TeamChanged{Version: r.state.Version}
+	}
+	next.advance(clockMs) // under the old quota
+	var err error
+	switch {
+	case known && c.Add:
+		err = fmt.Errorf("team %s exists already", c.Name)
+	case !known && !c.Add:
+		err = fmt.Errorf("there is no team %q", c.Name)
+	case !validName.MatchString(c.Name):
+		err = fmt.Errorf("team name %q: use up to 63 lower-case letters, digits, hyphens and underscores, starting with a letter", c.Name)
+	case !known && len(r.state.Teams) >= maxTeams:
+		err = fmt.Errorf("a network has at most %d teams", maxTeams)
+	default:
+		err = edit(&next.Team, c)
+	}
+	if err != nil {
+		return &protocol.TeamChanged{Refusal: err.Error()}
+	}
+	r.state.Version++
+	next.Changed, next.Charged = r.state.Version, r.state.Version
+	if known {
+		r.state.Teams[i] = next
+	} else {
+		r.byName[c.Name], r.state.Teams = len(r.state.Teams), append(r.state.Teams, next)
+	}
+	return &protocol.TeamChanged{Version: r.state.Version}
+}
+
+func edit(t *protocol.Team, c *protocol.TeamChange) error {
+	set(&t.Quota.GasPerSecond, c.GasPerSecond)
+	set(&t.Quota.StateBytes, c.StateBytes)
+	set(&t.Quota.Deploy, c.Deploy)
+	set(&t.CallsPerSecond, c.CallsPerSecond)
+	// The old list may be shared with a reply or a snapshot.
+	t.Keys = append(slices.DeleteFunc(slices.Clone(t.Keys), func(key common.Hash) bool {
+		return slices.Contains(c.RevokedKeys, key) || slices.Contains(c.NewKeys, key)
+	}), c.NewKeys...)
+	switch anonymous := t.Name == cluster.Anonymous; {
+	case anonymous && len(t.Keys) > 0:
+		return errors.New("the anonymous team can have no key")
+	case anonymous && c.CallsPerSecond != nil:
+		return errors.New("calls without a key are limited for each address, by limits.callsPerSecond in the cluster file")
+	case len(t.Keys) > maxKeys:
+		return fmt.Errorf("a team has at most %d keys: revoke one first", maxKeys)
+	case t.CallsPerSecond < 1 && t.CallsPerSecond != cluster.Unlimited:
+		return errors.New("a team needs at least one call a second: to shut it out, revoke its keys")
+	}
+	return t.Quota.Validate()
+}
+
+func set[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// Report adds a gateway's charges, unless it has been applied before.
+func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
+	if last := r.state.Reports[report.Gateway]; last.Life == report.Life && report.Number <= last.Number {
+		return
+	}
+	r.state.Reports[report.Gateway] = lastReport{report.Life, report.Number}
+	r.state.Version++
+	for _, used := range report.Teams {
+		i, known := r.byName[used.Team]
+		if !known {
+			continue
+		}
+		t := &r.state.Teams[i]
+		t.advance(clockMs)
+		t.Total.Add(used.Usage)
+		t.Current.Add(used.Usage)
+		// Clearing other teams' state earns no credit.
+		t.Total.StateBytes = max(t.Total.StateBytes, 0)
+		t.GasDebt = max(t.GasDebt+used.Usage.Gas, 0)
+		t.Charged = r.state.Version
+	}
+}
+
+// advance brings the parts that depend on time up to date.
+func (t *record) advance(clockMs int64) {
+	t.GasDebt = protocol.Drain(t.GasDebt, t.Team.Quota, clockMs-t.AtMs)
+	switch clockMs/periodMs - t.AtMs/periodMs {
+	case 0:
+	case 1:
+		t.Previous, t.Current = t.Current, protocol.Usage{}
+	default:
+		t.Previous, t.Current = protocol.Usage{}, protocol.Usage{}
+	}
+	t.AtMs = clockMs
+}
+
+// account works on a copy, since a read must not change the replicated state.
+func (t record) account(clockMs int64) protocol.Account {
+	t.advance(clockMs)
+	return protocol.Account{Team: t.Team.Name, Total: t.Total, Recent: t.Previous, GasDebt: t.GasDebt}
+}
+
+// Read answers protocol.Teams.
+func (r *Registry) Read(request *protocol.TeamsRequest, clockMs int64) *protocol.TeamsReply {
+	reply := &protocol.TeamsReply{Version: r.state.Version, Count: len(r.state.Teams)}
+	if request.Top > 0 {
+		for _, i := range r.top(request.Top, clockMs) {
+			t := &r.state.Teams[i]
+			reply.Teams, reply.Accounts = append(reply.Teams, t.Team), append(reply.Accounts, t.account(clockMs))
+		}
+		return reply
+	}
+	for i := range r.state.Teams {
+		t := &r.state.Teams[i]
+		if t.Changed > request.After {
+			reply.Teams = append(reply.Teams, t.Team)
+		}
+		if t.Charged > request.After {
+			reply.Accounts = append(reply.Accounts, t.account(clockMs))
+		}
+	}
+	return reply
+}
+
+// top returns the n teams that used most gas lately, the n that were refused most, and the n with most state.
+func (r *Registry) top(n int, clockMs int64) (indexes []int) {
+	type score struct {
+		index int
+		value int64
+	}
+	var best [3][]score
+	for i := range r.state.Teams {
+		a := r.state.Teams[i].account(clockMs)
+		for j, value := range [...]int64{a.Recent.Gas, a.Recent.Refused, a.Total.StateBytes} {
+			if scores := best[j]; value > 0 && (len(scores) < n || value > scores[n-1].value) {
+				at, _ := slices.BinarySearchFunc(scores, value, func(s score, v int64) int { return cmp.Compare(v, s.value) })
+				best[j] = slices.Insert(scores, at, score{i, value})[:min(len(scores)+1, n)]
+			}
+		}
+	}
+	for _, s := range slices.Concat(best[:]...) {
+		if !slices.Contains(indexes, s.index) {
+			indexes = append(indexes, s.index)
+		}
+	}
+	return indexes
+}
