@@ -155,7 +155,7 @@ func (r *Relay) withArchive(use func(*logstore.Archive) error) error {
 }
 
 func (r *Relay) checkpoint(dir string) error {
-	return r.withArchive(func(a *logstore.Archive) error { return snapshot.Checkpoint(a.DB(), dir) })
+	return r.withArchive(func(a *logstore.Archive) error { return a.Checkpoint(dir) })
 }
 
 // read answers from the archive as it is.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -44,6 +45,10 @@ type recent struct {
 	polls      polls
 	reports    reports
 
+	// These are called with the lock held: one before a head is shown to anybody, the other with a batch that does not continue the log.
+	followRules func(compat.Version)
+	reject      func(error)
+
 	hurry chan struct{} // asks for a write
 	gap   chan struct{} // asks for the batches before ahead
 	grew  chan struct{} // asks for polls to be answered
@@ -70,13 +75,17 @@ func (q *queue) pop() *entry.Batch {
 
 func newRecent() *recent {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
-	return &recent{hurry: signal(), gap: signal(), grew: signal(), reports: reports{}, polls: polls{idle: map[entry.Group][]*poll{}}}
+	return &recent{
+		hurry: signal(), gap: signal(), grew: signal(), reports: reports{}, polls: polls{idle: map[entry.Group][]*poll{}},
+		followRules: func(compat.Version) {}, reject: func(err error) { panic(err) },
+	}
 }
 
 // restart forgets the batches in memory, and goes on from a new archive's head.
 func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.followRules(head.Rules)
 	m.lost = max(m.lost, m.head.Seq)
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
 	m.batches, m.groups, m.placements = queue{}, map[entry.Group][]*entry.Entry{}, slices.Clip(placements)
@@ -131,6 +140,11 @@ func (m *recent) add(b *entry.Batch) {
 }
 
 func (m *recent) grow(b *entry.Batch) {
+	if err := m.head.CheckNext(b); err != nil {
+		m.reject(err)
+		return
+	}
+	m.followRules(b.Rules)
 	m.head = logstore.Advance(m.head, b)
 	if m.backlog += m.batches.push(b); m.backlog > hurryBytes {
 		offer(m.hurry, struct{}{})

@@ -68,6 +68,7 @@ func (r *Relay) Wait() error {
 
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
 	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
+	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
 	damage, err := r.open()
 	if err != nil {
 		return nil, err

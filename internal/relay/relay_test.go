@@ -299,3 +299,24 @@ func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
 		t.Errorf("a live group's old entries: %v", err)
 	}
 }
+
+func TestARelayNeverJoinsTwoLogs(t *testing.T) {
+	r := newRig(t, 600)
+	env := r.Start(r.standalone, relay.Run)
+	for _, name := range r.sequencers[1:] {
+		r.Stop(name)
+		delete(r.fed, name)
+	}
+	r.grow(5, 10)
+	r.expectLog(r.standalone, 0)
+	r.Stop(r.sequencers[0])
+
+	r.log, r.fed = logtest.New(r.File, 2), map[string]*relay.Relay{}
+	r.embed(r.sequencers[1])
+	r.grow(10, 10)
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(env.NotReady(), "forked: batch 5 "); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the relay says %q", env.NotReady())
+		}
+	}
+}

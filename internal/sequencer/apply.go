@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -44,7 +46,7 @@ type snapshot struct {
 func (s *snapshot) encode() []byte {
 	machine := s.machine()
 	data, _ := s.roster.MarshalMsg(machine) // it was decoded from the same form
-	return binary.BigEndian.AppendUint64(data, uint64(len(machine)))
+	return append(binary.BigEndian.AppendUint64(data, uint64(len(machine))), byte(compat.SequencerSnapshot.Oldest))
 }
 
 type applier struct {
@@ -57,6 +59,7 @@ type applier struct {
 	moving    atomic.Bool // a move is under way
 
 	machine    *order.Machine
+	chain      chain
 	roster     protocol.Roster
 	snapshotAt time.Time
 	bytes      int // applied since then
@@ -100,10 +103,14 @@ func (a *applier) restore(data []byte) (err error) {
 	a.snapshotAt, a.bytes, a.roster = time.Now(), 0, protocol.Roster{}
 	if len(data) == 0 {
 		a.machine = order.New(a.s.env.Cluster)
+		a.advance()
 		return nil
 	}
-	// A snapshot is the machine, the roster, and where that begins.
-	end := len(data) - 8
+	// A snapshot is the machine, the roster, where that begins, and the version of all this.
+	if err := compat.SequencerSnapshot.Check(compat.Version(data[len(data)-1])); err != nil {
+		return err
+	}
+	end := len(data) - 9
 	if end < 0 || binary.BigEndian.Uint64(data[end:]) > uint64(end) {
 		return errors.New("the snapshot has no roster")
 	}
@@ -111,7 +118,18 @@ func (a *applier) restore(data []byte) (err error) {
 	if a.machine, err = order.Restore(a.s.env.Cluster, data[:split]); err != nil {
 		return err
 	}
+	if err := compat.Rules.Check(a.machine.Head().Rules); err != nil {
+		return err
+	}
+	a.advance()
 	return a.applyRoster(data[split:end])
+}
+
+// advance notes the machine's new head, before anything is answered from it.
+func (a *applier) advance() {
+	head := a.machine.Head()
+	a.chain.add(head)
+	a.s.env.FollowRules(head.Rules)
 }
 
 func (a *applier) applyRoster(data []byte) error {
@@ -127,13 +145,15 @@ func (a *applier) applyRoster(data []byte) error {
 }
 
 func (a *applier) apply(record consensus.Record, r *round) error {
-	proposal := new(protocol.Proposal)
-	if r != nil {
-		proposal = r.proposal
-	} else if _, err := proposal.UnmarshalMsg(record.Data); err != nil {
+	proposal, err := proposalOf(record, r)
+	if err == nil {
+		err = a.chain.check(proposal.Derived)
+	}
+	if err != nil {
 		return err
 	}
 	batch, replies := a.machine.Apply(proposal)
+	a.advance()
 	a.relay.Append(batch)
 	a.moving.Store(a.machine.Moving())
 	if r != nil {
@@ -147,6 +167,19 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	a.bytes += len(record.Data)
 	a.maybeSnapshot(record)
 	return nil
+}
+
+func proposalOf(record consensus.Record, r *round) (*protocol.Proposal, error) {
+	if r != nil {
+		return r.proposal, nil
+	}
+	rules, err := protocol.RulesOf(record.Data)
+	if err := cmp.Or(err, compat.Rules.Check(rules)); err != nil {
+		return nil, err
+	}
+	proposal := new(protocol.Proposal)
+	_, err = proposal.UnmarshalMsg(record.Data)
+	return proposal, err
 }
 
 func (a *applier) maybeSnapshot(after consensus.Record) {

@@ -1,11 +1,13 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -165,9 +167,10 @@ func serveRead[Request, Reply any](s *sequencer, method *rpc.Method[Request, Rep
 
 // A leadership is what the loop keeps for one term as leader.
 type leadership struct {
-	open     bool     // it takes calls
-	checking bool     // the applier is being asked whether it may
-	rounds   []*round // uncommitted, oldest first
+	open     bool           // it takes calls
+	checking bool           // the applier is being asked whether it may
+	rounds   []*round       // uncommitted, oldest first
+	rules    compat.Version // for its proposals
 	proposed time.Time
 	stamped  time.Duration // on that proposal
 	reads    []read        // waiting for a quorum
@@ -191,6 +194,7 @@ func (s *sequencer) prepare() {
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
 		named, seq, wallMs := s.applier.roster.Log != 0, m.Head().Seq, m.WallMs()
+		rules := cmp.Or(m.Head().Rules, compat.Rules.Newest) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
 			case s.lead != l:
@@ -200,7 +204,7 @@ func (s *sequencer) prepare() {
 			case !named:
 				_ = s.nameLog() // it fails while the last try is under way
 			default:
-				l.open = true
+				l.open, l.rules = true, rules
 				s.clock.Lead(s.moment(time.Now()), time.Duration(wallMs)*time.Millisecond)
 				s.inbox.setOpen(true)
 			}
@@ -242,6 +246,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		var r *round
 		r, more = s.inbox.takeRound()
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
+		r.proposal.Rules, r.proposal.Derived = l.rules, *s.applier.chain.last.Load()
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
 			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))

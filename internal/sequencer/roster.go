@@ -59,17 +59,23 @@ func (s *sequencer) promote() {
 
 func (s *sequencer) serveOperator() {
 	turn := make(chan struct{}, 1)
-	protocol.ChangeNodes.Handle(s.env.Server, func(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
+	protocol.ChangeNodes.Handle(s.env.Server, inTurn(turn, s.changeNodes))
+	protocol.Upgrade.Handle(s.env.Server, inTurn(turn, s.upgrade))
+}
+
+// inTurn runs a handler while no other of those that share the turn does.
+func inTurn[Request, Reply any](turn chan struct{}, handle func(context.Context, *Request) (*Reply, error)) func(context.Context, *Request) (*Reply, error) {
+	return func(ctx context.Context, request *Request) (*Reply, error) {
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
 		select {
 		case turn <- struct{}{}:
 			defer func() { <-turn }()
-			return s.changeNodes(ctx, request)
+			return handle(ctx, request)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-	})
+	}
 }
 
 // A view is the ordered state at a moment when this node led.

@@ -20,8 +20,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -48,6 +50,8 @@ type Options struct {
 
 // A Store is an open folder.
 type Store struct {
+	fs             vfs.FS
+	dir            string
 	db             *pebble.DB
 	blocks         *pebble.Cache
 	buffer         buffer
@@ -73,7 +77,7 @@ type Store struct {
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
-	s := &Store{group: options.Group, contradicted: options.Contradicted}
+	s := &Store{fs: fs, dir: dir, group: options.Group, contradicted: options.Contradicted}
 	if s.contradicted == nil {
 		s.contradicted = func(Contradiction) {}
 	}
@@ -82,7 +86,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	tuned := tune(fs, options, func(err error) { s.corrupt(err) })
 	defer tuned.Cache.Unref()
 	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/8)
-	db, err := pebble.Open(dir, tuned)
+	db, err := database.Open(dir, compat.Store, tuned)
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -197,7 +201,10 @@ func (s *Store) Checkpoint(dir string) error {
 		return err
 	}
 	defer s.leave()
-	return s.db.Checkpoint(dir)
+	if err := s.db.Checkpoint(dir); err != nil {
+		return err
+	}
+	return format.Copy(s.fs, s.dir, dir)
 }
 
 // Prune forgets the positions before the given one: from now on they are

@@ -6,16 +6,20 @@
 package entry
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/compat"
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
 //msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
 //msgp:ignore Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
+//msgp:replace compat.Version with:uint8
 //msgp:replace common.Hash with:[32]byte
 
 // A Position is an entry's place in the log. The first is 1; 0 is genesis.
@@ -84,10 +88,11 @@ type Attempt struct {
 type Place struct {
 	Position Position
 	Block    uint64
-	Time     uint64   // the block's, in Unix seconds
-	Ancestry Ancestry // the block's
-	Index    uint32   // in the block, from 1: the Opening transaction has 0
-	Groups   []Group  // the participants, likeliest to finish first; never empty
+	Time     uint64         // the block's, in Unix seconds
+	Ancestry Ancestry       // the block's
+	Index    uint32         // in the block, from 1: the Opening transaction has 0
+	Rules    compat.Version // under which it runs
+	Groups   []Group        // the participants, likeliest to finish first; never empty
 }
 
 // An Entry is an ordered attempt. With the entries before it, it alone decides its outcome.
@@ -143,7 +148,14 @@ type Batch struct {
 	Entries  []*Entry
 	Settled  []Settlement // each position once; it may be one of Entries
 	Code     [][]byte     // code that the log had not seen before
+
+	Rules compat.Version // under which it was made; they never go back
+	// Hash covers the rest of the batch, and so, through Parent, all the batches before it.
+	Parent, Hash uint64
 }
+
+// ErrFork means that two nodes have derived different batches from the same records.
+var ErrFork = errors.New("the log has forked")
 
 // A Change is a key's value around an entry. Before and After may be equal.
 type Change struct {

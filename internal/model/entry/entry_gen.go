@@ -5,6 +5,7 @@ package entry
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
+	"weft.dev/weft/internal/model/compat"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -102,8 +103,8 @@ func (z *Attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
@@ -133,6 +134,9 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Code {
 		o = msgp.AppendBytes(o, z.Code[za0003])
 	}
+	o = msgp.AppendUint8(o, uint8(z.Rules))
+	o = msgp.AppendUint64(o, z.Parent)
+	o = msgp.AppendUint64(o, z.Hash)
 	return
 }
 
@@ -144,8 +148,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -246,6 +250,25 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	{
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		z.Rules = compat.Version(zb0007)
+	}
+	z.Parent, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
 	o = bts
 	return
 }
@@ -268,6 +291,7 @@ func (z *Batch) Msgsize() (s int) {
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
 	}
+	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -882,13 +906,14 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
 	o = msgp.AppendString(o, string(z.Ancestry))
 	o = msgp.AppendUint32(o, z.Index)
+	o = msgp.AppendUint8(o, uint8(z.Rules))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
 		o = msgp.AppendUint16(o, uint16(z.Groups[za0001]))
@@ -904,8 +929,8 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -941,26 +966,35 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		z.Rules = compat.Version(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Groups")
 		return
 	}
-	if cap(z.Groups) >= int(zb0004) {
-		z.Groups = (z.Groups)[:zb0004]
+	if cap(z.Groups) >= int(zb0005) {
+		z.Groups = (z.Groups)[:zb0005]
 	} else {
-		z.Groups = make([]Group, zb0004)
+		z.Groups = make([]Group, zb0005)
 	}
 	for za0001 := range z.Groups {
 		{
-			var zb0005 uint16
-			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups", za0001)
 				return
 			}
-			z.Groups[za0001] = Group(zb0005)
+			z.Groups[za0001] = Group(zb0006)
 		}
 	}
 	o = bts
@@ -969,7 +1003,7 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Place) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -file . -o protocol_gen.go
 //msgp:replace common.Address with:[20]byte
+//msgp:replace compat.Version with:uint8
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
 //msgp:replace entry.Group with:uint16

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -9,6 +10,8 @@ var (
 	// ChangeNodes is answered by the leader, once the change is in the log. A
 	// refusal is wire.Invalid. A change that is in effect already succeeds.
 	ChangeNodes = rpc.Define[ChangeRequest, Roster](15, "ChangeNodes", operator)
+	// Upgrade is answered by the leader, once the log follows the rules. A refusal is rpc.Invalid.
+	Upgrade = rpc.Define[UpgradeRequest, Head](16, "Upgrade", operator)
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// It is the only call that is left to a removed node, which finds out by it.
@@ -29,4 +32,9 @@ type ChangeRequest struct {
 	Remove string
 	Add    []cluster.Node
 	Force  bool // remove a host even though no other of its group is ready
+}
+
+// An UpgradeRequest names a version of the log's rules.
+type UpgradeRequest struct {
+	Rules compat.Version
 }

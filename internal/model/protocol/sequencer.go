@@ -1,15 +1,18 @@
 package protocol
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/tinylib/msgp/msgp"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission LeaseReply Head Proposal
+//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission LeaseReply Head Proposal Checkpoint
 
 // Only the leader answers these; the others say wire.NotLeader.
 var (
@@ -33,6 +36,9 @@ type Head struct {
 	Ancestry   entry.Ancestry // and its ancestry
 	Sealed     entry.Position // the last position of the block before it
 	Placements int            // how many the log holds
+	Hash       uint64         // of the last batch
+	Rules      compat.Version // in force
+	RulesFrom  entry.Position // the first position under them
 }
 
 // A SubmitRequest is applied in the order of its fields. An empty one says that the gateway lives.
@@ -111,8 +117,36 @@ type Admission struct {
 
 // A Proposal is one record of the replicated log, before the rules are applied to it.
 type Proposal struct {
-	WallMs   int64 // the leader's clock, in Unix milliseconds
+	Rules    compat.Version // from this record on, unless newer ones are in force. It stays first: see RulesOf
+	Derived  Checkpoint     // the leader's newest batch
+	WallMs   int64          // the leader's clock, in Unix milliseconds
 	Requests []*SubmitRequest
+}
+
+// RulesOf returns the Rules of an encoded Proposal, even if the rest has a form that this binary does not know.
+func RulesOf(proposal []byte) (compat.Version, error) {
+	_, fields, err := msgp.ReadArrayHeaderBytes(proposal)
+	if err != nil {
+		return 0, err
+	}
+	rules, _, err := msgp.ReadUint8Bytes(fields)
+	return compat.Version(rules), err
+}
+
+// A Checkpoint is a batch's Seq and Hash.
+type Checkpoint struct {
+	Seq, Hash uint64
+}
+
+// CheckNext returns an error unless a batch, whose Seq is the next, continues this log under rules that this binary knows.
+func (h *Head) CheckNext(b *entry.Batch) error {
+	if b.Parent != h.Hash {
+		return fmt.Errorf("%w: batch %d has the hash %016x here, and %016x where the next comes from", entry.ErrFork, h.Seq, h.Hash, b.Parent)
+	}
+	if b.Rules != h.Rules {
+		return compat.Rules.Check(b.Rules)
+	}
+	return nil
 }
 
 // A NoncesRequest names senders.

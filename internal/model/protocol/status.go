@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -20,12 +21,16 @@ var (
 // A HealthReply is a node's own account of itself. Each role fills in what it has.
 type HealthReply struct {
 	NotReady    string  // why, or empty
+	Forked      bool    // it has stopped, because its log differs from another node's
 	Progress    float64 // of a rebuild, from 0 to 1
 	UptimeMs    int64
 	MemoryBytes uint64
 	// DiskBytes is the size of the file system that holds the node's folder, and FreeBytes what is left of it.
 	DiskBytes, FreeBytes uint64
 	DiskWarning          bool // it is fuller than the cluster file allows
+
+	Release     string
+	Rules, Wire compat.Span // the versions that its binary knows
 
 	Position entry.Position // the end of the log; for a host, of its executed prefix
 	Block    uint64         // sequencers and relays: the open block

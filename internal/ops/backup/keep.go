@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -165,7 +164,7 @@ func (k *keeper) publish() error {
 	if published.exists() {
 		return nil
 	}
-	if err := errors.Join(next.remove(), snapshot.Checkpoint(k.log.DB(), next.path)); err != nil {
+	if err := errors.Join(next.remove(), k.log.Checkpoint(next.path)); err != nil {
 		return err
 	}
 	if err := next.moveTo(published); err != nil {

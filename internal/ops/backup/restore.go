@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -52,7 +53,9 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	}
 	present := target.in(host.StateFolder)
 	if present.exists() {
-		if p, err := inspect(ctx, present); err == nil && p > position {
+		if p, err := inspect(ctx, present); errors.Is(err, compat.ErrUnknown) {
+			return 0, err
+		} else if err == nil && p > position {
 			return 0, fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", dir, p, position)
 		}
 		aside := target.in(host.AsideFolder)

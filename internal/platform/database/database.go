@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -56,6 +58,14 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 	return o
 }
 
+// Open opens a database, or makes one. It does not touch one whose format this binary does not know.
+func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, error) {
+	if err := format.Claim(options.FS, dir, f); err != nil {
+		return nil, err
+	}
+	return pebble.Open(dir, options)
+}
+
 // DiskBytes is the size of a database's files. Pebble 2.1's own sum leaves out the blob files that it found on opening.
 func DiskBytes(db *pebble.DB) uint64 {
 	m := db.Metrics()
@@ -82,10 +92,10 @@ var errBlob = errors.New("the blob file is damaged")
 func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) }
 
 // IsDamage tells damage to a folder that would not open from the troubles of a
-// machine, which pass. Pebble marks only some of the former.
+// machine, which pass, and from another release's format. Pebble marks only some of the former.
 func IsDamage(err error) bool {
 	_, system := errors.AsType[syscall.Errno](err)
-	return err != nil && (!system || errors.Is(err, fs.ErrNotExist))
+	return err != nil && !errors.Is(err, compat.ErrUnknown) && (!system || errors.Is(err, fs.ErrNotExist))
 }
 
 // CheckTables verifies every block of a closed database's tables. Reading all keys does

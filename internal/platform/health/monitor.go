@@ -34,6 +34,7 @@ type Monitor struct {
 type survey struct {
 	members  []*peers.Member
 	replies  map[string]*protocol.HealthReply // none for a node that is down
+	failures map[string]error
 	activity *protocol.ActivityReply
 	next     map[string]uint64 // each host's NextBlocks
 }
@@ -78,7 +79,7 @@ func (m *Monitor) moves() (moves []Move) {
 
 func (m *Monitor) survey() *survey {
 	s := &survey{members: m.network.Members(), next: map[string]uint64{}}
-	s.replies = AskAll(s.members, protocol.Health, &protocol.None{})
+	s.replies, s.failures = askAll(s.members, protocol.Health, &protocol.None{})
 
 	var hosts []string
 	request := new(protocol.ActivityRequest)
@@ -108,26 +109,35 @@ func (m *Monitor) survey() *survey {
 
 // AskAll calls all the members at once, and returns by name the replies that come in time.
 func AskAll[Request, Reply any](members []*peers.Member, method *rpc.Method[Request, Reply], request *Request) map[string]*Reply {
+	replies, _ := askAll(members, method, request)
+	return replies
+}
+
+// askAll also returns the errors that come in time.
+func askAll[Request, Reply any](members []*peers.Member, method *rpc.Method[Request, Reply], request *Request) (map[string]*Reply, map[string]error) {
 	type answer struct {
 		name  string
 		reply *Reply
+		err   error
 	}
 	answers := make(chan answer, len(members))
 	for _, member := range members {
-		method.Go(member.Peer, request, func(reply *Reply, _ error) { answers <- answer{member.Name, reply} })
+		method.Go(member.Peer, request, func(reply *Reply, err error) { answers <- answer{member.Name, reply, err} })
 	}
-	replies, late := map[string]*Reply{}, time.After(patience)
+	replies, failures, late := map[string]*Reply{}, map[string]error{}, time.After(patience)
 	for range members {
 		select {
 		case a := <-answers:
 			if a.reply != nil {
 				replies[a.name] = a.reply
+			} else {
+				failures[a.name] = a.err
 			}
 		case <-late:
-			return replies
+			return replies, failures
 		}
 	}
-	return replies
+	return replies, failures
 }
 
 // latency merges the receipts that each gateway gave between two surveys.

@@ -5,7 +5,10 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/release"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // OnHealth adds to the node's answers to protocol.Health, from now on. The
@@ -23,13 +26,15 @@ func (e *Env) SetProgress(done float64) {
 	e.progress = done
 }
 
-func serveHealth(env *Env) {
-	started := time.Now()
-	protocol.Health.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.HealthReply, error) {
+func serveHealth(env *Env, server *rpc.Server, started time.Time) {
+	protocol.Health.Handle(server, func(context.Context, *protocol.None) (*protocol.HealthReply, error) {
 		memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 		metrics.Read(memory)
 		reply := &protocol.HealthReply{
 			NotReady:    env.NotReady(),
+			Release:     release.Version(),
+			Rules:       compat.Rules.Span,
+			Wire:        compat.Wire.Span,
 			UptimeMs:    time.Since(started).Milliseconds(),
 			MemoryBytes: memory[0].Value.Uint64() - memory[1].Value.Uint64(),
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -22,6 +23,7 @@ const labelFile = "label"
 
 // A label says whose a folder is, and what the node last knew of the others.
 type label struct {
+	Format  compat.Version
 	Genesis string // a hash of the settings that never change
 	Role    cluster.Role
 	Group   entry.Group
@@ -30,7 +32,7 @@ type label struct {
 
 func (e *Env) label(r protocol.Roster) label {
 	settings, _ := json.Marshal([]any{e.Cluster.ChainID, e.Cluster.Groups, e.Cluster.Genesis}) // they came from JSON
-	return label{fmt.Sprintf("%x", sha256.Sum256(settings)), e.Self.Role, e.Self.Group, r}
+	return label{compat.Label.Oldest, fmt.Sprintf("%x", sha256.Sum256(settings)), e.Self.Role, e.Self.Group, r}
 }
 
 func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
@@ -67,12 +69,17 @@ func (e *Env) readLabel() (*label, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := new(label)
-	if line, sum, _ := bytes.Cut(data, []byte("\n")); !bytes.Equal(sum, checksum(line)) || json.Unmarshal(line, found) != nil {
+	var marked struct{ Format compat.Version }
+	line, sum, _ := bytes.Cut(data, []byte("\n"))
+	if !bytes.Equal(sum, checksum(line)) || json.Unmarshal(line, &marked) != nil {
 		e.Log.Warn("the folder's label is damaged; taking the folder for this node's own")
 		return nil, nil
 	}
-	return found, nil
+	if err := compat.Label.Check(marked.Format); err != nil {
+		return nil, fmt.Errorf("%s was left as it is: %w", e.Dir, err)
+	}
+	found := new(label)
+	return found, json.Unmarshal(line, found)
 }
 
 func (e *Env) saveLabel(r protocol.Roster) error {

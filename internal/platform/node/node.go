@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -50,6 +51,13 @@ func (e *Env) Wall(now time.Time) time.Duration {
 	}
 	return time.Duration(now.UnixNano())
 }
+
+// FollowRules says that the node has something that was made under this version of the log's rules,
+// and must be called before it hands that out. Callers that do not know them are refused from then on.
+func (e *Env) FollowRules(v compat.Version) { e.Server.RequireRules(v) }
+
+// Stop ends the role's context, as if the role had failed with this error.
+func (e *Env) Stop(why error) { e.roster.stop(why) }
 
 // SetReady says that the node does its job.
 func (e *Env) SetReady() { e.SetNotReady("") }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -26,6 +29,14 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 			}
 			return 1
 		})
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_forked", Help: "1 if the node has stopped because its log differs from another's."},
+		func() float64 {
+			if trouble := env.trouble.Load(); trouble != nil && errors.Is(*trouble, entry.ErrFork) {
+				return 1
+			}
+			return 0
+		})
+	env.Metrics.NewGauge(prometheus.GaugeOpts{Name: "weft_node_newest_rules", Help: "The newest version of the log's rules that the binary knows."}).Set(float64(compat.Rules.Newest))
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_wire_connections", Help: "Connections from other nodes."},
 		func() float64 { return float64(env.Server.Connections()) })
 	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_sent_bytes_total", Help: "Bytes sent to other nodes."},

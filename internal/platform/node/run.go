@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -97,7 +100,8 @@ func Serve(ctx context.Context, c Config, role Role) error {
 	}
 	defer env.Network.Close()
 	registerMetrics(env, registry)
-	serveHealth(env)
+	started := time.Now()
+	serveHealth(env, env.Server, started)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
@@ -107,16 +111,35 @@ func Serve(ctx context.Context, c Config, role Role) error {
 
 	c.Log.Info("starting", "name", c.Self.Name, "addr", c.Self.Addr, "ops", c.Self.Ops, "dir", c.Dir)
 	err = env.play(ctx, role, func(ctx context.Context) { env.Server.Serve(ctx, listener, identity) })
+	// To exit would look like a crash, and have the node started again.
 	if errors.Is(err, errRemoved) {
-		// To exit would look like a crash, and have the node started again.
 		c.Log.Warn(err.Error())
 		env.trouble.Store(&errRemoved)
 		<-ctx.Done()
+	} else if errors.Is(err, entry.ErrFork) {
+		listener.Close()
+		env.reportFork(ctx, err, identity, started)
 	} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return fmt.Errorf("%s: %w", c.Self.Name, err)
 	}
 	c.Log.Info("stopped")
 	return nil
+}
+
+// reportFork answers nothing but Health until the context ends. Which side of a fork is right is for an operator to say.
+func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, started time.Time) {
+	fork = fmt.Errorf("stopped, because %w; see \"A fork\" in docs/upgrades.md", fork)
+	e.Log.Error(fork.Error())
+	e.trouble.Store(&fork)
+	e.mu.Lock()
+	e.describers = []func(*protocol.HealthReply){func(health *protocol.HealthReply) { health.Forked = true }}
+	e.mu.Unlock()
+	if listener, err := Listen(e.Self.Addr); err == nil {
+		server := &rpc.Server{Delay: e.Server.Delay}
+		serveHealth(e, server, started)
+		server.Serve(ctx, listener, identity)
+	}
+	<-ctx.Done()
 }
 
 // play runs the role and its server for as long as the node is on the roster.

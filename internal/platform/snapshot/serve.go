@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -29,14 +28,6 @@ const (
 	lease        = 2 * time.Minute
 	maxSnapshots = 8
 )
-
-// Checkpoint is what Serve needs of a bare database, with or without a write-ahead log.
-func Checkpoint(db *pebble.DB, dir string) error {
-	if err := db.Flush(); err != nil {
-		return err
-	}
-	return db.Checkpoint(dir)
-}
 
 type source struct {
 	env        *node.Env

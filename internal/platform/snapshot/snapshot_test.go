@@ -76,7 +76,10 @@ func (s *scene) serve(ctx context.Context, env *node.Env) error {
 				return err
 			}
 		}
-		return snapshot.Checkpoint(db, dir)
+		if err := db.Flush(); err != nil {
+			return err
+		}
+		return db.Checkpoint(dir)
 	})
 	return nil
 }

@@ -24,9 +24,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/format"
 )
 
 // erasPerRetention sets both the disk's excess over the retention and the
@@ -91,7 +93,7 @@ func Open(options Options) (*Archive, error) {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
 	}
 	tuning.Levels[0].BlockSize = 16 << 10
-	db, err := pebble.Open(options.Dir, tuning)
+	db, err := database.Open(options.Dir, compat.Archive, tuning)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +110,9 @@ func (a *Archive) load() error {
 		a.placements = v.Placements()
 		if b, ok := v.get(headKey); ok {
 			if _, err := a.head.UnmarshalMsg(b); err != nil {
+				return err
+			}
+			if err := compat.Rules.Check(a.head.Rules); err != nil {
 				return err
 			}
 		}
@@ -151,7 +156,18 @@ func (a *Archive) Flush(ctx context.Context) (uint64, error) {
 	}
 }
 
-// DB returns the database, for copying it whole.
+// Checkpoint makes dir, which must not exist, an archive of its own that holds all that has been written.
+func (a *Archive) Checkpoint(dir string) error {
+	if err := a.db.Flush(); err != nil { // there is no write-ahead log to copy
+		return err
+	}
+	if err := a.db.Checkpoint(dir); err != nil {
+		return err
+	}
+	return format.Copy(a.options.FS, a.options.Dir, dir)
+}
+
+// DB returns the database, for measuring or checking it whole.
 func (a *Archive) DB() *pebble.DB { return a.db }
 
 // Close ends the use of the archive, without flushing it.

@@ -20,7 +20,11 @@ func Advance(head protocol.Head, b *entry.Batch) protocol.Head {
 	if b.Block != head.Block {
 		head.Sealed = head.Position
 	}
+	if b.Rules != head.Rules {
+		head.Rules, head.RulesFrom = b.Rules, head.Position+1
+	}
 	head.Seq, head.Position, head.Block, head.Time, head.Ancestry = b.Seq, b.Last, b.Block, b.Time, b.Ancestry
+	head.Hash = b.Hash
 	for _, e := range b.Entries {
 		if _, ok := e.Placement(); ok {
 			head.Placements++
@@ -68,6 +72,9 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	for _, b := range log {
 		if b.Seq != head.Seq+1 || b.Last != head.Position+entry.Position(len(b.Entries)) {
 			return fmt.Errorf("batch %d, ending at position %d, does not follow batch %d, ending at %d", b.Seq, b.Last, head.Seq, head.Position)
+		}
+		if err := head.CheckNext(b); err != nil {
+			return err
 		}
 		head, all = Advance(head, b), append(all, b.Entries...)
 		w.header(b)

@@ -3,6 +3,9 @@
 //
 // A Machine is a pure function of the proposals applied to it, so every
 // sequencer derives the same batches from the same replicated records.
+//
+// So any change here that can alter a batch, even of a tuning constant, is a new version of the rules. It applies
+// only where the head's Rules say so, and the golden logs hold the older versions to their results. See docs/upgrades.md.
 package order
 
 import (
@@ -13,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
@@ -30,8 +34,9 @@ const (
 // A Machine is the replicated state. It is not safe for concurrent use.
 type Machine struct {
 	head    protocol.Head
-	wallMs  int64 // of the last proposal
-	clockMs int64 // never jumps and never goes back
+	wallMs  int64  // of the last proposal
+	clockMs int64  // never jumps and never goes back
+	encoded []byte // a buffer for seal
 
 	placement *placement.Map
 	moves     []protocol.MoveState // under way
@@ -68,7 +73,11 @@ func (m *Machine) Head() protocol.Head { return m.head }
 func (m *Machine) WallMs() int64 { return m.wallMs }
 
 // Apply takes over the proposal, and returns the next batch and a reply to each request.
+// The caller has made sure that this binary knows the proposal's rules.
 func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitReply) {
+	if rules := max(p.Rules, compat.Rules.Oldest); rules > m.head.Rules {
+		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
+	}
 	m.tick(p.WallMs)
 	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
@@ -76,6 +85,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 		replies[i] = m.serve(request, batch)
 	}
 	batch.Last = m.head.Position
+	m.seal(batch)
 	if len(replies) > 0 {
 		gateways := m.liveGateways()
 		for _, reply := range replies {
@@ -188,6 +198,7 @@ func (m *Machine) place(a *entry.Attempt) *entry.Entry {
 		Block:    m.head.Block,
 		Time:     m.head.Time,
 		Ancestry: m.head.Ancestry,
+		Rules:    m.head.Rules,
 		Index:    uint32(m.head.Position - m.head.Sealed),
 	}}
 }

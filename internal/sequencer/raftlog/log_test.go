@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -128,6 +129,7 @@ func TestDamageNeverYieldsAWrongEntry(t *testing.T) {
 		}
 		m.log.Close()
 		names, _ := fs.List(dir)
+		names = slices.DeleteFunc(names, func(name string) bool { return format.Parse(name) != 0 }) // that one has no bits
 		slices.Sort(names)
 		name := dir + "/" + names[m.rand.IntN(len(names))]
 		data, _ := fs.UnsafeGetFileDataBuffer(name)

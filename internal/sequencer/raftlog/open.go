@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -30,6 +32,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Log, consensus.Stored, erro
 
 func (l *Log) open(log *slog.Logger) (stored consensus.Stored, err error) {
 	if err := l.makeFolder(); err != nil {
+		return stored, err
+	}
+	if err := format.Claim(l.fs, l.dir, compat.RaftLog); err != nil {
 		return stored, err
 	}
 	names, err := l.fs.List(l.dir)
@@ -51,7 +56,7 @@ func (l *Log) open(log *slog.Logger) (stored consensus.Stored, err error) {
 	var damaged []string
 	switch {
 	case errors.Is(err, ErrDamaged):
-		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder })
+		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder || format.Parse(name) != 0 })
 		l.segments, l.covered = nil, 0
 	case err != nil:
 		return stored, err

@@ -1,0 +1,75 @@
+// Package format marks a folder with the version of what it holds, so that a binary can refuse it
+// before opening any of its files. The mark is the name of an empty file, which no flipped bit can change.
+package format
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/compat"
+)
+
+const markFormat = "format-%d"
+
+// Parse returns the version that a file's name marks, or 0.
+func Parse(name string) (v compat.Version) {
+	if _, err := fmt.Sscanf(name, markFormat, &v); err != nil {
+		return 0
+	}
+	return v
+}
+
+// Of returns the version of a folder, or 0 if it has no mark.
+func Of(fs vfs.FS, dir string) (v compat.Version, _ error) {
+	names, err := fs.List(dir)
+	for _, name := range names {
+		v = max(v, Parse(name))
+	}
+	return v, err
+}
+
+// Claim makes the folder if need be, and returns compat.ErrUnknown if it is marked with a version that
+// this binary does not know. One without a mark gets the oldest, which the release before can read too.
+func Claim(fs vfs.FS, dir string, f compat.Format) error {
+	if err := fs.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	v, err := Of(fs, dir)
+	switch {
+	case err != nil:
+		return err
+	case v == 0:
+		return Mark(fs, dir, f.Oldest)
+	}
+	if err := f.Check(v); err != nil {
+		return fmt.Errorf("%s was left as it is: %w", dir, err)
+	}
+	return nil
+}
+
+// Mark raises a folder's version, durably. Call it before writing anything of that version.
+func Mark(fs vfs.FS, dir string, v compat.Version) error {
+	file, err := fs.Create(fs.PathJoin(dir, fmt.Sprintf(markFormat, v)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	folder, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Copy gives a copy of a folder the original's mark.
+func Copy(fs vfs.FS, original, duplicate string) error {
+	v, err := Of(fs, original)
+	if err != nil {
+		return err
+	}
+	return Mark(fs, duplicate, v)
+}

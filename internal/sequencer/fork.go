@@ -1,0 +1,33 @@
+package sequencer
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// A chain is the hashes of the batches that this sequencer has derived lately.
+//
+// Raft replicates records, and each sequencer derives the batches for itself. So every record says what the
+// leader had derived when it proposed it, and whoever applies the record compares. That catches a fork within
+// a round trip, and also a binary that replays its own records with another result than its predecessor.
+type chain struct {
+	recent [2 * maxBacklog]protocol.Checkpoint // by Seq; the applier's
+	last   atomic.Pointer[protocol.Checkpoint]
+}
+
+func (c *chain) add(head protocol.Head) {
+	point := protocol.Checkpoint{Seq: head.Seq, Hash: head.Hash}
+	c.recent[head.Seq%uint64(len(c.recent))] = point
+	c.last.Store(&point)
+}
+
+// check passes a checkpoint that is too old to remember: the next one covers it too.
+func (c *chain) check(leaders protocol.Checkpoint) error {
+	if own := c.recent[leaders.Seq%uint64(len(c.recent))]; own.Seq == leaders.Seq && own != leaders {
+		return fmt.Errorf("%w: up to batch %d this sequencer derived the hash %016x, and the leader %016x", entry.ErrFork, own.Seq, own.Hash, leaders.Hash)
+	}
+	return nil
+}

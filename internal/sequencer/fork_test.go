@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+func TestASequencerThatDerivesAnotherLogStops(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 3, Groups: 7}, Run)
+	_, followers := g.roles()
+	odd := followers[0]
+	// With another number of groups it gives entries other participants, as a changed rule would.
+	file, other := g.File, *g.File
+	other.Groups--
+	g.File = &other
+	g.restart(odd, vfs.NewMem())
+	g.File = file
+	g.submit(20)
+	g.eventually("it tells the operator", func() bool {
+		health, err := protocol.Health.Call(t.Context(), g.operator.Member(odd).Peer, &protocol.None{})
+		return err == nil && health.Forked && strings.Contains(health.NotReady, "the log has forked")
+	})
+	if _, err := protocol.Tail.Call(t.Context(), g.operator.Member(odd).Peer, &protocol.TailRequest{}); err == nil {
+		t.Error("it still hands out its batches")
+	}
+	g.submit(5)
+	g.restart(odd, vfs.NewMem())
+	g.ready(odd)
+	g.checkAll()
+}
+
+func TestWhatANewerReleaseWroteIsNotDecoded(t *testing.T) {
+	next := byte(compat.Rules.Newest + 1)
+	const arrayOfNine = 0x99
+	if _, err := proposalOf(consensus.Record{Data: []byte{arrayOfNine, next, 0xff}}, nil); !errors.Is(err, compat.ErrUnknown) {
+		t.Errorf("a record: got %v", err)
+	}
+	if err := new(applier).restore([]byte{0xff, byte(compat.SequencerSnapshot.Newest + 1)}); !errors.Is(err, compat.ErrUnknown) {
+		t.Errorf("a snapshot: got %v", err)
+	}
+}
+
+func TestNoUpgradeToRulesThatANodeLacks(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
+	upgrade := func(rules compat.Version) (*protocol.Head, error) {
+		head, _, err := peers.AskLeader(t.Context(), g.operator, protocol.Upgrade, &protocol.UpgradeRequest{Rules: rules})
+		return head, err
+	}
+	g.submit(1)
+	if head, err := upgrade(compat.Rules.Newest); err != nil || head.RulesFrom != 1 {
+		t.Errorf("a new log should begin with the newest rules: got %+v, %v", head, err)
+	}
+	for rules, why := range map[compat.Version]string{compat.Rules.Newest - 1: "can't go back", compat.Rules.Newest + 1: "gateway-0 does not answer"} {
+		if _, err := upgrade(rules); rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), why) {
+			t.Errorf("rules %d: got %v, want %q", rules, err, why)
+		}
+	}
+}
