@@ -27,6 +27,9 @@ import (
 type benchFlags struct {
 	bench.Config
 	checkedNetwork
+	start                       startFlags
+	search                      searchFlags
+	listen                      string
 	afterSetup                  string
 	asJSON, verify, cold        bool
 	gasPrice                    int64
@@ -39,15 +42,27 @@ type benchFlags struct {
 }
 
 func benchCommand() *cobra.Command {
-	b := &benchFlags{Config: bench.Defaults()}
+	cmd := loadCommand(&benchFlags{Config: bench.Defaults()})
+	cmd.AddCommand(tableCommand(), joinCommand())
+	return cmd
+}
+
+// loadCommand returns weft bench without its subcommands. The flags' defaults are what b holds.
+func loadCommand(b *benchFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Load any Ethereum JSON-RPC endpoint, time it, and check every answer",
 		Example: `  weft bench --workload hot-pool --rate 5000 --duration 30s
+  weft bench --start weft --rtt 2ms --workload uniswap-v3 --search
   weft bench --dir D --workload hot-pool --duration 30s --split pool --event pause --at 5s --for 10s
   weft bench --dir D --workload hot-pool --duration 30s --split pool --event wipe --target host --for 1s --watch host`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if b.search.wanted {
+				return b.withGenerators(cmd, b.runSearch)
+			}
+			return b.withGenerators(cmd, b.run)
+		},
 	}
 	b.addFlags(cmd)
 	f, load := cmd.Flags(), &b.Load
@@ -68,6 +83,11 @@ func benchCommand() *cobra.Command {
 	f.Float64Var(&b.Calls, "calls", 0, "eth_calls a second, across the hot pool, its tokens and their fee contract")
 	f.IntVar(&b.Window, "window", 0, "close the loop: send the same transactions as fast as possible, this many at a time")
 	f.BoolVar(&b.asJSON, "json", false, "print the report as JSON, and the rest to standard error")
+
+	b.start.addFlags(cmd)
+	b.search.addFlags(cmd)
+	f.IntVar(&b.Generators.Count, "generators", 1, "share the load among so many machines; each of the others runs weft bench join")
+	f.StringVar(&b.listen, "listen", ":7050", "where the other generators join this one")
 
 	f.StringVar(&b.Split, "split", "", "split the waits by touching a group: cold, busiest, token, fee, pool, mint, order-book, factory, dispatcher or a number; or pool-only, the contract")
 	f.StringSliceVar(&b.events, "event", nil, "pause, kill, wipe or slow the split's group, or --target, on the dev network in --dir; several go in turn, and KIND:TARGET has its own target")
@@ -108,6 +128,11 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 		b.Load.Seed = uint64(rand.Uint32())
 	}
 	b.Progress, b.Loaded = text, func(r *bench.Report) { r.PrintLoad(text) }
+	stop, err := b.startNetwork(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer stop()
 	if err := b.complete(); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
@@ -42,6 +43,9 @@ type Config struct {
 	Patience time.Duration // how long to go on waiting when no receipt comes
 	// ResendRate, if not zero, slows the resends of refused transactions to about so many a second in all.
 	ResendRate int
+	// GiveUpPast, if not zero, ends the load early once its p99 is sure to be longer. What was sent is still checked.
+	GiveUpPast time.Duration
+	Generators Generators
 
 	Split  string  // cold, busiest, one of the plan's Landmarks, SplitPoolOnly or a group's number; empty for none
 	Events []Event // in order of time
@@ -87,6 +91,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.Release && config.Split != "" && config.Split != SplitPoolOnly {
 		return nil, errors.New("a split by group asks the network during the replay, so it cannot be released")
 	}
+	if config.Generators.Count > 1 && (config.Split != "" || config.CheckLive || config.Window > 0) {
+		return nil, errors.New("a split, a live check and a closed loop each need the whole load in one generator")
+	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	node, err := dial(ctx, &config)
@@ -126,6 +133,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		report.Split = &Split{By: b.Split, Group: by.group}
 		b.sayf("splitting by %s: group %d", b.Split, by.group)
 	}
+	trace := b.oracle.StartTrace()
 	replay, err := b.load(ctx, plan, by, report)
 	if err != nil {
 		return nil, err
@@ -136,7 +144,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		early.measure(replay.courier.records, b.Events)
 		b.Loaded(&early)
 	}
-	err = b.check(ctx, replay, report)
+	if err = b.check(ctx, replay, report); err == nil && report.Checked.Receipts > 0 {
+		var failure error
+		if report.Yardstick, failure = trace.Measure(); failure != nil {
+			b.sayf("R could not be measured: %v", failure)
+		}
+	}
 	report.measure(replay.courier.records, b.Events)
 	report.Mismatches = b.found
 	if report.Watched != nil {
@@ -150,13 +163,19 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report *Report) (*replay, error) {
 	signing, cancel := context.WithCancel(ctx)
 	defer cancel()
-	expected := plan.Rate*plan.Duration.Seconds() + plan.Attack.Rate*plan.Attack.For.Seconds()
+	others, err := b.recruit(ctx, plan.Config)
+	if err != nil {
+		return nil, err
+	}
 	next, coming := plan.Stream().Next, new(sampler)
 	if b.Release {
-		next = coming.from(next, float64(b.StateChecks)/2/expected)
+		next = coming.from(next, float64(b.StateChecks)/2/b.expected())
 	}
-	ahead := b.signAhead(signing, next)
+	ahead := b.signAhead(signing, share{0, b.Generators.Count}.of(next))
 	ahead.awaitFull(ctx)
+	if err := others.awaitReady(); err != nil {
+		return nil, err
+	}
 	if !b.StartAt.IsZero() && time.Now().After(b.StartAt) {
 		return nil, fmt.Errorf("the setup ended %v after the time to start", time.Since(b.StartAt).Round(time.Millisecond))
 	}
@@ -169,12 +188,15 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	defer func() { report.Watched = watching() }()
 
-	tasks, taskCtx := errgroup.WithContext(ctx)
-	c, err := newCourier(taskCtx, b.node, int(expected+10*math.Sqrt(expected))+100, b.StartAt)
+	start, err := others.start(b.StartAt)
 	if err != nil {
 		return nil, err
 	}
-	c.resendRate = b.ResendRate
+	tasks, taskCtx := errgroup.WithContext(ctx)
+	c, err := b.loadCourier(taskCtx, start)
+	if err != nil {
+		return nil, err
+	}
 	defer c.stop()
 	c.position = b.position
 	report.StartUnix = float64(c.start.UnixMilli()) / 1000
@@ -193,7 +215,10 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 			tasks.Go(func() error { return b.stage(taskCtx, e, c, by) })
 		}
 	}
-	tasks.Go(func() error { return b.showProgress(r) })
+	tasks.Go(func() error {
+		b.showProgress(c, &r.checked)
+		return nil
+	})
 	tasks.Go(func() error { return meter.watch(c.ctx, c.start, plan.Duration) })
 	tasks.Go(func() error {
 		defer c.stop()
@@ -203,8 +228,11 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if err := cmp.Or(tasks.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	r.coming = coming.shuffled()
-	meter.report(ctx, max(len(c.records), 1), report)
+	if err := others.collect(c, report); err != nil {
+		return nil, err
+	}
+	r.coming, report.GaveUp = coming.shuffled(), c.gaveUp.Load()
+	meter.report(ctx, max(len(c.records), 1), max(c.sent, 1), report)
 	report.FellBehind = report.Lag.P99 > lagLimit
 	c.mu.Lock()
 	report.Resends, report.Errors = c.resends, maps.Clone(c.reasons)
@@ -216,6 +244,20 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 		}
 	}
 	return r, nil
+}
+
+// expected is the mean number of transactions in the load.
+func (b *bench) expected() float64 {
+	return b.Load.Rate*b.Load.Duration.Seconds() + b.Load.Attack.Rate*b.Load.Attack.For.Seconds()
+}
+
+// most is more than the load will have: it allows for chance, and for bursts.
+func (b *bench) most() int { return int(b.expected()+10*math.Sqrt(b.expected())) + 4096 }
+
+func (b *bench) loadCourier(ctx context.Context, start time.Time) (*courier, error) {
+	c, err := newCourier(ctx, b.node, b.most(), start)
+	c.resendRate = b.ResendRate
+	return c, err
 }
 
 // offer sends everything, waits for the answers, and returns how late it sent.
@@ -240,7 +282,7 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 		if early > 0 {
 			early = max(early, leastSleep)
 		}
-		if !pipe.Sleep(c.ctx, early) || len(c.records) == cap(c.records) {
+		if !pipe.Sleep(c.ctx, early) || f.index >= cap(c.records) || c.gaveUp.Load() {
 			break
 		}
 		lag.add(uint32((time.Since(c.start) - f.at).Microseconds()), false)
@@ -251,18 +293,22 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 	return lag.summary()
 }
 
-func (b *bench) showProgress(r *replay) error {
-	c := r.courier
+// showProgress prints a line each second until the courier stops, and has it give up if need be.
+func (b *bench) showProgress(c *courier, checked *atomic.Int64) {
+	late := 0 // of those that have their receipts
 	for second := 1; pipe.Sleep(c.ctx, time.Until(c.start.Add(time.Duration(second)*time.Second))); second++ {
 		c.mu.Lock()
-		sent, flying, recent := len(c.records), len(c.flying), sample{micros: c.recent}
+		sent, flying, recent := c.sent, len(c.flying), sample{micros: c.recent}
 		c.recent = nil
 		c.mu.Unlock()
 		waits := recent.summary()
 		b.sayf("%4d s  %8d sent  %6d in flight  %6d receipts  p50 %v ms  p99 %v ms  %d checked",
-			second, sent, flying, waits.Count, waits.P50, waits.P99, r.checked.Load())
+			second, sent, flying, waits.Count, waits.P50, waits.P99, checked.Load())
+		if b.GiveUpPast > 0 && !c.gaveUp.Load() && time.Since(c.start) < b.Load.Duration {
+			late += recent.longerThan(b.GiveUpPast)
+			c.gaveUp.Store(late+c.overdue(b.GiveUpPast) > b.most()/100)
+		}
 	}
-	return nil
 }
 
 func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error) {

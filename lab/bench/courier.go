@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -44,6 +45,8 @@ type record struct {
 	blamed     uint16 // one more than the group that a refusal named, if it said to try again
 	part       uint8
 
+	own bool // this generator sent it, or would have
+
 	confirmed, hasReceipt, refused, attack, touching bool
 	tried, touchedAtFirst, touchedAtLast, behind     bool // see look
 }
@@ -66,10 +69,12 @@ type courier struct {
 	start time.Time
 	moved chan struct{} // signalled when a flight ends
 
-	resendRate int // see Config
+	resendRate int         // see Config
+	gaveUp     atomic.Bool // nothing more is to be sent: see Config.GiveUpPast
 
 	mu       sync.Mutex
 	records  []record // by index; never reallocated
+	sent     int      // by this generator
 	flying   map[int]*flight
 	byHash   map[common.Hash]*flight // only when watching blocks
 	owed     []*flight               // seen in a block; their receipts are fetched after the load
@@ -96,10 +101,19 @@ func newCourier(ctx context.Context, e *endpoint, capacity int, start time.Time)
 	return c, c.watchBlocks()
 }
 
-// send takes flights in the order of their indexes, from 0.
+// put sets a record. Those before it that are missing are another generator's, and count as failed until it delivers them.
+func (c *courier) put(index int, r record) {
+	for len(c.records) <= index {
+		c.records = append(c.records, record{at: r.at, previous: -1})
+	}
+	c.records[index] = r
+}
+
+// send takes flights in the order of their indexes.
 func (c *courier) send(f *flight) {
 	c.mu.Lock()
-	c.records = append(c.records, record{at: f.at, previous: int32(f.previous), attack: f.attack})
+	c.put(f.index, record{at: f.at, previous: int32(f.previous), attack: f.attack, own: true})
+	c.sent++
 	if f.previous >= 0 && !c.records[f.previous].confirmed && (len(c.flying) >= maxInFlight || c.flying[f.previous] == nil) {
 		c.mu.Unlock()
 		return
@@ -215,6 +229,19 @@ func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool) {
 	case c.moved <- struct{}{}:
 	default:
 	}
+}
+
+// overdue counts the workload's transactions in flight that have waited longer than a limit.
+func (c *courier) overdue(limit time.Duration) (n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	dueBefore := time.Since(c.start) - limit
+	for _, f := range c.flying {
+		if f.at < dueBefore && !f.attack {
+			n++
+		}
+	}
+	return n
 }
 
 // awaitFewer waits until fewer than n of the workload's transactions are in flight. It returns false if

@@ -25,8 +25,12 @@ type Report struct {
 	GasPerSecond float64 `json:"gasPerSecond"`
 	Reverted     int     `json:"reverted"`
 	Waits        Waits   `json:"waits"`
-	WorstP99     Millis  `json:"worstP99Ms"`   // in any one second
-	LongestGap   Millis  `json:"longestGapMs"` // between two receipts
+	WorstP99     Millis  `json:"worstP99Ms"`       // in any one second
+	LongestGap   Millis  `json:"longestGapMs"`     // between two receipts
+	GaveUp       bool    `json:"gaveUp,omitempty"` // see Config.GiveUpPast
+
+	PerTx     PerTx             `json:"perTx"`
+	Yardstick *verify.Yardstick `json:"yardstick,omitempty"`
 
 	Split    *Split   `json:"split,omitempty"`
 	Events   []Effect `json:"events,omitempty"`
@@ -131,7 +135,7 @@ func (r *Report) measure(records []record, events []Event) {
 		n = second(tx.confirmedAt())
 		r.Timeline[n].Receipts++
 		arrivals, gas = append(arrivals, tx.confirmedAt()), gas+float64(tx.GasUsed)
-		if !tx.OK {
+		if tx.hasReceipt && !tx.OK {
 			r.Reverted++
 		}
 	}
@@ -185,6 +189,9 @@ func (r *Report) PrintLoad(w io.Writer) {
 	}
 	line("generator", "sent late by p50 %v ms, p99 %v ms, max %v ms; %d resends; CPU %.0f µs/tx, %.0f MiB",
 		r.Lag.P50, r.Lag.P99, r.Lag.Max, r.Resends, r.Own.CPUMicrosPerTx, r.Own.MemoryMiB)
+	if r.GaveUp {
+		line("warning", "the load was ended early, because too many waits were long")
+	}
 	if r.FellBehind {
 		line("warning", "the generator fell behind its schedule, and the waits include that")
 	}
@@ -215,6 +222,10 @@ func (r *Report) PrintCheck(w io.Writer) {
 	c := r.Checked
 	line("checked", "%d receipts, %d of %d values, %d hosts' digests", c.Receipts, c.Values, c.OfValues, c.Digests)
 	line("replay", "%d during the load, the rest at %.0f tx/s; %d ran twice", c.Live, c.ReplayRate, c.RanTwice)
+	if y := r.Yardstick; y != nil {
+		line("R", "go-ethereum runs the first %d at %.0f tx/s on one core, and this run kept %.0f%% of that; the critical path is %.1f%% of their gas",
+			y.Transactions, y.Rate, 100*r.Rate/y.Rate, 100*y.CriticalPath)
+	}
 	for _, why := range c.NoDigest {
 		line("no digest", "%s", why)
 	}

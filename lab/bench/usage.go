@@ -37,6 +37,35 @@ type Usage struct {
 	Counters map[string]float64 `json:"counters"`
 }
 
+// PerTx is what the gateways counted for each transaction sent. A figure is nil if they have no such counter.
+type PerTx struct {
+	EVMRuns    *float64 `json:"evmRuns,omitempty"`
+	RoundTrips *float64 `json:"roundTrips,omitempty"` // waits for the network, one after another
+	Voids      *float64 `json:"voids,omitempty"`
+}
+
+func perTx(counters map[string]float64, txs int) PerTx {
+	each := func(counter string) *float64 {
+		if total, ok := counters[counter]; ok {
+			return new(total / float64(txs))
+		}
+		return nil
+	}
+	return PerTx{each("weft_gateway_evm_runs_total"), each("weft_gateway_round_trips_total"), each("weft_gateway_voids_total")}
+}
+
+// Figure formats one of PerTx's figures, times a factor.
+func Figure(format string, value *float64, factor float64) string {
+	if value == nil {
+		return "n/a"
+	}
+	return fmt.Sprintf(format, *value*factor)
+}
+
+func (p PerTx) String() string {
+	return fmt.Sprintf("%s EVM runs, %s serial round trips, %s void", Figure("%.2f", p.EVMRuns, 1), Figure("%.2f", p.RoundTrips, 1), Figure("%.2f%%", p.Voids, 100))
+}
+
 // Own is what bench itself spent during the load, with the check if that was live.
 type Own struct {
 	CPUMicrosPerTx float64 `json:"cpuMicrosPerTx"`
@@ -103,9 +132,9 @@ func scrapeAll(ctx context.Context, nodes []cluster.Node) []probe.Metrics {
 	return all
 }
 
-func (m *meter) report(ctx context.Context, txs int, r *Report) {
+func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
 	cpu, memory := ownUsage()
-	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(txs), memory}
+	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(ownTxs), memory}
 	elapsed, before, after := time.Since(m.began), m.before, scrapeAll(ctx, m.nodes)
 	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host} {
 		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Counters: map[string]float64{}}
@@ -145,6 +174,9 @@ func (m *meter) report(ctx context.Context, txs int, r *Report) {
 		if u.Nodes > 0 {
 			r.Usage = append(r.Usage, u)
 		}
+		if role == cluster.Gateway {
+			r.PerTx = perTx(u.Counters, txs)
+		}
 	}
 }
 
@@ -160,6 +192,7 @@ func (r *Report) printUsage(w io.Writer) {
 	}
 	fmt.Fprintln(table)
 	table.Flush()
+	labelled(w)("each tx", "%v", r.PerTx)
 	labelled(w)("counted", "%.0f void attempts, %.0f entries recomputed", r.counted("weft_gateway_voids_total"), r.counted("weft_host_recomputed_total"))
 }
 

@@ -56,6 +56,15 @@ func (s *sample) add(micros uint32, failed bool) {
 	}
 }
 
+func (s *sample) longerThan(limit time.Duration) (n int) {
+	for _, micros := range s.micros {
+		if int64(micros) > limit.Microseconds() {
+			n++
+		}
+	}
+	return n
+}
+
 func (s *sample) summary() Waits {
 	count := len(s.micros) + s.failed
 	if count == 0 {

@@ -81,7 +81,7 @@ func (f *File) Validate() error {
 		return errors.New("limits must not be negative")
 	case f.SimulatedRTTMicros < 0 || 2*f.SimulatedDelay() > maxSimulatedRTT:
 		return fmt.Errorf("a simulated round trip must be from 0 to %v", maxSimulatedRTT)
-	case f.SimulatedRTTMicros > 0 && slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Machine() != f.Nodes[0].Machine() }):
+	case f.SimulatedRTTMicros > 0 && !f.OnOneMachine():
 		return errors.New("a round trip can be simulated only between nodes on one machine")
 	case f.AnonymousQuota().Validate() != nil:
 		return fmt.Errorf("anonymous: %w", f.AnonymousQuota().Validate())
@@ -118,6 +118,11 @@ func (f *File) Validate() error {
 		}
 	}
 	return nil
+}
+
+// OnOneMachine reports whether every node's address names the same machine.
+func (f *File) OnOneMachine() bool {
+	return !slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Machine() != f.Nodes[0].Machine() })
 }
 
 // maxSimulatedRTT stays well below the time after which nodes suspect each other.

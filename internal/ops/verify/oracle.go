@@ -39,6 +39,7 @@ type Oracle struct {
 	*machine
 	world   *world
 	applied int
+	trace   *Trace // nil unless one was started
 }
 
 // machine runs one message at a time on its StateDB.

@@ -111,6 +111,7 @@ func (p *Pipeline) finish(n int) {
 			a.run(p.oracle.machine, false)
 			p.oracle.db.open(a.world)
 		}
+		p.oracle.trace.add(a)
 		a.store(&a.wrote)
 		a.Done(&a.result)
 		p.finished++

@@ -1,0 +1,299 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/lab/workload"
+)
+
+// Generators spreads one load over several machines.
+//
+// Each generator draws the whole load, and signs, sends and times the transactions of its share of the senders.
+// The first one sets the load up, says when to start, collects the others' records and checks them all.
+// Every wait is measured on one machine's clock, so the clocks need not agree.
+type Generators struct {
+	Listener net.Listener // where the others Join
+	Count    int          // this one included; zero or one for no others
+}
+
+// The first generator and another exchange these, in this order, on a connection for each run.
+type (
+	assignment struct {
+		Load       workload.Config
+		Share      share
+		Patience   time.Duration
+		ResendRate int
+		GiveUpPast time.Duration
+	}
+	readiness struct{ Error string }
+	signal    struct{ StartIn time.Duration }
+	// A delivery has some of the records. The last has none, and the totals.
+	delivery struct {
+		Records []sharedRecord
+		Lag     Waits
+		Resends int
+		Reasons map[string]int
+		GaveUp  bool
+	}
+)
+
+type sharedRecord struct {
+	Answer
+	Index, Previous                        int32
+	At                                     time.Duration
+	WaitMicros                             uint32
+	Blamed                                 uint16
+	Confirmed, HasReceipt, Refused, Attack bool
+	Hash                                   *common.Hash // if its receipt is still to be fetched
+}
+
+const (
+	// joinPatience is how long generators wait for one another to be started.
+	joinPatience = 5 * time.Minute
+	// startNotice lets the signal reach every generator before the load starts.
+	startNotice   = 500 * time.Millisecond
+	recordsAtOnce = 4096
+)
+
+// A share is one generator's part of the senders. The zero value is all of them.
+type share struct{ Index, Of int }
+
+func (s share) of(next draw) draw {
+	return func() *workload.Drawn {
+		d := next()
+		for s.Of > 1 && d != nil && int(binary.BigEndian.Uint16(d.From.Address[:]))%s.Of != s.Index {
+			d = next()
+		}
+		return d
+	}
+}
+
+// A link is the connection to another generator. It lasts as long as its context.
+type link struct {
+	*gob.Encoder
+	*gob.Decoder
+	name string
+}
+
+func newLink(ctx context.Context, conn net.Conn) *link {
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return &link{gob.NewEncoder(conn), gob.NewDecoder(conn), "the generator at " + conn.RemoteAddr().String()}
+}
+
+// others are the generators that have joined the first.
+type others []*link
+
+func (o others) each(do func(*link) error) error {
+	for _, l := range o {
+		if err := do(l); err != nil {
+			return fmt.Errorf("%s: %w", l.name, err)
+		}
+	}
+	return nil
+}
+
+// recruit waits for the other generators, and gives each its share to prepare.
+func (b *bench) recruit(ctx context.Context, load workload.Config) (joined others, err error) {
+	g := b.Generators
+	if g.Count < 2 {
+		return nil, nil
+	}
+	b.sayf("waiting for %d more generators at %v", g.Count-1, g.Listener.Addr())
+	waiting, cancel := context.WithTimeout(ctx, joinPatience)
+	defer cancel()
+	defer context.AfterFunc(waiting, func() { g.Listener.Close() })()
+	for i := 1; i < g.Count; i++ {
+		conn, err := g.Listener.Accept()
+		if err != nil {
+			return nil, fmt.Errorf("only %d of %d generators have come: %w", i, g.Count, err)
+		}
+		joined = append(joined, newLink(ctx, conn))
+		if err := joined[i-1].Encode(assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.GiveUpPast}); err != nil {
+			return nil, err
+		}
+	}
+	return joined, nil
+}
+
+func (o others) awaitReady() error {
+	return o.each(func(l *link) error {
+		var r readiness
+		if err := l.Decode(&r); err != nil || r.Error == "" {
+			return err
+		}
+		return errors.New(r.Error)
+	})
+}
+
+// start tells the others to start at a time, or as soon as they all can, and returns when that is.
+func (o others) start(at time.Time) (time.Time, error) {
+	if len(o) > 0 && time.Until(at) < startNotice {
+		at = time.Now().Add(startNotice)
+	}
+	return at, o.each(func(l *link) error { return l.Encode(signal{time.Until(at)}) })
+}
+
+// collect adds the others' records to those of a courier that has stopped.
+func (o others) collect(c *courier, report *Report) error {
+	return o.each(func(l *link) error {
+		for {
+			var d delivery
+			if err := l.Decode(&d); err != nil {
+				return err
+			}
+			if err := c.absorb(&d); err != nil {
+				return err
+			}
+			if d.Lag.P99 > report.Lag.P99 {
+				report.Lag = d.Lag
+			}
+			if len(d.Records) == 0 {
+				return nil
+			}
+		}
+	})
+}
+
+func (c *courier) absorb(d *delivery) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range d.Records {
+		index := int(r.Index)
+		if index < 0 || index >= cap(c.records) || r.Previous >= r.Index {
+			return fmt.Errorf("this load has no transaction %d", index)
+		}
+		c.put(index, record{
+			Answer: r.Answer, at: r.At, waitMicros: r.WaitMicros, previous: r.Previous, blamed: r.Blamed,
+			confirmed: r.Confirmed, hasReceipt: r.HasReceipt, refused: r.Refused, attack: r.Attack,
+		})
+		c.position = max(c.position, r.Position)
+		if r.Hash != nil && r.Confirmed {
+			c.owed = append(c.owed, &flight{index: index, hash: *r.Hash})
+		} else if r.Hash != nil {
+			c.flying[index] = &flight{index: index, hash: *r.Hash}
+		}
+	}
+	c.resends += d.Resends
+	for reason, n := range d.Reasons {
+		c.reasons[reason] += n
+	}
+	if d.GaveUp {
+		c.gaveUp.Store(true)
+	}
+	return nil
+}
+
+// deliver sends the records of a courier that has stopped to the first generator.
+func (c *courier) deliver(to *link, lag Waits) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hashes := map[int]*common.Hash{}
+	for _, f := range slices.AppendSeq(c.owed, maps.Values(c.flying)) {
+		hashes[f.index] = &f.hash
+	}
+	var records []sharedRecord
+	for i, r := range c.records {
+		if r.own {
+			records = append(records, sharedRecord{
+				r.Answer, int32(i), r.previous, r.at, r.waitMicros, r.blamed, r.confirmed, r.hasReceipt, r.refused, r.attack, hashes[i],
+			})
+		}
+		if len(records) == recordsAtOnce || len(records) > 0 && i == len(c.records)-1 {
+			if err := to.Encode(delivery{Records: records}); err != nil {
+				return err
+			}
+			records = records[:0]
+		}
+	}
+	return to.Encode(delivery{Lag: lag, Resends: c.resends, Reasons: c.reasons, GaveUp: c.gaveUp.Load()})
+}
+
+// Join sends a share of each load that the first generator, at addr, sets up, until that one ends.
+// Of the configuration it uses only what says how to reach the network, the bytecode's cache and Progress.
+func Join(ctx context.Context, addr string, config Config) (failure error) {
+	deadline := time.Now().Add(joinPatience)
+	for runs := 0; ctx.Err() == nil; {
+		b := &bench{Config: config}
+		switch assigned, err := b.joinOnce(ctx, addr); {
+		case assigned:
+			if runs++; err != nil {
+				b.sayf("run %d failed: %v", runs, err)
+				failure = err
+			}
+		case runs > 0:
+			return failure
+		case time.Now().After(deadline):
+			return fmt.Errorf("no first generator at %s: %w", addr, err)
+		default:
+			pipe.Sleep(ctx, 200*time.Millisecond)
+		}
+	}
+	return ctx.Err()
+}
+
+func (b *bench) joinOnce(ctx context.Context, addr string) (assigned bool, err error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return false, err
+	}
+	first := newLink(ctx, conn)
+	var a assignment
+	if err := first.Decode(&a); err != nil {
+		return false, err
+	}
+	a.Load.Cache = b.Load.Cache
+	b.Load, b.Patience, b.ResendRate, b.GiveUpPast = a.Load, a.Patience, a.ResendRate, a.GiveUpPast
+	b.sayf("generator %d of %d for %s with seed %d", a.Share.Index+1, a.Share.Of, a.Load.Workload, a.Load.Seed)
+	ahead, err := b.prepareShare(ctx, a.Share)
+	if err != nil {
+		return true, errors.Join(err, first.Encode(readiness{err.Error()}))
+	}
+	var s signal
+	if err := cmp.Or(first.Encode(readiness{}), first.Decode(&s)); err != nil {
+		return true, fmt.Errorf("the first generator has gone: %w", err)
+	}
+	go func() { // it sends nothing more, so this ends the load if it goes
+		io.Copy(io.Discard, conn)
+		hangUp()
+	}()
+	c, err := b.loadCourier(ctx, time.Now().Add(s.StartIn))
+	if err != nil {
+		return true, err
+	}
+	var progress sync.WaitGroup
+	progress.Go(func() { b.showProgress(c, new(atomic.Int64)) })
+	lag := b.offer(c, ahead, nil)
+	c.stop()
+	progress.Wait()
+	return true, c.deliver(first, lag)
+}
+
+func (b *bench) prepareShare(ctx context.Context, s share) (*signed, error) {
+	plan, err := workload.NewPlan(b.Load)
+	if err != nil {
+		return nil, err
+	}
+	if b.node, err = dial(ctx, &b.Config); err != nil {
+		return nil, err
+	}
+	ahead := b.signAhead(ctx, s.of(plan.Stream().Next))
+	ahead.awaitFull(ctx)
+	return ahead, nil
+}
