@@ -99,9 +99,9 @@ type Machine struct {
 	world     world
 	ancestors ancestors
 
-	programs *compiled.Cache
-	shortcut shortcut
-	answers  answers
+	traces  *compiled.Cache
+	runner  *compiled.Runner
+	answers answers
 }
 
 // jumpDests is keyed by code hash, so sharing it changes no result.
@@ -110,7 +110,6 @@ var jumpDests = core.NewJumpDestCache()
 // NewMachine returns a Machine for the given chain.
 func NewMachine(chainID uint64) *Machine {
 	m := &Machine{chainID: chainID}
-	m.use(Programs)
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
 		Transfer:    core.Transfer,
@@ -124,13 +123,31 @@ func NewMachine(chainID uint64) *Machine {
 	}, &m.world, ChainConfig(chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
 	m.evm.SetPrecompiles(precompiles)
+	m.use(Traces)
 	return m
 }
 
 // Recycle takes back a result's Accesses, its largest part, for a later run to use.
 func (m *Machine) Recycle(r *Result) { m.world.spare, r.Accesses = emptied(r.Accesses), nil }
 
-func (m *Machine) use(programs *compiled.Cache) { m.programs, m.world.programs = programs, programs }
+func (m *Machine) use(traces *compiled.Cache) {
+	m.traces, m.runner = traces, compiled.NewRunner(traces, &m.world, &m.evm.Context, m.chainID)
+}
+
+func (m *Machine) begin(env Env, msg *Message, state State, hooks *tracing.Hooks) {
+	m.evm.Context.BlockNumber.SetUint64(env.Block)
+	m.evm.Context.Time, m.ancestors.wanted = env.Time, env.Ancestry
+	m.evm.Config.Tracer = hooks
+	m.world.reset(msg, state, hooks)
+}
+
+// aborted is the result of a run that the world has unwound.
+func (m *Machine) aborted(env Env, msg *Message) *Result {
+	if m.world.codes.exceeded() {
+		return m.failForCode(env, msg)
+	}
+	return &Result{Aborted: true, Accesses: m.world.copyAccesses()}
+}
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)
@@ -140,24 +157,17 @@ func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 // unless hooks is nil. After an aborted run the tracer's output means nothing.
 // A run with a tracer has no budget.
 func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
-	m.evm.Context.BlockNumber.SetUint64(env.Block)
-	m.evm.Context.Time, m.ancestors.wanted = env.Time, env.Ancestry
 	var meter *meter
 	if hooks == nil && env.Budget > 0 {
 		meter = newMeter(msg.Gas, env.Budget)
 		hooks = meter.hooks()
 	}
-	m.evm.Config.Tracer = hooks
-	m.world.reset(msg, state, hooks)
+	m.begin(env, msg, state, hooks)
 	defer func() {
 		switch r := recover(); r {
 		case nil:
 		case abort{}:
-			if m.world.codes.exceeded() {
-				result = m.failForCode(env, msg)
-			} else {
-				result = &Result{Aborted: true, Accesses: m.world.copyAccesses()}
-			}
+			result = m.aborted(env, msg)
 		case overBudget{}:
 			result = &Result{OverBudget: true}
 		default:
@@ -234,12 +244,15 @@ func (m *Machine) emitFrame(msg *Message, err error) {
 
 // LeastGas returns what msg costs if it runs no code: its intrinsic gas or the calldata floor.
 func LeastGas(msg *Message) (uint64, error) {
-	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, &msg.Value, osaka)
-	if err != nil {
-		return 0, err
-	}
-	floor, err := core.FloorDataGas(osaka, msg.From, msg.To, &msg.Value, msg.Data, msg.AccessList)
+	intrinsic, floor, err := fixedGas(msg)
 	return max(intrinsic, floor), err
+}
+
+func fixedGas(msg *Message) (intrinsic, floor uint64, err error) {
+	if intrinsic, err = core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, &msg.Value, osaka); err == nil {
+		floor, err = core.FloorDataGas(osaka, msg.From, msg.To, &msg.Value, msg.Data, msg.AccessList)
+	}
+	return intrinsic, floor, err
 }
 
 var osaka = ChainConfig(0).Rules(new(big.Int), true, 0)

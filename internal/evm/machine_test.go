@@ -152,11 +152,11 @@ type panicking struct{ *memory }
 
 func (panicking) Code(common.Address, common.Hash) ([]byte, bool) { panic("the caller's") }
 
-func TestStatesPanicLeavesProgramsOn(t *testing.T) {
+func TestStatesPanicLeavesTracesOn(t *testing.T) {
 	machine := NewMachine(1)
 	defer func() {
-		if r := recover(); r != "the caller's" || !machine.programs.On() {
-			t.Errorf("recovered %v; programs are on: %v", r, machine.programs.On())
+		if r := recover(); r != "the caller's" || !machine.traces.On() {
+			t.Errorf("recovered %v; traces are on: %v", r, machine.traces.On())
 		}
 	}()
 	machine.Run(Env{}, &Message{From: sender, To: &a, Gas: 100_000}, panicking{newMemory(program.New().Op(vm.STOP))})

@@ -15,9 +15,14 @@ var precompiles = func() vm.PrecompiledContracts {
 	return all
 }()
 
-func isPrecompile(a common.Address) bool {
-	return [18]byte(a[:18]) == [18]byte{} && precompiles[a] != nil
+func precompileAt(a common.Address) vm.PrecompiledContract {
+	if [18]byte(a[:18]) != [18]byte{} {
+		return nil
+	}
+	return precompiles[a]
 }
+
+func isPrecompile(a common.Address) bool { return precompileAt(a) != nil }
 
 // go-ethereum runs all the rounds of BLAKE2F (EIP-152) in one call to assembly, which Go can't
 // preempt. The garbage collector then waits for it, with every other goroutine stopped.

@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -178,7 +177,7 @@ func (w *world) AddRefund(gas uint64)                    { w.refund += gas }
 func (w *world) SubRefund(gas uint64)                    { w.refund -= gas }
 func (w *world) GetRefund() uint64                       { return w.refund }
 
-// These four serve straight-line programs.
+// These three serve compiled traces.
 
 func (w *world) WarmSlot(a common.Address, key common.Hash) (current, original common.Hash, wasCold bool) {
 	i := w.slots.find(slotKey{key, a})
@@ -191,19 +190,7 @@ func (w *world) Log(from common.Address, topics []common.Hash, data []byte) {
 	w.logs = append(w.logs, entry.Log{Address: from, Topics: topics, Data: data})
 }
 
-// CodeAt is never asked in a run that creates, so its answer can't go stale.
-func (w *world) CodeAt(a common.Address) *compiled.Code {
-	row := w.accounts.row(a)
-	if row.parts == nil {
-		bytecode := w.GetCode(a)
-		if _, delegated := types.ParseDelegation(bytecode); !delegated {
-			row.parts = w.programs.Code(w.GetCodeHash(a), bytecode)
-		}
-	}
-	return row.parts
-}
-
-func (w *world) IsPrecompile(a common.Address) bool { return isPrecompile(a) }
+func (w *world) Precompile(a common.Address) vm.PrecompiledContract { return precompileAt(a) }
 
 // The rest serves tries, blocks and later forks.
 

@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -15,9 +14,8 @@ import (
 // fetched on first use into accesses, whose After is its current value. A
 // journal undoes the changes of reverted frames; the accesses themselves stay.
 type world struct {
-	state    State
-	programs *compiled.Cache // for CodeAt
-	hooks    *tracing.Hooks
+	state State
+	hooks *tracing.Hooks
 
 	sender      common.Address
 	senderNonce uint64
@@ -43,8 +41,7 @@ type ref int32
 type account struct {
 	balance, nonce, code ref
 	flags                flags
-	bytecode             []byte         // behind the Code key, if that is not zero and has been asked for
-	parts                *compiled.Code // of the bytecode, once a program has asked
+	bytecode             []byte // behind the Code key, if that is not zero and has been asked for
 }
 
 type flags uint8

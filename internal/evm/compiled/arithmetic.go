@@ -1,24 +1,13 @@
 package compiled
 
 import (
+	"math/bits"
+
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 )
 
-// operands returns how many words op takes if it is arithmetic, and 0 if it is not.
-func operands(op vm.OpCode) int {
-	switch {
-	case op == vm.ISZERO || op == vm.NOT || op == vm.CLZ:
-		return 1
-	case op == vm.ADDMOD || op == vm.MULMOD:
-		return 3
-	case vm.ADD <= op && op <= vm.SIGNEXTEND || vm.LT <= op && op <= vm.SAR:
-		return 2
-	}
-	return 0
-}
-
-// compute sets z, which is none of the operands, to the result of op. a was the top of the stack.
+// compute sets z, which may be a or b, to the result of op. a was the top of the stack.
 func compute(op vm.OpCode, z, a, b, c *uint256.Int) {
 	switch op {
 	case vm.ADD:
@@ -42,7 +31,8 @@ func compute(op vm.OpCode, z, a, b, c *uint256.Int) {
 	case vm.EXP:
 		z.Exp(a, b)
 	case vm.SIGNEXTEND:
-		z.ExtendSign(b, a)
+		index := *a
+		z.ExtendSign(b, &index)
 	case vm.LT:
 		z.SetUint64(bit(a.Lt(b)))
 	case vm.GT:
@@ -64,7 +54,8 @@ func compute(op vm.OpCode, z, a, b, c *uint256.Int) {
 	case vm.NOT:
 		z.Not(a)
 	case vm.BYTE:
-		z.Set(b).Byte(a)
+		index := *a
+		z.Set(b).Byte(&index)
 	case vm.SHL:
 		z.Lsh(b, shift(a))
 	case vm.SHR:
@@ -85,9 +76,20 @@ func bit(b bool) uint64 {
 	return 0
 }
 
-func shift(bits *uint256.Int) uint {
-	if bits.LtUint64(256) {
-		return uint(bits.Uint64())
+func shift(n *uint256.Int) uint {
+	if n.LtUint64(256) {
+		return uint(n.Uint64())
 	}
 	return 256
 }
+
+// less is 1 if a < b, and otherwise 0.
+func less(a, b *uint256.Int) uint64 {
+	_, borrow := bits.Sub64(a[0], b[0], 0)
+	_, borrow = bits.Sub64(a[1], b[1], borrow)
+	_, borrow = bits.Sub64(a[2], b[2], borrow)
+	_, borrow = bits.Sub64(a[3], b[3], borrow)
+	return borrow
+}
+
+func signedLess(a, b *uint256.Int) uint64 { return less(a, b) ^ (a[3]^b[3])>>63 }

@@ -1,175 +1,135 @@
 package compiled
 
 import (
-	"errors"
-	"hash/maphash"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/holiman/uint256"
+	"github.com/ethereum/go-ethereum/crypto"
 )
 
-const selectorBytes = 4
-
-// A Key is all that a program takes for granted without a guard.
-type Key struct {
-	shape     uint256.Int
-	chainID   uint64
-	selector  [selectorBytes]byte
-	dataBytes uint32
-}
-
-// KeyOf returns the key of a call to a contract with the given code.
-func KeyOf(chainID uint64, code *Code, data []byte) Key {
-	key := Key{shape: code.shape, chainID: chainID, dataBytes: uint32(len(data))}
-	copy(key.selector[:], data)
-	return key
-}
-
-// A Policy says how much effort goes into recording and checking. It changes no result.
-type Policy struct {
-	RecordAfter int32  // misses of a key
-	RetryAfter  int32  // more misses, if a recording came to nothing
-	GasPerWork  int64  // how much gas the interpreter must run to earn a unit of recording; 0 makes it free
-	CheckFirst  uint64 // uses of each path
-	CheckEvery  uint64 // uses after that; 0 is never
-}
-
-// Careful is the policy of a node.
-var Careful = Policy{RecordAfter: 8, RetryAfter: 128, GasPerWork: 1024, CheckFirst: 16, CheckEvery: 256}
-
+// The bounds on memory.
 const (
-	maxCacheBytes  = 32 << 20
-	maxPathsPerKey = 1024
-	maxCredit      = 1 << 20 // units of work, which a process also starts with
-	leastWork      = 500     // what a recording costs before its first opcode
+	// maxGenerationBytes is half of the cache. The largest contracts in use take about 1 MB each.
+	maxGenerationBytes = 48 << 20
+	// maxVersionedBytes stops recursion and the like from making versions of the same code for ever.
+	maxVersionedBytes = 4 << 20
+	// maxShapeBytes leaves the rest of a contract to the interpreter.
+	maxShapeBytes = 8 << 20
 )
 
-// A Cache holds programs for any number of Runners.
+// Estimates of memory.
+const (
+	shapeBytes       = 512
+	codeBytes        = 160
+	pageBytes        = 48 * pageWords // with its index
+	traceBytes       = 256
+	joinBytes        = 96
+	constantBytes    = 128
+	instructionBytes = 8
+	valueBytes       = 8
+)
+
+// Compiling is work that gas must pay for. Its unit is the time that one opcode takes to compile.
+const (
+	// gasPerWork is how much gas a run must have used for each unit. One that would need more gives
+	// up, and the next goes further. It makes compiling no slower than the slowest opcodes are.
+	gasPerWork = 4
+
+	traceWork    = 12
+	joinWork     = 4
+	constantWork = 4
+	pageWork     = 64
+	wordsPerWork = 8  // of the stack, to copy or scan
+	bytesPerWork = 16 // of bytecode, to hash and take apart
+)
+
+// A Cache holds compiled traces for any number of Runners.
 type Cache struct {
-	// Hits and Misses count the calls that a program did and did not finish.
-	Hits, Misses, Recorded, Checked, Faults atomic.Uint64
+	// Hits and Misses count the calls that returned or reverted, as traces and on the interpreter.
+	Hits, Misses atomic.Uint64
+	// Compiled counts traces, Checked the runs that the interpreter has repeated, and Faults those that differed.
+	Compiled, Checked, Faults atomic.Uint64
 
-	policy Policy
-	off    atomic.Bool
-	debt   atomic.Int64 // work recorded and not yet earned
-	// misses counts by hash, so that calls to ever new keys take no memory.
-	misses [4096]atomic.Int32
-	seed   maphash.Seed
-	codes  codes
+	off atomic.Bool
 
-	mu    sync.RWMutex
-	trees map[Key]*tree
-	bytes int
+	// Code that is used moves from the old generation to the young. When that is full the old is dropped,
+	// so a flood of new contracts can't push out those in use.
+	mu         sync.RWMutex
+	young, old generation
+	youngBytes atomic.Int64
 }
 
-type tree struct {
-	root         *Program
-	paths, bytes int
+type generation struct {
+	codes  map[common.Hash]*Code
+	shapes map[string]*shape
 }
+
+func newGeneration() generation { return generation{map[common.Hash]*Code{}, map[string]*shape{}} }
 
 // NewCache returns an empty cache.
-func NewCache(policy Policy) *Cache {
-	return &Cache{policy: policy, seed: maphash.MakeSeed(), trees: map[Key]*tree{}}
-}
+func NewCache() *Cache { return &Cache{young: newGeneration()} }
 
-// On reports whether programs may be used.
+// On reports whether traces may be used.
 func (c *Cache) On() bool { return !c.off.Load() }
 
 // TurnOff leaves all later runs to the interpreter.
 func (c *Cache) TurnOff() { c.off.Store(true) }
 
 // Fault reports a bug in this package, after which nothing in it is trusted.
-func (c *Cache) Fault(key Key, err error) {
+func (c *Cache) Fault(err error) {
 	c.TurnOff()
 	c.Faults.Add(1)
-	slog.Error("straight-line programs are at fault, and are now off", "error", err,
-		"shape", key.shape.Hex(), "selector", common.Bytes2Hex(key.selector[:]), "calldata_bytes", key.dataBytes)
+	slog.Error("compiled traces are at fault, and are now off", "error", err)
 }
 
-// Code takes bytecode apart, unless it belies its hash: then it returns nil.
-func (c *Cache) Code(hash common.Hash, bytecode []byte) *Code { return c.codes.get(hash, bytecode) }
-
-// Find returns nil if there is no program.
-func (c *Cache) Find(key Key) *Program {
+// find returns nil if the code has yet to be added.
+func (c *Cache) find(hash common.Hash) *Code {
 	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if t := c.trees[key]; t != nil {
-		return t.root
+	young, old := c.young.codes[hash], (*Code)(nil)
+	if young == nil {
+		old = c.old.codes[hash]
 	}
-	return nil
-}
-
-// Hit counts a run that a program finished, and reports whether to check it against the interpreter.
-func (c *Cache) Hit(exit Exit) (check bool) {
-	c.Hits.Add(1)
-	if check = exit.Uses <= c.policy.CheckFirst || c.policy.CheckEvery > 0 && exit.Uses%c.policy.CheckEvery == 0; check {
-		c.Checked.Add(1)
+	c.mu.RUnlock()
+	if old != nil {
+		return c.keep(hash, *old)
 	}
-	return check
+	return young
 }
 
-// Miss counts a run that was left to the interpreter, and reports whether to record it.
-func (c *Cache) Miss(key Key, gasUsed uint64) (record bool) {
-	c.Misses.Add(1)
-	if c.policy.GasPerWork > 0 && c.debt.Load() > 0 && c.debt.Add(-int64(gasUsed)/c.policy.GasPerWork) > maxCredit {
-		return false
+// add returns nil for bytecode that belies its hash. Traces are shared,
+// so one run's World must not be trusted about what a hash stands for.
+func (c *Cache) add(hash common.Hash, bytecode []byte) *Code {
+	if crypto.Keccak256Hash(bytecode) != hash {
+		return nil
 	}
-	misses := c.missesOf(key)
-	n := misses.Add(1)
-	return n >= c.policy.RecordAfter && misses.CompareAndSwap(n, 0)
+	return c.keep(hash, *takeApart(bytecode))
 }
 
-func (c *Cache) missesOf(key Key) *atomic.Int32 {
-	return &c.misses[maphash.Comparable(c.seed, key)%uint64(len(c.misses))]
-}
-
-// Record adds the path of a call, if it can be recorded. trace must run the call
-// on world with the given hooks, let their panics through, and report whether the run ended.
-func (c *Cache) Record(key Key, call *Call, world World, trace func(*tracing.Hooks) bool) {
-	path, work, err := record(call, world, trace)
-	c.debt.Add(int64(leastWork + work))
-	if err != nil && !errors.As(err, new(unrecordable)) {
-		c.Fault(key, err)
-	} else if err != nil || !c.add(key, path) {
-		c.missesOf(key).Store(-c.policy.RetryAfter)
-	}
-}
-
-func (c *Cache) add(key Key, path []instruction) bool {
+// keep puts code in the young generation, with the shape that the cache has for it if there is one.
+func (c *Cache) keep(hash common.Hash, code Code) *Code {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	var added *Program
-	t := c.trees[key]
-	if t != nil {
-		if added = t.root.graft(path); added == nil {
-			return false
+	bytes := codeBytes + 32*cap(code.immutables)
+	if young := c.young.shapes[code.shape.code]; young != nil {
+		code.shape = young
+	} else {
+		if old := c.old.shapes[code.shape.code]; old != nil {
+			code.shape = old
 		}
+		c.young.shapes[code.shape.code] = code.shape
+		bytes += code.shape.size()
 	}
-	if t == nil || t.paths == maxPathsPerKey { // starting afresh makes room for the paths of today
-		c.drop(key)
-		added = newProgram(0, path)
-		t = &tree{root: added}
-		c.trees[key] = t
-	}
-	bytes := added.bytes()
-	t.paths, t.bytes, c.bytes = t.paths+1, t.bytes+bytes, c.bytes+bytes
-	c.Recorded.Add(1)
-	for victim := range c.trees { // in random order
-		if c.bytes <= maxCacheBytes {
-			break
-		}
-		c.drop(victim)
-	}
-	return true
+	c.young.codes[hash] = &code
+	c.mu.Unlock()
+	c.grow(bytes)
+	return &code
 }
 
-func (c *Cache) drop(key Key) {
-	if t := c.trees[key]; t != nil {
-		c.bytes -= t.bytes
-		delete(c.trees, key)
+func (c *Cache) grow(bytes int) {
+	if n := c.youngBytes.Add(int64(bytes)); n > maxGenerationBytes && c.youngBytes.CompareAndSwap(n, 0) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.young, c.old = newGeneration(), c.young
 	}
 }

@@ -1,13 +1,10 @@
 package compiled
 
 import (
-	"crypto/sha256"
-	"slices"
 	"sync"
+	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 )
 
@@ -16,58 +13,55 @@ import (
 // Contracts deployed from one source differ only in their immutables, which a compiler
 // leaves in the code as the arguments of PUSH32. For a literal it picks the shortest push,
 // so an immutable is taken to be any PUSH32 whose first byte is zero. A wrong guess costs
-// only time: programs guard the shape, and read each immutable from the code at hand.
+// only time: traces read each immutable from the code at hand.
 type Code struct {
-	shape      uint256.Int // the hash of the bytecode with zeros for its immutables
-	offsets    []uint32    // of the immutables in the bytecode, ascending
+	shape      *shape
 	immutables []uint256.Int
 }
 
+// A shape is bytecode with zeros for its immutables, and the traces that all its contracts share.
+type shape struct {
+	code       string
+	immutables []uint32 // their offsets, ascending
+	jumpDests  []uint64 // a bit for each byte
+	start      atomic.Pointer[trace]
+
+	mu      sync.Mutex
+	entry   exit // leads to start
+	joins   map[string]*join
+	large   []uint256.Int
+	inLarge map[uint256.Int]uint32
+	page    *page // the newest page of constants
+	inPage  map[value]operand
+	bytes   int
+}
+
 func takeApart(bytecode []byte) *Code {
-	c, blank := new(Code), slices.Clone(bytecode)
+	s := &shape{jumpDests: make([]uint64, len(bytecode)/64+1), joins: map[string]*join{}, inLarge: map[uint256.Int]uint32{}}
+	c, blank := &Code{shape: s}, append([]byte(nil), bytecode...)
 	for pc := 0; pc < len(blank); pc++ {
-		op := vm.OpCode(blank[pc])
-		if op == vm.PUSH32 && pc+32 < len(blank) && blank[pc+1] == 0 {
-			c.offsets = append(c.offsets, uint32(pc+1))
-			c.immutables = append(c.immutables, wordAt(blank, pc+1))
+		switch op := vm.OpCode(blank[pc]); {
+		case op == vm.JUMPDEST:
+			s.jumpDests[pc/64] |= 1 << (pc % 64)
+		case op == vm.PUSH32 && pc+32 < len(blank) && blank[pc+1] == 0 && len(s.immutables) < 1<<16:
+			s.immutables = append(s.immutables, uint32(pc+1))
+			c.immutables = append(c.immutables, *new(uint256.Int).SetBytes32(blank[pc+1:]))
 			clear(blank[pc+1 : pc+33])
-		}
-		if op.IsPush() {
+			fallthrough
+		case op.IsPush():
 			pc += int(op - vm.PUSH0)
 		}
 	}
-	shape := sha256.Sum256(blank)
-	c.shape.SetBytes32(shape[:])
+	s.code, s.entry.link, s.bytes = string(blank), &s.start, shapeBytes+len(blank)*5/4
 	return c
 }
 
-const maxCodeBytes = 8 << 20
-
-func (c *Code) bytes() int { return 192 + 4*cap(c.offsets) + 32*cap(c.immutables) }
-
-// codes remembers bytecode that has been taken apart, by its hash.
-type codes struct {
-	mu     sync.RWMutex
-	byHash map[common.Hash]*Code
-	bytes  int
+func (s *shape) isJumpDest(pc uint64) bool {
+	return pc < uint64(len(s.code)) && s.jumpDests[pc/64]>>(pc%64)&1 != 0
 }
 
-// get returns nil for bytecode that belies its hash. Programs are shared,
-// so one run's State must not be trusted about what a hash stands for.
-func (cs *codes) get(hash common.Hash, bytecode []byte) *Code {
-	cs.mu.RLock()
-	c := cs.byHash[hash]
-	cs.mu.RUnlock()
-	if c != nil || crypto.Keccak256Hash(bytecode) != hash {
-		return c
-	}
-	c = takeApart(bytecode)
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if cs.byHash == nil || cs.bytes > maxCodeBytes {
-		cs.byHash, cs.bytes = map[common.Hash]*Code{}, 0
-	}
-	cs.byHash[hash] = c
-	cs.bytes += c.bytes()
-	return c
+func (s *shape) size() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
 }

@@ -26,16 +26,15 @@ var byName = map[cluster.Role]node.Role{
 }
 
 // Serve runs the process's one node, until the context ends or its role fails.
-// WEFT_PROGRAMS=off leaves every run to go-ethereum's interpreter.
+// WEFT_TRACES=off leaves every run to go-ethereum's interpreter.
 func Serve(ctx context.Context, config node.Config) error {
-	switch text := os.Getenv("WEFT_PROGRAMS"); text {
+	switch text := os.Getenv("WEFT_TRACES"); text {
 	case "", "on":
 	case "off":
-		evm.Programs.TurnOff()
+		evm.Traces.TurnOff()
 	default:
-		return fmt.Errorf("WEFT_PROGRAMS is %q, and must be on or off", text)
+		return fmt.Errorf("WEFT_TRACES is %q, and must be on or off", text)
 	}
-	go evm.Record(ctx.Done())
 	return node.Serve(ctx, config, Run)
 }
 
@@ -54,9 +53,9 @@ func registerEVMMetrics(env *node.Env) {
 	count := func(name, help string, n *atomic.Uint64) {
 		env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
 	}
-	count("weft_program_hits_total", "Calls that a straight-line program finished.", &evm.Programs.Hits)
-	count("weft_program_misses_total", "Calls that took a path without a program.", &evm.Programs.Misses)
-	count("weft_program_recorded_total", "Paths recorded as programs.", &evm.Programs.Recorded)
-	count("weft_program_checked_total", "Hits that were checked against the interpreter.", &evm.Programs.Checked)
-	count("weft_program_faults_total", "Checks that failed. The first turns programs off.", &evm.Programs.Faults)
+	count("weft_trace_hits_total", "Calls that returned or reverted as compiled traces.", &evm.Traces.Hits)
+	count("weft_trace_misses_total", "Calls that returned or reverted, but needed the interpreter.", &evm.Traces.Misses)
+	count("weft_trace_compiled_total", "Traces compiled.", &evm.Traces.Compiled)
+	count("weft_trace_checked_total", "Runs that the interpreter repeated, with the same result.", &evm.Traces.Checked)
+	count("weft_trace_faults_total", "Checks that failed. The first turns compiled traces off.", &evm.Traces.Faults)
 }

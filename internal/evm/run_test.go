@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"math/big"
@@ -24,20 +25,18 @@ import (
 	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/lab/workload"
+	"weft.dev/weft/lab/workload/protocols"
 )
 
-// reckless records at first sight and never checks, so that nothing hides a wrong program from the tests.
-var reckless = compiled.Policy{RecordAfter: 1}
-
-// twins run each message with programs and on the bare interpreter.
+// twins run each message as compiled traces and on the bare interpreter. A failed self-check fails the test, so it hides nothing.
 type twins struct {
 	*testing.T
 	quick, plain *Machine
 }
 
-func newTwins(t *testing.T, programs *compiled.Cache) twins {
+func newTwins(t *testing.T) twins {
 	tw := twins{t, NewMachine(1), NewMachine(1)}
-	tw.quick.use(programs)
+	tw.quick.use(compiled.NewCache())
 	return tw
 }
 
@@ -64,7 +63,12 @@ func (tw twins) run(env Env, msg *Message, state State, refuse int) *Result {
 	tw.Helper()
 	quick, plain := &witness{State: state, refuse: refuse}, &witness{State: state, refuse: refuse}
 	got, want := tw.quick.Run(env, msg, quick), tw.plain.Trace(env, msg, plain, nil)
-	if !reflect.DeepEqual(got, want) || !slices.Equal(quick.asked, plain.asked) || !tw.quick.programs.On() {
+	same := reflect.DeepEqual(got, want) && slices.Equal(quick.asked, plain.asked)
+	if got.OverBudget || want.OverBudget { // either may have stopped first
+		n := min(len(quick.asked), len(plain.asked))
+		same = (got.OverBudget || got.Aborted) && (want.OverBudget || want.Aborted) && slices.Equal(quick.asked[:n], plain.asked[:n])
+	}
+	if !same || !tw.quick.traces.On() {
 		tw.Fatalf("%+v\n got %+v after %d questions\nwant %+v after %d", msg, got, len(quick.asked), want, len(plain.asked))
 	}
 	return want
@@ -88,11 +92,11 @@ func (tw twins) sweepGas(r *rand.Rand, env Env, msg Message, state State, tries 
 	}
 }
 
-// wantHits fails a test that hardly ran a program.
+// wantHits fails a test that hardly ran a trace.
 func (tw twins) wantHits(least float64) {
-	p := tw.quick.programs
+	p := tw.quick.traces
 	hits, misses := float64(p.Hits.Load()), float64(p.Misses.Load())
-	tw.Logf("%.0f hits and %.0f misses (%.1f%% hit), on %d paths", hits, misses, 100*hits/(hits+misses), p.Recorded.Load())
+	tw.Logf("%.0f hits and %.0f misses (%.1f%% hit), on %d traces", hits, misses, 100*hits/(hits+misses), p.Compiled.Load())
 	if !(hits/(hits+misses) >= least) {
 		tw.Errorf("want a share of %v hits", least)
 	}
@@ -159,14 +163,15 @@ func (o overlay) Get(k entry.Key) (common.Hash, bool) {
 	return o.memory.Get(k)
 }
 
-// shake runs msg, and then variations of it on the program that this leaves.
+// shake runs msg, and then variations of it on the traces that this leaves.
 func (tw twins) shake(r *rand.Rand, env Env, msg *Message, state *memory, times int) *Result {
 	ran := tw.run(env, msg, state, 0)
 	tw.run(env, msg, state, 0)
 	tw.run(env, msg, state, 1+r.IntN(len(ran.Accesses)+2))
 	for range times {
 		mutant, changed := mutate(r, *msg, state, ran)
-		tw.run(Env{Block: env.Block + r.Uint64N(2), Time: env.Time + r.Uint64N(2)}, mutant, changed, 0)
+		later := Env{Block: env.Block + r.Uint64N(2), Time: env.Time + r.Uint64N(2), Ancestry: env.Ancestry, Budget: pick(r, 0, 0, NoLimit, ran.PeakGas, r.Uint64N(ran.PeakGas+1))}
+		tw.run(later, mutant, changed, 0)
 	}
 	return ran
 }
@@ -179,8 +184,15 @@ func messageOf(tx *workload.Tx) *Message {
 	return msg
 }
 
-// workloads yields each workload, and again with Uniswap if that is installed.
+// workloads yields each workload, and again with Uniswap if that is installed. Those on real bytecode need npm.
 func workloads(yield func(string, workload.Config) bool) {
+	if _, err := protocols.Fetch(""); !errors.Is(err, protocols.ErrNoNPM) {
+		for _, name := range protocols.Names() {
+			if !yield(name, workload.Config{Workload: name, Duration: time.Second, Senders: 1000, Contracts: 100}) {
+				return
+			}
+		}
+	}
 	for _, name := range workload.Names() {
 		config := workload.Config{Workload: name, Duration: time.Second, Senders: 1000, Contracts: 100}
 		if name == "fill" { // it needs a network
@@ -222,35 +234,9 @@ func forEachWorkload(t *testing.T, transactions float64, test func(*testing.T, *
 	}
 }
 
-// BenchmarkPrograms runs each transaction both ways, and starts with no programs.
-func BenchmarkPrograms(b *testing.B) {
-	for name, config := range workloads {
-		b.Run(name, func(b *testing.B) {
-			config.Rate, config.Duration, config.Senders, config.Contracts = 10_000, time.Hour, 100_000, 1000
-			state, stream := setUp(b, config)
-			machine, programs := NewMachine(1), compiled.NewCache(compiled.Careful)
-			machine.use(programs)
-			var quick, plain time.Duration
-			for b.Loop() {
-				d := stream.Next()
-				env, msg, start := Env{Block: 1, Time: uint64(d.At.Seconds())}, messageOf(&d.Tx), time.Now()
-				result := machine.Run(env, msg, state)
-				between := time.Now()
-				machine.Trace(env, msg, state, nil)
-				quick, plain = quick+between.Sub(start), plain+time.Since(between)
-				state.apply(result)
-			}
-			b.ReportMetric(1e6*quick.Seconds()/float64(b.N), "µs/run")
-			b.ReportMetric(1e6*plain.Seconds()/float64(b.N), "µs/interpreted")
-			b.ReportMetric(100*float64(programs.Hits.Load())/float64(b.N), "%hit")
-			b.ReportMetric(float64(programs.Recorded.Load()), "paths")
-		})
-	}
-}
-
-func TestProgramsOnWorkloads(t *testing.T) {
+func TestTracesOnWorkloads(t *testing.T) {
 	forEachWorkload(t, 150, func(t *testing.T, state *memory, stream *workload.Stream) {
-		tw, r := newTwins(t, compiled.NewCache(reckless)), rand.New(rand.NewPCG(1, 1))
+		tw, r := newTwins(t), rand.New(rand.NewPCG(1, 1))
 		for d := stream.Next(); d != nil; d = stream.Next() {
 			env, msg := Env{Block: 1, Time: uint64(d.Index / 4)}, messageOf(&d.Tx)
 			if d.Index%25 == 0 {
@@ -258,23 +244,24 @@ func TestProgramsOnWorkloads(t *testing.T) {
 			}
 			state.apply(tw.shake(r, env, msg, state, 6))
 		}
-		if !strings.Contains(t.Name(), "factory") { // a run that creates is not recorded
+		if !strings.Contains(t.Name(), "factory") { // a run that creates is left to the interpreter
 			tw.wantHits(0.5)
 		}
 	})
 }
 
-func TestMachinesShareProgramsUnderANodesPolicy(t *testing.T) {
+func TestMachinesShareTraces(t *testing.T) {
 	forEachWorkload(t, 2000, func(t *testing.T, state *memory, stream *workload.Stream) {
-		programs := compiled.NewCache(compiled.Careful)
-		machines := []twins{newTwins(t, programs), newTwins(t, programs)}
+		machines := []twins{newTwins(t), newTwins(t)}
+		traces := machines[0].quick.traces
+		machines[1].quick.use(traces)
 		for d := stream.Next(); d != nil; d = stream.Next() {
 			var results [2]*Result
 			var both sync.WaitGroup
 			for i, tw := range machines {
 				both.Go(func() { results[i] = tw.quick.Run(Env{Block: 1, Time: uint64(d.Index / 500)}, messageOf(&d.Tx), state) })
 			}
-			if both.Wait(); !reflect.DeepEqual(results[0], results[1]) || !programs.On() {
+			if both.Wait(); !reflect.DeepEqual(results[0], results[1]) || !traces.On() {
 				t.Fatalf("transaction %d: %+v and %+v", d.Index, results[0], results[1])
 			}
 			state.apply(results[0])
@@ -285,7 +272,7 @@ func TestMachinesShareProgramsUnderANodesPolicy(t *testing.T) {
 	})
 }
 
-func TestProgramsOnStateTests(t *testing.T) {
+func TestTracesOnStateTests(t *testing.T) {
 	path := os.Getenv("WEFT_STATE_TESTS")
 	if path == "" {
 		t.Skip("skipped: WEFT_STATE_TESTS does not name a .tar.gz of ethereum/tests' GeneralStateTests")
@@ -300,7 +287,7 @@ func TestProgramsOnStateTests(t *testing.T) {
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)
 	must(err)
-	tw, r, cases := newTwins(t, compiled.NewCache(reckless)), rand.New(rand.NewPCG(1, 1)), 0
+	tw, r, cases := newTwins(t), rand.New(rand.NewPCG(1, 1)), 0
 	for archive := tar.NewReader(unzipped); ; {
 		header, err := archive.Next()
 		if err == io.EOF {

@@ -1,0 +1,172 @@
+package compiled
+
+import (
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+)
+
+// A frame serves every call at its depth.
+type frame struct {
+	scope
+	depth     int
+	memory    []byte
+	returned  []byte // by its last call
+	registers page
+}
+
+// A scope is the part of a frame that is new for each call.
+type scope struct {
+	gas     int64
+	floor   int64 // below which the run is out of gas or over its budget
+	waiting int64 // the gas that its callers hold
+
+	self, caller common.Address
+	value        uint256.Int
+	input        []byte
+	static       bool
+	bytecode     []byte
+	code         *Code
+}
+
+func (f *frame) pay(gas uint64) {
+	if f.gas -= int64(gas); f.gas < f.floor {
+		f.stop()
+	}
+}
+
+func (f *frame) stop() {
+	if f.gas < 0 {
+		panic(GaveUp)
+	}
+	panic(OverBudget)
+}
+
+// lend is pay for gas of which some may come back, and so does not yet count against the budget.
+func (f *frame) lend(gas uint64) {
+	if f.gas -= int64(gas); f.gas < 0 {
+		panic(GaveUp)
+	}
+}
+
+func (f *frame) mustWrite() {
+	if f.static {
+		panic(GaveUp)
+	}
+}
+
+// area pays for a range of memory and returns it. It is valid until memory grows again.
+func (f *frame) area(offset, size *uint256.Int) []byte {
+	if size.IsZero() {
+		return nil
+	}
+	if offset.GtUint64(math.MaxUint32) || size.GtUint64(math.MaxUint32) {
+		panic(GaveUp)
+	}
+	end, have := offset[0]+size[0], uint64(len(f.memory))
+	if end > have {
+		f.pay(memoryPrice(words(end)) - memoryPrice(have/32))
+		f.memory = append(f.memory, make([]byte, 32*words(end)-have)...)
+	}
+	return f.memory[offset[0]:end]
+}
+
+func words(bytes uint64) uint64 { return (bytes + 31) / 32 }
+
+func memoryPrice(words uint64) uint64 {
+	return words*params.MemoryGas + words*words/params.QuadCoeffDiv
+}
+
+// copyArea is area for an opcode that also pays for each word that it copies.
+func (f *frame) copyArea(offset, size *uint256.Int) []byte {
+	area := f.area(offset, size)
+	f.pay(params.CopyGas * words(uint64(len(area))))
+	return area
+}
+
+// copyPadded fills to from an offset in data, which is followed by zeros.
+func copyPadded(to, data []byte, offset *uint256.Int) {
+	if offset.LtUint64(uint64(len(data))) {
+		to = to[copy(to, data[offset[0]:]):]
+	}
+	clear(to)
+}
+
+// call runs CALL, DELEGATECALL or STATICCALL, and reports whether the callee returned.
+func (r *Runner) call(f *frame, op vm.OpCode, gasLimit *uint256.Int, to common.Address) bool {
+	var sent uint256.Int
+	areas := f.registers[:4]
+	if op == vm.CALL {
+		sent, areas = f.registers[0], f.registers[1:5]
+	}
+	r.warm(f, to)
+	f.area(&areas[2], &areas[3]) // first, so that neither area moves
+	input, output := f.area(&areas[0], &areas[1]), f.area(&areas[2], &areas[3])
+	var stipend int64
+	if !sent.IsZero() {
+		f.mustWrite()
+		if f.lend(params.CallValueTransferGas); r.world.Empty(to) {
+			f.lend(params.CallNewAccountGas)
+		}
+		stipend = int64(params.CallStipend)
+	}
+	given := f.gas - f.gas/64 // EIP-150
+	if gasLimit.LtUint64(uint64(given)) {
+		given = int64(gasLimit[0])
+	}
+	f.gas -= given
+
+	callee := r.frame(f.depth + 1)
+	callee.scope = scope{
+		gas: given + stipend, waiting: f.waiting + f.gas,
+		self: to, caller: f.self, value: sent, input: input, static: f.static || op == vm.STATICCALL,
+	}
+	if op == vm.DELEGATECALL {
+		callee.self, callee.caller, callee.value = f.self, f.caller, f.value
+	}
+	returned, reverted := r.enter(callee, to, &sent)
+	f.gas += callee.gas
+	f.returned = append(f.returned[:0], returned...)
+	copy(output, f.returned)
+	return !reverted
+}
+
+// enter moves the value sent and runs the code of an account in f. The output is valid until f is entered again.
+func (r *Runner) enter(f *frame, account common.Address, sent *uint256.Int) (output []byte, reverted bool) {
+	w := r.world
+	f.floor, f.bytecode = max(0, r.floor-f.waiting), w.GetCode(account)
+	if _, delegated := types.ParseDelegation(f.bytecode); delegated {
+		panic(GaveUp)
+	}
+	snapshot := w.Snapshot()
+	if !sent.IsZero() {
+		// The interpreter moves nothing for the system address.
+		if f.caller == params.SystemAddress || w.GetBalance(f.caller).Lt(sent) {
+			panic(GaveUp)
+		}
+		value := *sent // only this copy escapes
+		w.SubBalance(f.caller, &value, tracing.BalanceChangeTransfer)
+		w.AddBalance(account, &value, tracing.BalanceChangeTransfer)
+	}
+	if precompile := w.Precompile(account); precompile != nil {
+		f.pay(min(precompile.RequiredGas(f.input), math.MaxInt64))
+		output, err := precompile.Run(f.input)
+		if err != nil {
+			panic(GaveUp)
+		}
+		return output, false
+	}
+	if len(f.bytecode) == 0 {
+		return nil, false
+	}
+	f.code, f.memory, f.returned = r.code(f, w.GetCodeHash(account)), f.memory[:0], f.returned[:0]
+	if output, reverted = r.execute(f); reverted {
+		w.RevertToSnapshot(snapshot)
+	}
+	return output, reverted
+}

@@ -1,0 +1,82 @@
+package compiled
+
+import (
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+// An opcode is what the compiler must know of one under Osaka's rules.
+type opcode struct {
+	kind          kind
+	price         uint64 // the fixed part
+	takes, leaves int    // words on the stack
+	bits          uint16 // how wide its result can be
+}
+
+type kind uint8
+
+const (
+	unsupported kind = iota // left to the interpreter
+	structural              // done by the compiler: the stack, jumps and facts about the code
+	arithmetic              // depends on its operands alone
+	local                   // asks the World for nothing
+	external                // may ask, or depends on the gas left, so all before it must have been paid for
+	final                   // ends the frame
+)
+
+var opcodes = func() (table [256]opcode) {
+	const address, count, word, warm = 160, 64, 256, params.WarmStorageReadCostEIP2929
+	set := func(o opcode, ops ...vm.OpCode) {
+		for _, op := range ops {
+			table[op] = o
+		}
+	}
+	set(opcode{arithmetic, vm.GasFastestStep, 2, 1, word}, vm.ADD, vm.SUB, vm.AND, vm.OR, vm.XOR, vm.BYTE, vm.SHL, vm.SHR, vm.SAR)
+	set(opcode{arithmetic, vm.GasFastestStep, 2, 1, 1}, vm.LT, vm.GT, vm.SLT, vm.SGT, vm.EQ)
+	set(opcode{arithmetic, vm.GasFastestStep, 1, 1, 1}, vm.ISZERO)
+	set(opcode{arithmetic, vm.GasFastestStep, 1, 1, word}, vm.NOT)
+	set(opcode{arithmetic, vm.GasFastStep, 2, 1, word}, vm.MUL, vm.DIV, vm.SDIV, vm.MOD, vm.SMOD, vm.SIGNEXTEND)
+	set(opcode{arithmetic, vm.GasFastStep, 1, 1, word}, vm.CLZ)
+	set(opcode{arithmetic, vm.GasMidStep, 3, 1, word}, vm.ADDMOD, vm.MULMOD)
+	set(opcode{arithmetic, params.ExpGas, 2, 1, word}, vm.EXP)
+
+	set(opcode{local, vm.GasQuickStep, 0, 1, address}, vm.ADDRESS, vm.ORIGIN, vm.CALLER, vm.COINBASE)
+	set(opcode{local, vm.GasQuickStep, 0, 1, count}, vm.CALLDATASIZE, vm.RETURNDATASIZE, vm.MSIZE, vm.TIMESTAMP, vm.GASLIMIT, vm.CHAINID)
+	set(opcode{local, vm.GasQuickStep, 0, 1, word}, vm.CALLVALUE, vm.NUMBER, vm.PREVRANDAO, vm.GASPRICE, vm.BASEFEE, vm.BLOBBASEFEE)
+	set(opcode{local, vm.GasExtStep, 1, 1, word}, vm.BLOCKHASH)
+	set(opcode{local, vm.GasFastestStep, 1, 1, word}, vm.CALLDATALOAD, vm.MLOAD, vm.BLOBHASH)
+	set(opcode{local, vm.GasFastestStep, 2, 0, 0}, vm.MSTORE, vm.MSTORE8)
+	set(opcode{local, vm.GasFastestStep, 3, 0, 0}, vm.CALLDATACOPY, vm.CODECOPY, vm.RETURNDATACOPY, vm.MCOPY)
+	set(opcode{local, params.Keccak256Gas, 2, 1, word}, vm.KECCAK256)
+	set(opcode{local, warm, 1, 1, word}, vm.TLOAD)
+	set(opcode{local, warm, 2, 0, 0}, vm.TSTORE)
+	for topics := range 5 {
+		set(opcode{local, params.LogGas + uint64(topics)*params.LogTopicGas, 2 + topics, 0, 0}, vm.LOG0+vm.OpCode(topics))
+	}
+
+	set(opcode{external, vm.GasQuickStep, 0, 1, count}, vm.GAS)
+	set(opcode{external, vm.GasFastStep, 0, 1, word}, vm.SELFBALANCE)
+	set(opcode{external, 0, 1, 1, word}, vm.SLOAD)
+	set(opcode{external, 0, 2, 0, 0}, vm.SSTORE)
+	set(opcode{external, warm, 1, 1, word}, vm.BALANCE, vm.EXTCODESIZE, vm.EXTCODEHASH)
+	set(opcode{external, warm, 4, 0, 0}, vm.EXTCODECOPY)
+	set(opcode{external, warm, 7, 1, 1}, vm.CALL)
+	set(opcode{external, warm, 6, 1, 1}, vm.DELEGATECALL, vm.STATICCALL)
+
+	set(opcode{final, 0, 0, 0, 0}, vm.STOP)
+	set(opcode{final, 0, 2, 0, 0}, vm.RETURN, vm.REVERT)
+
+	set(opcode{structural, vm.GasQuickStep, 0, 1, 0}, vm.PUSH0, vm.PC, vm.CODESIZE)
+	set(opcode{structural, vm.GasQuickStep, 1, 0, 0}, vm.POP)
+	set(opcode{structural, params.JumpdestGas, 0, 0, 0}, vm.JUMPDEST)
+	set(opcode{structural, vm.GasMidStep, 1, 0, 0}, vm.JUMP)
+	set(opcode{structural, vm.GasSlowStep, 2, 0, 0}, vm.JUMPI)
+	for i := range 32 {
+		set(opcode{structural, vm.GasFastestStep, 0, 1, 0}, vm.PUSH1+vm.OpCode(i))
+	}
+	for i := range 16 {
+		set(opcode{structural, vm.GasFastestStep, i + 1, i + 2, 0}, vm.DUP1+vm.OpCode(i))
+		set(opcode{structural, vm.GasFastestStep, i + 2, i + 2, 0}, vm.SWAP1+vm.OpCode(i))
+	}
+	return table
+}()

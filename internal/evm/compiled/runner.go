@@ -1,0 +1,218 @@
+package compiled
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/holiman/uint256"
+)
+
+// A World is the state that the interpreter runs on, with shortcuts.
+type World interface {
+	vm.StateDB
+	// WarmSlot is SlotInAccessList, AddSlotToAccessList and GetStateAndCommittedState in one.
+	WarmSlot(common.Address, common.Hash) (current, original common.Hash, wasCold bool)
+	// Log is AddLog.
+	Log(from common.Address, topics []common.Hash, data []byte)
+	// Precompile returns nil for any other account.
+	Precompile(common.Address) vm.PrecompiledContract
+}
+
+// A Call is the inputs of a transaction's outermost frame. Its gas is free, and it has no blobs.
+type Call struct {
+	From, To common.Address
+	Value    uint256.Int
+	Data     []byte
+	// Gas includes IntrinsicGas. The run stops soon after it has used more than Budget.
+	Gas, IntrinsicGas, Budget uint64
+}
+
+// An Exit is how a run ended.
+type Exit struct {
+	Status               Status
+	Output               []byte
+	GasLeft              uint64
+	ReadNumber, ReadTime bool
+}
+
+// A Status says why a run ended. Under the last two the World is left half changed.
+type Status uint8
+
+// The statuses. As panics, the last two end a run from within any frame.
+const (
+	Returned Status = iota
+	Reverted
+	OverBudget
+	GaveUp
+)
+
+// A Runner runs calls one at a time.
+type Runner struct {
+	cache   *Cache
+	world   World
+	block   *vm.BlockContext
+	chainID uint64
+
+	origin   common.Address
+	gas      int64 // that the transaction has
+	floor    int64 // the least that all frames together may have left
+	work     int64 // of compiling, so far
+	exit     Exit
+	frames   []*frame // by depth, kept for later runs
+	links    []link
+	compiler compiler
+	hashes   hashes
+}
+
+// A link is a way into a trace that becomes a fast one if the run is confirmed.
+type link struct {
+	from *atomic.Pointer[trace]
+	to   *trace
+}
+
+const (
+	// maxDepth leaves deeper calls, and Ethereum's limit on them, to the interpreter.
+	maxDepth = 64
+	// maxKeptFrames and maxKeptBytes stop one huge run from pinning memory in every Runner.
+	maxKeptFrames = 12
+	maxKeptBytes  = 32 << 10
+	// maxLinks bounds the list of a long loop. What is left out is checked again by the next run.
+	maxLinks = 1 << 14
+)
+
+// NewRunner returns a Runner for calls on world, in whatever block says at the time.
+func NewRunner(cache *Cache, world World, block *vm.BlockContext, chainID uint64) *Runner {
+	return &Runner{cache: cache, world: world, block: block, chainID: chainID}
+}
+
+// Run runs a call on a world that has been prepared for it. It lets the world's panics through.
+func (r *Runner) Run(call *Call) (exit Exit) {
+	if call.Gas > math.MaxInt64/2 {
+		return Exit{Status: GaveUp}
+	}
+	clear(r.links)
+	r.origin, r.gas, r.floor = call.From, int64(call.Gas), int64(call.Gas-min(call.Gas, call.Budget))
+	r.work, r.exit, r.links = 0, Exit{}, r.links[:0]
+	defer func() {
+		r.release()
+		if p := recover(); p != nil {
+			status, ours := p.(Status)
+			if !ours {
+				panic(p)
+			}
+			exit = Exit{Status: status}
+		}
+	}()
+	f := r.frame(0)
+	f.scope = scope{self: call.To, caller: call.From, value: call.Value, input: call.Data, gas: int64(call.Gas - call.IntrinsicGas)}
+	output, reverted := r.enter(f, call.To, &call.Value)
+	if r.exit.Output, r.exit.GasLeft = bytes.Clone(output), uint64(f.gas); reverted {
+		r.exit.Status = Reverted
+	}
+	return r.exit
+}
+
+// Unchecked reports whether the last run entered a trace by a way that no confirmed run has taken.
+func (r *Runner) Unchecked() bool { return len(r.links) > 0 }
+
+// Confirm says that the interpreter has given the same result as the last run.
+func (r *Runner) Confirm() {
+	for _, l := range r.links {
+		l.from.Store(l.to)
+	}
+}
+
+func (r *Runner) frame(depth int) *frame {
+	if depth == maxDepth {
+		panic(GaveUp)
+	}
+	if depth == len(r.frames) {
+		r.frames = append(r.frames, &frame{depth: depth})
+	}
+	return r.frames[depth]
+}
+
+func (r *Runner) release() {
+	for i, f := range r.frames {
+		if f.scope = (scope{}); i >= maxKeptFrames {
+			r.frames[i] = nil
+		}
+		if cap(f.memory)+cap(f.returned) > maxKeptBytes {
+			f.memory, f.returned = nil, nil
+		}
+	}
+	r.frames = r.frames[:min(len(r.frames), maxKeptFrames)]
+}
+
+// mayCompile gives up unless the gas used so far has paid for the compiling done so far.
+func (r *Runner) mayCompile(f *frame) {
+	if r.work*gasPerWork > r.gas-f.waiting-f.gas {
+		panic(GaveUp)
+	}
+}
+
+func (r *Runner) code(f *frame, hash common.Hash) *Code {
+	code := r.cache.find(hash)
+	if code == nil {
+		r.mayCompile(f)
+		r.work += int64(len(f.bytecode) / bytesPerWork)
+		if code = r.cache.add(hash, f.bytecode); code == nil {
+			panic(GaveUp)
+		}
+	}
+	return code
+}
+
+// follow returns the trace behind an exit that has no fast link yet.
+func (r *Runner) follow(f *frame, e *exit) *trace {
+	t, grown := r.resolve(f, e)
+	if grown > 0 {
+		r.cache.Compiled.Add(1)
+		r.cache.grow(grown)
+	}
+	if len(r.links) < maxLinks {
+		r.links = append(r.links, link{e.link, t})
+	}
+	return t
+}
+
+func (r *Runner) resolve(f *frame, e *exit) (t *trace, grown int) {
+	s := f.code.shape
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e.join != nil {
+		e = e.join.shared
+	}
+	if e.trace == nil {
+		if r.mayCompile(f); s.bytes > maxShapeBytes {
+			panic(GaveUp)
+		}
+		e.trace, grown = r.compiler.compile(s, e.from), r.compiler.bytes
+		s.bytes, r.work = s.bytes+grown, r.work+int64(r.compiler.work)
+	}
+	return e.trace, grown
+}
+
+// jump returns the trace at the target of t's computed jump.
+func (r *Runner) jump(f *frame, t *trace, target *uint256.Int) *trace {
+	if !target.IsUint64() || !f.code.shape.isJumpDest(target[0]) {
+		panic(GaveUp)
+	}
+	found, _ := t.exits.computed.Load(target[0])
+	if found == nil {
+		if r.mayCompile(f); f.code.shape.size() > maxShapeBytes {
+			panic(GaveUp)
+		}
+		e := &exit{link: new(atomic.Pointer[trace]), from: t.exits.sides[0].from}
+		e.from.pc = int(target[0])
+		found, _ = t.exits.computed.LoadOrStore(target[0], e)
+	}
+	e := found.(*exit)
+	if next := e.link.Load(); next != nil {
+		return next
+	}
+	return r.follow(f, e)
+}

@@ -1,0 +1,205 @@
+package evm
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+func callWith(gas, argument uint64) *Message {
+	return &Message{From: sender, To: &a, Nonce: 1, Gas: gas, Data: uint256.NewInt(argument).PaddedBytes(32)}
+}
+
+// diamonds adds a branch for each of so many bits of the call's argument. One side of it sets that bit on the stack.
+func diamonds(p *program.Program, bits int) *program.Program {
+	p.Op(vm.PUSH0)
+	for i := range bits {
+		mask := uint256.NewInt(1 << i).PaddedBytes(4)
+		past := p.Size() + 19
+		p.Op(vm.PUSH0, vm.CALLDATALOAD, vm.PUSH4).Append(mask).Op(vm.AND, vm.ISZERO, vm.PUSH2, vm.OpCode(past>>8), vm.OpCode(past), vm.JUMPI)
+		p.Op(vm.PUSH4).Append(mask).Op(vm.OR, vm.JUMPDEST)
+	}
+	return p.Op(vm.PUSH0, vm.SSTORE)
+}
+
+func TestPathsThatNeverRepeatShareTheirTraces(t *testing.T) {
+	tw, state := newTwins(t), newMemory(diamonds(program.New(), 20))
+	const calls = 5000
+	for i := range uint64(calls) {
+		argument := i * 7919 % (1 << 20)
+		if r := tw.run(Env{}, callWith(100_000, argument), state, 0); r.Accesses[1].After != uint256.NewInt(argument).Bytes32() {
+			t.Fatalf("%d gave %+v", argument, r)
+		}
+	}
+	tw.wantHits(1)
+	if traces := tw.quick.traces; traces.Compiled.Load() > 400 || traces.Checked.Load() > calls/20 {
+		t.Errorf("%d traces and %d checks", traces.Compiled.Load(), traces.Checked.Load())
+	}
+}
+
+// Each step leaves a mark in transient storage, which shows how far the run got.
+func TestARunStopsSoonAfterItsGas(t *testing.T) {
+	for name, step := range map[string][]vm.OpCode{
+		"a fixed price": {vm.DUP1, vm.DUP1, vm.DUP1, vm.MULMOD},
+		"EXP":           {vm.DUP2, vm.SWAP1, vm.EXP},
+		"KECCAK256":     {vm.PUSH2, 0x40, 0, vm.PUSH0, vm.KECCAK256, vm.ADD},
+	} {
+		p := program.New().Op(vm.PUSH0, vm.NOT, vm.PUSH0, vm.CALLDATALOAD)
+		for range 2000 {
+			p.Op(step...).Op(vm.DUP1, vm.PUSH0, vm.TSTORE)
+			if name == "a fixed price" {
+				p.Op(vm.POP)
+			}
+		}
+		tw, state := newTwins(t), newMemory(p)
+		for range 4 {
+			tw.run(Env{}, callWith(MaxTxGas, 3), state, 0)
+		}
+		tw.wantHits(0.25)
+		m, most := tw.quick, 0
+		if name == "a fixed price" {
+			most = 20
+		}
+		m.answers.reset(state)
+		if r := m.runCompiled(Env{}, callWith(21_500, 3)); r != nil || len(m.world.journal) > 2+most { // two for warming accounts
+			t.Errorf("%s: %d steps, and then %+v", name, len(m.world.journal)-2, r)
+		}
+	}
+}
+
+func TestCompilingWaitsForGas(t *testing.T) {
+	tw, state := newTwins(t), newMemory(program.New().Op(slices.Repeat([]vm.OpCode{vm.JUMPDEST}, params.MaxCodeSize)...))
+	traces, runs := tw.quick.traces, 0
+	for ; traces.Hits.Load() == 0 && runs < 100; runs++ {
+		tw.run(Env{}, callWith(MaxTxGas, 0), state, 0)
+	}
+	if runs < 5 || runs == 100 {
+		t.Errorf("it took %d runs to compile code that costs 1 gas an opcode", runs)
+	}
+}
+
+// A function that calls itself from two places has a different stack of return addresses each time.
+func TestRecursionEndsUpCompiled(t *testing.T) {
+	const function, second, leave, end = 9, 26, 37, 40
+	p := program.New().Push(end).Op(vm.PUSH0, vm.CALLDATALOAD).Jump(function).Op(vm.STOP, vm.STOP)
+	p.Op(vm.JUMPDEST, vm.DUP1, vm.ISZERO).Push(leave).Op(vm.JUMPI)
+	p.Push(second).Push(1).Op(vm.DUP3, vm.SUB).Jump(function).Op(vm.STOP, vm.STOP)
+	p.Op(vm.JUMPDEST).Push(leave).Push(1).Op(vm.DUP3, vm.SUB).Jump(function).Op(vm.STOP)
+	p.Op(vm.JUMPDEST, vm.POP, vm.JUMP, vm.JUMPDEST)
+	tw, state := newTwins(t), newMemory(p)
+	for range 20 {
+		if r := tw.run(Env{}, callWith(MaxTxGas, 15), state, 0); r.Err != nil {
+			t.Fatal(r.Err)
+		}
+	}
+	tw.wantHits(0.5)
+	if n := tw.quick.traces.Compiled.Load(); n > 1<<14 {
+		t.Errorf("%d traces", n)
+	}
+}
+
+func TestTheFirstRunThroughEachTraceIsChecked(t *testing.T) {
+	tw, state := newTwins(t), newMemory(diamonds(program.New(), 1))
+	m := tw.quick
+	for i, c := range []struct {
+		argument uint64
+		refuse   int
+		want     bool
+	}{{0, 3, true}, {0, 0, true}, {0, 0, false}, {1, 0, true}, {1, 0, false}} { // the aborted run does not count
+		before := m.traces.Checked.Load()
+		tw.run(Env{}, callWith(100_000, c.argument), state, c.refuse)
+		if m.runner.Unchecked() != c.want || c.want && m.traces.Checked.Load() != before+1 {
+			t.Errorf("run %d: due for a check: %v; %d checks", i, m.runner.Unchecked(), m.traces.Checked.Load()-before)
+		}
+	}
+}
+
+// lyingAbout returns a state that gives other code for the hash of the honest one's.
+func lyingAbout(honest, other *program.Program) *memory {
+	state := newMemory(honest)
+	state.code[crypto.Keccak256Hash(honest.Bytes())] = other.Bytes()
+	return state
+}
+
+// Once a hash has traces, a state that lies about its code makes them as good as wrong.
+func TestAWrongTraceIsCaught(t *testing.T) {
+	code := func(slot, value, topic int) *program.Program {
+		return program.New().Sstore(slot, value).Push(topic).Push(0).Push(0).Op(vm.LOG1)
+	}
+	for name, other := range map[string]*program.Program{
+		"question": code(2, 7, 1), "value": code(1, 8, 1), "log": code(1, 7, 2), "gas": code(1, 7, 1).Op(vm.JUMPDEST),
+	} {
+		for refuse, runs := range map[int]int{3: 1, 0: 100 * checkOneIn} { // at its first use, and by sampling
+			tw, msg, lying := newTwins(t), callWith(100_000, 0), lyingAbout(code(1, 7, 1), other)
+			tw.run(Env{}, msg, newMemory(code(1, 7, 1)), refuse)
+			var got *Result
+			for i := 0; i < runs && tw.quick.traces.On(); i++ {
+				got = tw.quick.Run(Env{}, msg, lying)
+			}
+			if want := tw.plain.Trace(Env{}, msg, lying, nil); !reflect.DeepEqual(got, want) || tw.quick.traces.Faults.Load() != 1 {
+				t.Errorf("%s: got %+v, want %+v; %d faults", name, got, want, tw.quick.traces.Faults.Load())
+			}
+		}
+	}
+}
+
+func TestAStateWithTheWrongCodeSpoilsNoOtherRun(t *testing.T) {
+	tw, right := newTwins(t), program.New().Sstore(1, 7)
+	for _, state := range []State{lyingAbout(right, program.New().Sstore(1, 8)), newMemory(right)} {
+		tw.run(Env{}, callWith(100_000, 0), state, 0)
+	}
+}
+
+func TestContractsShareTracesOnlyIfJustTheirImmutablesDiffer(t *testing.T) {
+	push32 := func(first, last byte) *program.Program {
+		return program.New().Op(vm.PUSH32).Append(common.Hash{0: first, 31: last}.Bytes())
+	}
+	for name, c := range map[string]struct {
+		code   func(byte) *program.Program
+		traces uint64
+	}{
+		"an immutable":  {func(n byte) *program.Program { return push32(0, n) }, 1},
+		"a literal":     {func(n byte) *program.Program { return push32(1, n) }, 2},
+		"within a push": {func(n byte) *program.Program { return program.New().Push(0x7f00).Push(n) }, 2},
+	} {
+		tw := newTwins(t)
+		for _, n := range []byte{1, 2} {
+			tw.run(Env{}, callWith(100_000, 0), newMemory(c.code(n).Op(vm.PUSH0, vm.SSTORE).Append(make([]byte, 32))), 0)
+		}
+		if n := tw.quick.traces.Compiled.Load(); n != c.traces {
+			t.Errorf("%s: %d traces", name, n)
+		}
+	}
+}
+
+// Random contracts seldom come to these.
+func TestTracesInRareCases(t *testing.T) {
+	p := program.New
+	fill := func(words int) *program.Program { return p().Op(slices.Repeat([]vm.OpCode{vm.PUSH0}, words)...) }
+	for name, c := range map[string]struct {
+		code *program.Program
+		msg  Message
+	}{
+		"the system address pays": {p().Op(vm.STOP), Message{From: params.SystemAddress, Call: true, Gas: 100_000, Value: uint256.Int{1}}},
+		"a full stack":            {fill(1024), Message{From: sender, Gas: 100_000}},
+		"a stack that overflows":  {fill(1025), Message{From: sender, Gas: 100_000}},
+		"the deepest call":        {p().Call(nil, a, 0, 0, 0, 0, 0), Message{From: sender, Call: true, Gas: 1 << 50}},
+		"all the gas there is":    {p().Op(vm.GAS, vm.PUSH0, vm.SSTORE), Message{From: sender, Call: true, Gas: 1<<64 - 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := newMemory(c.code)
+			state.values[entry.Key{Address: c.msg.From, Kind: entry.Balance}] = common.Hash{31: 1}
+			c.msg.To = &a
+			newTwins(t).run(Env{}, &c.msg, state, 0)
+		})
+	}
+}
