@@ -31,6 +31,7 @@ func New(n *peers.Network) http.Handler {
 	})
 	mux.HandleFunc("GET /console/health", func(w http.ResponseWriter, _ *http.Request) { reply(w, monitor.Look()) })
 	mux.HandleFunc("GET /console/methods", func(w http.ResponseWriter, _ *http.Request) { reply(w, methods()) })
+	mux.HandleFunc("GET /console/events", func(w http.ResponseWriter, _ *http.Request) { reply(w, events()) })
 	mux.HandleFunc("GET /console/position/{position}", c.position)
 	mux.HandleFunc("GET /console/timeline/{hash}", c.timeline)
 	return mux

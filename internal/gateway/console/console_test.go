@@ -108,6 +108,7 @@ func TestTheDemoInABrowser(t *testing.T) {
 	b.search(swap)
 	b.sees("#lookup", swap, "committed", "swap", "transferFrom", "getReserves", "predict", "execute", "claims")
 	b.until("new Set([...document.querySelectorAll('.call')].map(call => getComputedStyle(call).borderLeftColor)).size >= 2")
+	b.sees("#events", "Transfer", "from", "value", "Swap", "out0", "group")
 	position := b.until(`document.getElementById('lookup').innerText.match(/([\d,]+), in block/)[1]`)
 	b.search(exchange.Tokens[0].Hex())
 	b.sees("#lookup", fmt.Sprint("group ", group), "0 ETH", "bytes")

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
+	"strings"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 )
@@ -45,4 +47,32 @@ var methods = sync.OnceValue(func() map[string]string {
 		names[hexutil.Encode(crypto.Keccak256(signature)[:4])] = string(signature)
 	}
 	return names
+})
+
+// An event is a common one, all of whose fields take one word.
+type event struct {
+	Name   string  `json:"name"`
+	Fields []field `json:"fields"`
+}
+
+type field struct {
+	Name    string `json:"name"`
+	Type    string `json:"type"`
+	Indexed bool   `json:"indexed"`
+}
+
+// events names common events by their first topic. Events that differ only in what is indexed share one.
+var events = sync.OnceValue(func() map[common.Hash][]event {
+	known := map[common.Hash][]event{}
+	for line := range strings.Lines(string(read("events.txt"))) {
+		name, list, _ := strings.Cut(strings.TrimRight(line, ")\n"), "(")
+		e, types := event{Name: name}, []string{}
+		for declaration := range strings.SplitSeq(list, ",") {
+			words := strings.Fields(declaration)
+			e.Fields, types = append(e.Fields, field{words[len(words)-1], words[0], len(words) == 3}), append(types, words[0])
+		}
+		topic := crypto.Keccak256Hash([]byte(name + "(" + strings.Join(types, ",") + ")"))
+		known[topic] = append(known[topic], e)
+	}
+	return known
 })

@@ -2,6 +2,8 @@
 
 const mostCalls = 500;
 const mostClaims = 300;
+const mostEvents = 300;
+const mostWords = 32; // of an unknown event's data
 
 const section = (width, title, ...children) => el(`section.${width}`, {}, el('h2', {}, title), ...children);
 const heading = (...children) => el('h1', {}, ...children);
@@ -33,11 +35,46 @@ async function transactionPage(hash) {
         [tx.to ? 'To' : 'Creates']: to && link('address', to, to),
         'Value': BigInt(tx.value) > 0n && ether(tx.value),
         'Gas': receipt && `${number(Number(receipt.gasUsed))} of ${number(Number(tx.gas))}`,
-        'Events': receipt && String(receipt.logs.length),
       })),
     section('wide', ['Calls', el('span', {}, 'coloured by the group that holds the state')], later(callTree(hash))),
     section('third', 'Where its time went', later(timelines(hash)), el('h2.later', {}, 'Attempts'), later(attempts(hash))),
-  ];
+    receipt && el('section', {id: 'events'}, el('h2', {}, 'Events'), later(eventList(receipt.logs))),
+  ].filter(Boolean);
+}
+
+function wordAs(type, word) {
+  if (type === 'address') return link('address', `0x${word.slice(-40)}`);
+  if (type === 'bool') return String(BigInt(word) !== 0n);
+  if (type.startsWith('int')) return BigInt.asIntN(256, BigInt(word)).toLocaleString('en-US');
+  return type.startsWith('uint') ? BigInt(word).toLocaleString('en-US') : el('span.mono', {}, word);
+}
+
+// decodeEvent names a log's fields if it has the shape of a known event, and else numbers its topics and words.
+function decodeEvent(log, known) {
+  const words = (log.data.slice(2).match(/.{1,64}/g) ?? []).map(word => `0x${word}`);
+  const topics = log.topics.slice(1);
+  const fits = ({fields}) => fields.filter(f => f.indexed).length === topics.length && log.data.length === 2 + 64 * (fields.length - topics.length);
+  const event = known[log.topics[0]]?.find(fits);
+  if (event) return [event.name, event.fields.map(f => [f.name, wordAs(f.type, (f.indexed ? topics : words).shift())])];
+  const raw = (name, list) => list.map((word, i) => [`${name} ${i}`, wordAs('bytes32', word)]);
+  const rest = words.length > mostWords ? [['and', `${number(words.length - mostWords)} more words`]] : [];
+  return ['unknown event', [...raw('topic', log.topics), ...raw('data', words.slice(0, mostWords)), ...rest]];
+}
+
+async function eventList(logs) {
+  if (logs.length === 0) return note('It emitted none.');
+  const known = await request('console/events');
+  const shown = logs.slice(0, mostEvents);
+  const addresses = [...new Set(shown.map(log => log.address))];
+  const groups = await Promise.all(addresses.map(address => rpc('weft_groupOf', address)));
+  const list = shown.map(log => {
+    const group = groups[addresses.indexOf(log.address)];
+    const [name, fields] = decodeEvent(log, known);
+    return el('div.event', {style: groupHue(group)}, row(
+      groupTag(group), link('address', log.address), el('span.name', {}, name),
+      fields.map(([field, value]) => el('span', {}, dim(`${field} `), value))));
+  });
+  return logs.length > mostEvents ? [...list, note(`and ${number(logs.length - mostEvents)} more events`)] : list;
 }
 
 async function callTree(hash) {
