@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strconv"
+	"sync"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -16,22 +17,44 @@ import (
 const groups = 16
 
 func TestRealClients(t *testing.T) {
-	if _, err := exec.LookPath("npm"); err != nil || testing.Short() {
-		t.Skip("needs Node.js and npm, and a minute or two")
-	}
+	needClients(t)
+	t.Parallel()
 	dependOn(t, ".", "contracts", "ignition/modules", "scenarios", "tools")
-	run(t, nil, "npm", "install", "--no-save")
-	config, url := start(t, cluster.Shape{Groups: groups, Replicas: 2})
+	config, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Replicas: 2}})
+	url := network.URLs()[0]
 	env := []string{"WEFT=" + config.Binary, "WEFT_DIR=" + config.Dir, "WEFT_RPC=" + url, "WEFT_GROUPS=" + strconv.Itoa(groups)}
 	run(t, env, "node", "--test-reporter=spec", "clients.test.js")
 }
 
+// Asking for the latest block waits for that block's end, which would be most of a send's time.
+func TestViemSendsWithoutTheLatestBlock(t *testing.T) {
+	needClients(t)
+	t.Parallel()
+	dependOn(t, ".")
+	_, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1}})
+	output := run(t, nil, "node", "sendandwait.js", network.URLs()[0], "3")
+	if !regexp.MustCompile(`viem: .* took eth_fillTransaction, eth_sendRawTransaction, eth_getTransactionReceipt\n`).MatchString(output) {
+		t.Fatal("want three requests")
+	}
+}
+
 func TestTheSwapExample(t *testing.T) {
 	dependOn(t, "../examples/swap")
-	_, url := start(t, cluster.Shape{})
-	output := run(t, nil, "go", "run", "../examples/swap", "--rpc", url)
+	_, network := start(t, devnet.Config{})
+	output := run(t, nil, "go", "run", "../examples/swap", "--rpc", network.URLs()[0])
 	if !regexp.MustCompile(`(?s)committed.*gold -1000000, silver \+996999.*groups \[\d \d \d.*reverted.*gold \+0, silver \+0`).MatchString(output) {
 		t.Fatal("want one swap that commits on three groups or more, and one that changes nothing")
+	}
+}
+
+var install = sync.OnceValues(func() ([]byte, error) { return exec.Command("npm", "install", "--no-save").CombinedOutput() })
+
+func needClients(t *testing.T) {
+	if _, err := exec.LookPath("npm"); err != nil || testing.Short() {
+		t.Skip("needs Node.js and npm, and a minute or two")
+	}
+	if output, err := install(); err != nil {
+		t.Fatalf("npm install: %v\n%s", err, output)
 	}
 }
 
@@ -44,18 +67,18 @@ func dependOn(t *testing.T, folders ...string) {
 	}
 }
 
-func start(t *testing.T, shape cluster.Shape) (config devnet.Config, url string) {
+func start(t *testing.T, config devnet.Config) (devnet.Config, *devnet.Network) {
 	binary, err := devnet.Build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	config = devnet.Config{Dir: t.TempDir(), Binary: binary, Shape: shape}
+	config.Dir, config.Binary = t.TempDir(), binary
 	network, err := devnet.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(network.Stop)
-	return config, network.URLs()[0]
+	return config, network
 }
 
 func run(t *testing.T, env []string, command ...string) string {

@@ -53,6 +53,18 @@ export async function viem({ url, key, note }) {
   const frames = ({ type, from, to, input, calls = [] }) => ({ type, from, to, input, calls: calls.map(frames) })
   note(frames(await client.request({ method: 'debug_traceTransaction', params: [flash.transactionHash, { tracer: 'callTracer' }] })))
 
+  const stateTrace = (tracerConfig) => client.request({ method: 'debug_traceTransaction', params: [flash.transactionHash, { tracer: 'prestateTracer', tracerConfig }] })
+  const tokens = (state) => [a, b].map(({ address }) => state[address.toLowerCase()]?.storage)
+  const [prestate, { pre, post }] = [await stateTrace({}), await stateTrace({ diffMode: true })]
+  note([tokens(prestate), tokens(pre), tokens(post), prestate[me.toLowerCase()].nonce, post[me.toLowerCase()].nonce])
+  const traces = await client.request({ method: 'debug_traceBlockByHash', params: [flash.blockHash, { tracer: 'callTracer' }] })
+  note(frames(traces[flash.transactionIndex].result))
+
+  const call = (contract, functionName, ...args) => ({ to: contract.address, abi: contract.abi, functionName, args })
+  const calls = [call(b, 'transfer', weth.address, 5n), call(b, 'balanceOf', weth.address), call(b, 'transfer', weth.address, maxUint256)]
+  const { results } = await client.simulateCalls({ account: me, calls })
+  note(results.map(({ status, result, gasUsed, logs = [] }) => ({ result, ...essence({ status, gasUsed, logs }) })))
+
   const liquidity = (await pair.read.balanceOf([me])) / 2n
   const fields = { owner: 'address', spender: 'address', value: 'uint256', nonce: 'uint256', deadline: 'uint256' }
   const permit = await client.signTypedData({
