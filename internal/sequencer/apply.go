@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/table"
 )
 
 const durablePause = 50 * time.Millisecond
@@ -24,9 +26,12 @@ type compaction struct {
 	after      time.Duration
 	afterBytes int // or sooner, if the log has grown this much
 	keepBytes  int // of the log before a snapshot, so that a slow follower needs none
+	// catchUpBytes are kept instead while a follower fetches a snapshot. Otherwise, on a busy
+	// log, the records after each snapshot would be gone by the time that it had arrived.
+	catchUpBytes int
 }
 
-var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20}
+var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20, catchUpBytes: 256 << 20}
 
 // A task is a committed record, or else reads that must see all earlier ones.
 type task struct {
@@ -40,13 +45,29 @@ type snapshot struct {
 	after   consensus.Record
 	seq     uint64
 	machine func() []byte
+	table   func(context.Context) (table.Files, error)
 	roster  protocol.Roster
 }
 
-func (s *snapshot) encode() []byte {
-	machine := s.machine()
+// A snapshot is the table's files, the machine, the roster, where that begins, and the version of all this.
+func (s *snapshot) encode(files table.Files) []byte {
+	machine := append(files.Append(nil), s.machine()...)
 	data, _ := s.roster.MarshalMsg(machine) // it was decoded from the same form
 	return append(binary.BigEndian.AppendUint64(data, uint64(len(machine))), byte(compat.SequencerSnapshot.Oldest))
+}
+
+// splitSnapshot takes apart what encode made.
+func splitSnapshot(data []byte) (files table.Files, machine, roster []byte, err error) {
+	if err := compat.SequencerSnapshot.Check(compat.Version(data[len(data)-1])); err != nil {
+		return nil, nil, nil, err
+	}
+	end := len(data) - 9
+	if end < 0 || binary.BigEndian.Uint64(data[end:]) > uint64(end) {
+		return nil, nil, nil, errors.New("the snapshot has no roster")
+	}
+	split := binary.BigEndian.Uint64(data[end:])
+	files, machine, err = table.CutFiles(data[:split])
+	return files, machine, data[split:end], err
 }
 
 type applier struct {
@@ -69,7 +90,8 @@ func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
 	return &applier{compaction: c, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
 }
 
-func (a *applier) run() error {
+func (a *applier) run() (err error) {
+	defer table.Recover(&err)
 	for {
 		select {
 		case t := <-a.tasks:
@@ -104,25 +126,27 @@ func (a *applier) restore(data []byte) (err error) {
 	if len(data) == 0 {
 		a.machine = order.New(a.s.env.Cluster)
 		a.advance()
-		return nil
+		return a.useTable(nil)
 	}
-	// A snapshot is the machine, the roster, where that begins, and the version of all this.
-	if err := compat.SequencerSnapshot.Check(compat.Version(data[len(data)-1])); err != nil {
+	files, machine, roster, err := splitSnapshot(data)
+	if err != nil {
 		return err
 	}
-	end := len(data) - 9
-	if end < 0 || binary.BigEndian.Uint64(data[end:]) > uint64(end) {
-		return errors.New("the snapshot has no roster")
-	}
-	split := binary.BigEndian.Uint64(data[end:])
-	if a.machine, err = order.Restore(a.s.env.Cluster, data[:split]); err != nil {
+	if a.machine, err = order.Restore(a.s.env.Cluster, machine); err != nil {
 		return err
 	}
 	if err := compat.Rules.Check(a.machine.Head().Rules); err != nil {
 		return err
 	}
 	a.advance()
-	return a.applyRoster(data[split:end])
+	return cmp.Or(a.useTable(files), a.applyRoster(roster))
+}
+
+// useTable gives a machine that has just been made its table on disk.
+func (a *applier) useTable(files table.Files) error {
+	err := a.s.table.Restore(files)
+	a.machine.MoveTable(a.s.table)
+	return err
 }
 
 // advance notes the machine's new head, before anything is answered from it.
@@ -152,6 +176,7 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	if err != nil {
 		return err
 	}
+	a.s.table.Prefetch(order.TableKeys(proposal))
 	batch, replies := a.machine.Apply(proposal)
 	a.advance()
 	a.relay.Append(batch)
@@ -189,7 +214,7 @@ func (a *applier) maybeSnapshot(after consensus.Record) {
 	if encode := a.machine.Snapshot(); encode != nil {
 		a.saving.Store(true)
 		a.snapshotAt, a.bytes, after.Data = time.Now(), 0, nil
-		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode, a.roster}
+		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode, a.s.table.Freeze(), a.roster}
 	}
 }
 
@@ -203,6 +228,12 @@ func (a *applier) saveSnapshots() error {
 		case <-s.ctx.Done():
 			return nil
 		}
+		files, err := next.table(s.ctx)
+		if errors.Is(err, table.ErrSuperseded) || s.ctx.Err() != nil {
+			continue
+		} else if err != nil {
+			return err
+		}
 		for a.relay.Durable() < next.seq {
 			select {
 			case <-time.After(durablePause):
@@ -210,12 +241,15 @@ func (a *applier) saveSnapshots() error {
 				return nil
 			}
 		}
-		data, after := next.encode(), next.after
+		data, after := next.encode(files), next.after
 		if err := s.log.SaveSnapshot(&pb.Snapshot{Metadata: after.Metadata(), Data: data}); err != nil {
+			return err
+		}
+		if err := s.table.Trim(after.Index, files); err != nil {
 			return err
 		}
 		s.metrics.snapshots.Inc()
 		s.metrics.snapshotBytes.Set(float64(len(data)))
-		s.post(func() { s.raft.Compact(after, a.keepBytes) })
+		s.post(func() { s.compact(after, a.compaction) })
 	}
 }

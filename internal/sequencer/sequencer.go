@@ -30,6 +30,7 @@ import (
 	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
+	"weft.dev/weft/internal/sequencer/table"
 )
 
 const (
@@ -43,6 +44,7 @@ type sequencer struct {
 	env     *node.Env
 	ctx     context.Context
 	log     *raftlog.Log
+	table   *table.Table
 	metrics *metrics
 	applier *applier
 	inbox   inbox
@@ -64,11 +66,12 @@ type sequencer struct {
 func Run(ctx context.Context, env *node.Env) error { return run(ctx, env, usualCompaction) }
 
 func run(ctx context.Context, env *node.Env, c compaction) error {
-	log, stored, err := raftlog.Open(env.FS, env.FS.PathJoin(env.Dir, "raft"), env.Log)
+	log, table, stored, err := openDisk(ctx, env)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
+	defer table.Close()
 	config := consensus.Config{ID: idOf(env.Self.Name), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log}
 	for _, m := range env.Network.WithRole(cluster.Sequencer) {
 		config.Seeds = append(config.Seeds, idOf(m.Name))
@@ -83,13 +86,14 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		return err
 	}
 	s := &sequencer{
-		env: env, ctx: ctx, log: log, raft: raft, status: raft.Status(), metrics: newMetrics(env), relayedSeq: embedded.Durable(),
+		env: env, ctx: ctx, log: log, table: table, raft: raft, status: raft.Status(), metrics: newMetrics(env), relayedSeq: embedded.Durable(),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
 	}
 	s.clock = clock.New(s.moment(time.Now()))
 	s.applier = newApplier(s, embedded, c)
+	s.reportTable()
 	s.serveClients()
 	s.serveMoves()
 	s.serveTeams()
@@ -99,6 +103,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, embedded.Wait} {
 		workers.Go(work)
 	}
+	workers.Go(func() error { return table.Merge(ctx) })
 	return workers.Wait()
 }
 

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -18,9 +17,10 @@ import (
 )
 
 const (
-	pieceTimeout     = 10 * time.Second
-	maxSnapshotBytes = 4 << 30
-	resignTimeout    = 200 * time.Millisecond
+	pieceTimeout = 10 * time.Second
+	// replayTime is what a follower gets, once it has a snapshot, for the records after it.
+	replayTime    = 10 * time.Second
+	resignTimeout = 200 * time.Millisecond
 )
 
 // transport is the loop's state for talking to other sequencers.
@@ -28,6 +28,9 @@ type transport struct {
 	buffer   []byte
 	inbound  map[uint64]context.Context // each peer's latest connection to this node
 	fetching bool                       // a snapshot
+
+	sending int       // snapshots that followers are fetching
+	sentAt  time.Time // when the last one arrived
 }
 
 func (s *sequencer) member(id uint64) *peers.Member {
@@ -66,11 +69,17 @@ func (s *sequencer) send(m consensus.Message) {
 			s.raft.Unreachable(to)
 		}
 	case kind == pb.MsgSnap:
+		s.transport.sending++
 		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
 			if err != nil {
 				s.env.Log.Warn("a snapshot did not arrive", "at", peer.Name, "err", err)
 			}
-			go s.post(func() { s.raft.SnapshotSent(to, err == nil) })
+			go s.post(func() {
+				if s.transport.sending--; err == nil {
+					s.transport.sentAt = time.Now()
+				}
+				s.raft.SnapshotSent(to, err == nil)
+			})
 		})
 	default:
 		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
@@ -79,6 +88,14 @@ func (s *sequencer) send(m consensus.Message) {
 			}
 		})
 	}
+}
+
+// compact drops the log in memory before a snapshot that has been saved.
+func (s *sequencer) compact(after consensus.Record, c compaction) {
+	if s.transport.sending > 0 || time.Since(s.transport.sentAt) < replayTime {
+		c.keepBytes = c.catchUpBytes
+	}
+	s.raft.Compact(after, c.keepBytes)
 }
 
 // resign spares the others an election time-out when this node is stopped.
@@ -112,7 +129,11 @@ func (s *sequencer) servePeers() {
 		}
 	})
 	protocol.RaftSnapshot.Handle(s.env.Server, func(_ context.Context, request *protocol.RaftSnapshotRequest) (*protocol.RaftSnapshotReply, error) {
-		piece, err := s.log.ReadSnapshot(request.Index, request.Offset)
+		read, name := s.log.ReadSnapshot, request.Index
+		if request.TableFile != 0 {
+			read, name = s.table.Read, request.TableFile
+		}
+		piece, err := read(name, request.Offset)
 		return &protocol.RaftSnapshotReply{Data: piece}, err
 	})
 }
@@ -153,19 +174,34 @@ func (s *sequencer) receiveSnapshot(m consensus.Message, done func(error)) {
 	}()
 }
 
+// fetchSnapshot gets a snapshot's own file, which is bounded by what a sequencer keeps
+// in memory, and then those of its table's files that this node lacks, straight to the disk.
 func (s *sequencer) fetchSnapshot(source *peers.Member, index uint64) (*pb.Snapshot, error) {
-	for file := []byte(nil); len(file) < maxSnapshotBytes; {
+	start, bytes := time.Now(), 0
+	read := func(tableFile uint64, offset int64) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(s.ctx, pieceTimeout)
-		piece, err := protocol.RaftSnapshot.Call(ctx, source.Peer, &protocol.RaftSnapshotRequest{Index: index, Offset: int64(len(file))})
-		cancel()
+		defer cancel()
+		piece, err := protocol.RaftSnapshot.Call(ctx, source.Peer, &protocol.RaftSnapshotRequest{Index: index, TableFile: tableFile, Offset: offset})
 		if err != nil {
 			return nil, err
 		}
-		if len(piece.Data) == 0 {
-			s.env.Log.Info("fetched a snapshot of the Raft log", "from", source.Name, "index", index, "bytes", len(file))
-			return raftlog.Decode(file)
-		}
-		file = append(file, piece.Data...)
+		bytes += len(piece.Data)
+		return piece.Data, nil
 	}
-	return nil, errors.New("the snapshot is too large")
+	var file []byte
+	for more := true; more; {
+		piece, err := read(0, int64(len(file)))
+		if err != nil {
+			return nil, err
+		}
+		file, more = append(file, piece...), len(piece) > 0
+	}
+	snapshot, err := raftlog.Decode(file)
+	if err == nil {
+		err = fetchTable(s.ctx, s.table, snapshot, read)
+	}
+	if err == nil {
+		s.env.Log.Info("fetched a snapshot of the Raft log", "from", source.Name, "index", index, "bytes", bytes, "took", time.Since(start))
+	}
+	return snapshot, err
 }

@@ -5641,9 +5641,10 @@ func (z *RaftSnapshotReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z RaftSnapshotRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, z.TableFile)
 	o = msgp.AppendInt64(o, z.Offset)
 	return
 }
@@ -5656,13 +5657,18 @@ func (z *RaftSnapshotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Index")
+		return
+	}
+	z.TableFile, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TableFile")
 		return
 	}
 	z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -5676,7 +5682,7 @@ func (z *RaftSnapshotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RaftSnapshotRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

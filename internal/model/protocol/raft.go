@@ -53,8 +53,9 @@ type Membership struct {
 
 // A RaftSnapshotRequest names a snapshot by its last record.
 type RaftSnapshotRequest struct {
-	Index  uint64
-	Offset int64
+	Index     uint64
+	TableFile uint64 // the ID of one of the files that the snapshot lists, or 0 for its own
+	Offset    int64
 }
 
 // A RaftSnapshotReply holds a bounded number of bytes.

@@ -43,8 +43,8 @@ type Machine struct {
 	writers   window
 	senders   senders
 	leases    map[entry.Key]lease
-	code      map[common.Hash]struct{} // all that the log holds
-	gateways  map[string]int64         // when each was last heard
+	code      codeHashes
+	gateways  map[string]int64 // when each was last heard
 	teams     *teams.Registry
 }
 
@@ -55,10 +55,10 @@ func New(file *cluster.File) *Machine {
 		writers:   window{young: map[entry.Key]writer{}},
 		senders:   senders{pending: map[common.Address][]*attempt{}},
 		leases:    map[entry.Key]lease{},
-		code:      map[common.Hash]struct{}{},
 		gateways:  map[string]int64{},
 		teams:     teams.New(file.AnonymousQuota()),
 	}
+	m.setTable(memory{})
 	for address, nonce := range file.GenesisNonces() {
 		m.senders.nonces.set(address, nonce)
 	}
@@ -144,8 +144,8 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
 	for _, code := range codes {
 		hash := crypto.Keccak256Hash(code)
-		if _, known := m.code[hash]; !known {
-			m.code[hash] = struct{}{}
+		if !m.code.has(hash) {
+			m.code.add(hash)
 			batch.Code = append(batch.Code, code)
 		}
 	}
@@ -212,7 +212,7 @@ func (m *Machine) checkWitnesses(claims entry.Claims) protocol.Admission {
 			return protocol.Admission{Status: protocol.Stale}
 		}
 		if c.Kind == entry.Code && c.Value != (common.Hash{}) {
-			if _, known := m.code[c.Value]; !known {
+			if !m.code.has(c.Value) {
 				missing = append(missing, c.Value)
 			}
 		}

@@ -2,7 +2,6 @@ package order
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -143,37 +142,4 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 		}
 	}
 	return reply
-}
-
-// nonces maps each sender to its first nonce that is not settled. It is split in
-// shards that are copied when first written after a snapshot, so that a million
-// senders never stop the log for long.
-type nonces struct {
-	shards [1 << 12]map[common.Address]uint64
-	shared [1 << 12]bool
-}
-
-func (n *nonces) shard(a common.Address) int {
-	return int(binary.BigEndian.Uint16(a[18:])) % len(n.shards)
-}
-
-func (n *nonces) get(a common.Address) uint64 { return n.shards[n.shard(a)][a] }
-
-func (n *nonces) set(a common.Address, nonce uint64) {
-	i := n.shard(a)
-	switch {
-	case n.shards[i] == nil:
-		n.shards[i] = map[common.Address]uint64{}
-	case n.shared[i]:
-		n.shards[i] = maps.Clone(n.shards[i])
-	}
-	n.shards[i][a], n.shared[i] = nonce, false
-}
-
-// freeze returns shards that will not change.
-func (n *nonces) freeze() []map[common.Address]uint64 {
-	for i := range n.shared {
-		n.shared[i] = true
-	}
-	return slices.Clone(n.shards[:])
 }

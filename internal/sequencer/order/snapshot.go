@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple writerImage nonceImage leaseImage attemptImage
+//msgp:tuple writerImage valueImage leaseImage attemptImage
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
@@ -27,10 +27,9 @@ type image struct {
 	WallMs, ClockMs int64
 	Floor           entry.Position
 	Writers         []writerImage
-	Nonces          []nonceImage
+	Table           []valueImage // empty once the table has been moved
 	Pending         []attemptImage
 	Leases          []leaseImage
-	Code            []common.Hash
 	Gateways        map[string]int64
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
@@ -45,9 +44,9 @@ type writerImage struct {
 	AtMs     int64
 }
 
-type nonceImage struct {
-	Sender common.Address
-	Nonce  uint64
+type valueImage struct {
+	Key   common.Hash
+	Value uint64
 }
 
 type attemptImage struct {
@@ -71,7 +70,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	}
 	im := &image{
 		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor,
-		Code: slices.Collect(maps.Keys(m.code)), Gateways: maps.Clone(m.gateways),
+		Gateways:   maps.Clone(m.gateways),
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 	}
 	for _, pending := range m.senders.pending {
@@ -82,20 +81,16 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	for k, l := range m.leases {
 		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.RestUntilMs})
 	}
-	writers, shards := m.writers.old, m.senders.nonces.freeze()
+	held, _ := m.code.Table.(memory)
+	for key, value := range held {
+		im.Table = append(im.Table, valueImage{key, value})
+	}
+	writers := m.writers.old
 	return func() []byte {
-		im, senders := *im, 0
-		for _, shard := range shards {
-			senders += len(shard)
-		}
-		im.Writers, im.Nonces = make([]writerImage, 0, len(writers)), make([]nonceImage, 0, senders)
+		im := *im
+		im.Writers = make([]writerImage, 0, len(writers))
 		for k, w := range writers {
 			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
-		}
-		for _, shard := range shards {
-			for sender, nonce := range shard {
-				im.Nonces = append(im.Nonces, nonceImage{sender, nonce})
-			}
 		}
 		data, _ := im.MarshalMsg(nil) // nothing in an image can fail to encode
 		return data
@@ -115,17 +110,15 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	for _, w := range im.Writers {
 		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.AtMs}
 	}
-	for _, n := range im.Nonces {
-		m.senders.nonces.set(n.Sender, n.Nonce)
+	m.setTable(memory{}) // without the genesis, whose nonces may have moved on
+	for _, v := range im.Table {
+		m.code.Set(v.Key, v.Value)
 	}
 	for _, a := range im.Pending {
 		m.senders.pending[a.Entry.Sender] = append(m.senders.pending[a.Entry.Sender], (*attempt)(&a))
 	}
 	for _, l := range im.Leases {
 		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.RestUntilMs}
-	}
-	for _, hash := range im.Code {
-		m.code[hash] = struct{}{}
 	}
 	maps.Copy(m.gateways, im.Gateways)
 	m.teams = teams.Restore(im.Teams)

@@ -3,7 +3,6 @@
 package order
 
 import (
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -89,9 +88,9 @@ func (z *attemptImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 12
 	// string "Head"
-	o = append(o, 0x8d, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0x8c, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -116,14 +115,14 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Nonces"
-	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
-	for za0002 := range z.Nonces {
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
+	for za0002 := range z.Table {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Nonces[za0002].Sender)[:])
-		o = msgp.AppendUint64(o, z.Nonces[za0002].Nonce)
+		o = msgp.AppendBytes(o, (z.Table[za0002].Key)[:])
+		o = msgp.AppendUint64(o, z.Table[za0002].Value)
 	}
 	// string "Pending"
 	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
@@ -145,36 +144,30 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Code"
-	o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
-	for za0006 := range z.Code {
-		o = msgp.AppendBytes(o, (z.Code[za0006])[:])
-	}
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0008, za0009 := range z.Gateways {
-		o = msgp.AppendString(o, za0008)
-		o = msgp.AppendInt64(o, za0009)
+	for za0006, za0007 := range z.Gateways {
+		o = msgp.AppendString(o, za0006)
+		o = msgp.AppendInt64(o, za0007)
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0010 := range z.Placements {
-		o, err = z.Placements[za0010].MarshalMsg(o)
+	for za0008 := range z.Placements {
+		o, err = z.Placements[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0010)
+			err = msgp.WrapError(err, "Placements", za0008)
 			return
 		}
 	}
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0011 := range z.Moves {
-		o, err = z.Moves[za0011].MarshalMsg(o)
+	for za0009 := range z.Moves {
+		o, err = z.Moves[za0009].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0011)
+			err = msgp.WrapError(err, "Moves", za0009)
 			return
 		}
 	}
@@ -253,37 +246,37 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Nonces":
+		case "Table":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Nonces")
+				err = msgp.WrapError(err, "Table")
 				return
 			}
-			if cap(z.Nonces) >= int(zb0004) {
-				z.Nonces = (z.Nonces)[:zb0004]
+			if cap(z.Table) >= int(zb0004) {
+				z.Table = (z.Table)[:zb0004]
 			} else {
-				z.Nonces = make([]nonceImage, zb0004)
+				z.Table = make([]valueImage, zb0004)
 			}
-			for za0002 := range z.Nonces {
+			for za0002 := range z.Table {
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nonces", za0002)
+					err = msgp.WrapError(err, "Table", za0002)
 					return
 				}
 				if zb0005 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 					return
 				}
-				bts, err = msgp.ReadExactBytes(bts, (z.Nonces[za0002].Sender)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0002].Key)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Nonces", za0002, "Sender")
+					err = msgp.WrapError(err, "Table", za0002, "Key")
 					return
 				}
-				z.Nonces[za0002].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Table[za0002].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nonces", za0002, "Nonce")
+					err = msgp.WrapError(err, "Table", za0002, "Value")
 					return
 				}
 			}
@@ -325,88 +318,69 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Code":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Code")
-				return
-			}
-			if cap(z.Code) >= int(zb0008) {
-				z.Code = (z.Code)[:zb0008]
-			} else {
-				z.Code = make([]common.Hash, zb0008)
-			}
-			for za0006 := range z.Code {
-				bts, err = msgp.ReadExactBytes(bts, (z.Code[za0006])[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Code", za0006)
-					return
-				}
-			}
 		case "Gateways":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]int64, zb0009)
+				z.Gateways = make(map[string]int64, zb0008)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0009 > 0 {
-				var za0009 int64
-				zb0009--
-				var za0008 string
-				za0008, bts, err = msgp.ReadStringBytes(bts)
+			for zb0008 > 0 {
+				var za0007 int64
+				zb0008--
+				var za0006 string
+				za0006, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				za0009, bts, err = msgp.ReadInt64Bytes(bts)
+				za0007, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0008)
+					err = msgp.WrapError(err, "Gateways", za0006)
 					return
 				}
-				z.Gateways[za0008] = za0009
+				z.Gateways[za0006] = za0007
 			}
 		case "Placements":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0010) {
-				z.Placements = (z.Placements)[:zb0010]
+			if cap(z.Placements) >= int(zb0009) {
+				z.Placements = (z.Placements)[:zb0009]
 			} else {
-				z.Placements = make([]entry.Placement, zb0010)
+				z.Placements = make([]entry.Placement, zb0009)
 			}
-			for za0010 := range z.Placements {
-				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
+			for za0008 := range z.Placements {
+				bts, err = z.Placements[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0010)
+					err = msgp.WrapError(err, "Placements", za0008)
 					return
 				}
 			}
 		case "Moves":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0011) {
-				z.Moves = (z.Moves)[:zb0011]
+			if cap(z.Moves) >= int(zb0010) {
+				z.Moves = (z.Moves)[:zb0010]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0011)
+				z.Moves = make([]protocol.MoveState, zb0010)
 			}
-			for za0011 := range z.Moves {
-				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
+			for za0009 := range z.Moves {
+				bts, err = z.Moves[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0011)
+					err = msgp.WrapError(err, "Moves", za0009)
 					return
 				}
 			}
@@ -434,7 +408,7 @@ func (z *image) Msgsize() (s int) {
 	for za0001 := range z.Writers {
 		s += z.Writers[za0001].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (14 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.Pending {
 		s += z.Pending[za0004].Msgsize()
 	}
@@ -442,20 +416,20 @@ func (z *image) Msgsize() (s int) {
 	for za0005 := range z.Leases {
 		s += z.Leases[za0005].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize + (len(z.Code) * (32 * (msgp.ByteSize))) + 9 + msgp.MapHeaderSize
+	s += 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0008, za0009 := range z.Gateways {
-			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + msgp.Int64Size
+		for za0006, za0007 := range z.Gateways {
+			_ = za0007
+			s += msgp.StringPrefixSize + len(za0006) + msgp.Int64Size
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0010 := range z.Placements {
-		s += z.Placements[za0010].Msgsize()
+	for za0008 := range z.Placements {
+		s += z.Placements[za0008].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0011 := range z.Moves {
-		s += z.Moves[za0011].Msgsize()
+	for za0009 := range z.Moves {
+		s += z.Moves[za0009].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize()
 	return
@@ -520,17 +494,17 @@ func (z *leaseImage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *nonceImage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *valueImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Sender)[:])
-	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendBytes(o, (z.Key)[:])
+	o = msgp.AppendUint64(o, z.Value)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *nonceImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *valueImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -541,14 +515,14 @@ func (z *nonceImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
 	if err != nil {
-		err = msgp.WrapError(err, "Sender")
+		err = msgp.WrapError(err, "Key")
 		return
 	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
+		err = msgp.WrapError(err, "Value")
 		return
 	}
 	o = bts
@@ -556,8 +530,8 @@ func (z *nonceImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *nonceImage) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size
+func (z *valueImage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -51,7 +52,8 @@ type Log struct {
 
 	mu       sync.Mutex
 	segments []segment
-	covered  uint64 // the latest snapshot's index
+	covered  uint64               // the latest snapshot's index
+	servedAt map[uint64]time.Time // when a peer last read each snapshot
 }
 
 // A segment follows others that hold no index above after.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,8 +22,13 @@ const damagedFolder = "damaged"
 
 // Open reads the folder, making it if need be.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Log, consensus.Stored, error) {
-	l := &Log{fs: fs, dir: dir, limit: segmentBytes}
-	stored, err := l.open(log)
+	return OpenChecked(fs, dir, log, func(*pb.Snapshot) error { return nil })
+}
+
+// OpenChecked is Open for snapshots that refer to other files. check returns ErrDamaged if those are not whole.
+func OpenChecked(fs vfs.FS, dir string, log *slog.Logger, check func(*pb.Snapshot) error) (*Log, consensus.Stored, error) {
+	l := &Log{fs: fs, dir: dir, limit: segmentBytes, servedAt: map[uint64]time.Time{}}
+	stored, err := l.open(log, check)
 	if err != nil {
 		l.Close()
 		return nil, stored, fmt.Errorf("open the Raft log in %s: %w", dir, err)
@@ -30,7 +36,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Log, consensus.Stored, erro
 	return l, stored, nil
 }
 
-func (l *Log) open(log *slog.Logger) (stored consensus.Stored, err error) {
+func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored consensus.Stored, err error) {
 	if err := l.makeFolder(); err != nil {
 		return stored, err
 	}
@@ -51,13 +57,15 @@ func (l *Log) open(log *slog.Logger) (stored consensus.Stored, err error) {
 		}
 	}
 	if l.covered > 0 {
-		stored.Snapshot, err = l.loadSnapshot(l.covered)
+		if stored.Snapshot, err = l.loadSnapshot(l.covered); err == nil {
+			err = check(stored.Snapshot)
+		}
 	}
 	var damaged []string
 	switch {
 	case errors.Is(err, ErrDamaged):
 		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder || format.Parse(name) != 0 })
-		l.segments, l.covered = nil, 0
+		l.segments, l.covered, stored.Snapshot = nil, 0, nil
 	case err != nil:
 		return stored, err
 	default:

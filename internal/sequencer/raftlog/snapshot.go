@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,6 +22,8 @@ const (
 	unfinished     = ".new"
 	// A snapshot is synced piece by piece, so that the log's syncs never queue behind much.
 	pieceBytes = 1 << 20
+	// An old snapshot stays while a peer reads it: on a busy log, the next may come sooner than a slow link can finish.
+	servingGrace = 20 * time.Second
 )
 
 // ErrDamaged means that a snapshot does not match its checksum.
@@ -81,10 +85,12 @@ func (l *Log) trim(index uint64) error {
 	for n := l.spares(); n > spareSegments; n-- {
 		needless, l.segments = append(needless, l.segments[0].name()), l.segments[1:]
 	}
+	maps.DeleteFunc(l.servedAt, func(_ uint64, at time.Time) bool { return time.Since(at) > servingGrace })
+	served := maps.Clone(l.servedAt)
 	l.mu.Unlock()
 	names, err := l.fs.List(l.dir)
 	for _, name := range names {
-		if other, _ := snapshotIndex(name); other > 0 && other != index {
+		if other, _ := snapshotIndex(name); other > 0 && other != index && served[other].IsZero() {
 			needless = append(needless, name)
 		}
 	}
@@ -95,11 +101,14 @@ func (l *Log) trim(index uint64) error {
 }
 
 // ReadSnapshot returns the next piece of a snapshot's file, for Decode: an
-// empty one at its end, and os.ErrNotExist once there is a later snapshot.
+// empty one at its end, and os.ErrNotExist once a later snapshot has replaced it.
 func (l *Log) ReadSnapshot(index uint64, offset int64) ([]byte, error) {
 	if offset < 0 {
 		return nil, os.ErrInvalid
 	}
+	l.mu.Lock()
+	l.servedAt[index] = time.Now()
+	l.mu.Unlock()
 	f, err := l.fs.Open(l.path(snapshotName(index)))
 	if err != nil {
 		return nil, err

@@ -1,0 +1,212 @@
+// Package table keeps the part of a sequencer's state that only ever grows, each
+// sender's nonce and the hash of all code, on disk. It is an order.Table.
+//
+// What was set since the last snapshot is in a map. Each snapshot writes that map
+// out as a run, a sorted file that never changes, and small runs are merged into
+// larger ones in the background. Memory holds a Bloom filter and an index of each
+// run, under 2 bytes a key, so a sender that is new costs no read from the disk.
+//
+// The table has no log or manifest of its own. The Raft log is its log, and a Raft
+// snapshot lists its files. So the two can't disagree after a crash, and a sequencer
+// that is behind fetches only the files that it lacks. That is what lets it catch up
+// when one whole copy takes longer than the leader keeps its log.
+//
+// The caller's duties:
+//
+//   - One goroutine calls Get, Set, Prefetch, Freeze and Restore. It defers Recover.
+//   - To take a snapshot: Freeze; from any goroutine, call the function that it returns;
+//     save a snapshot with those files; then Trim. One at a time.
+//   - To take in a snapshot, from the disk or from a peer: Fetch, and later Restore.
+package table
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	cacheLines = 1 << 18
+	// readsAtOnce is how many lookups Prefetch has the disk work on.
+	readsAtOnce = 16
+)
+
+// A Table maps keys to numbers. A key that was never set has 0.
+type Table struct {
+	fs            vfs.FS
+	dir           string
+	residentBytes int64
+	broken        context.Context
+	fail          context.CancelCauseFunc
+	mergeDue      chan struct{}
+	servedAt      atomic.Pointer[time.Time] // when a peer last read a file
+
+	// These belong to the goroutine that calls Get.
+	young map[common.Hash]uint64
+	cache []cached // direct-mapped, and always up to date
+	block []byte
+
+	// mu is held for writing only briefly, and never across I/O.
+	mu       sync.RWMutex
+	frozen   map[common.Hash]uint64 // on its way into a run
+	runs     []*run                 // newest first
+	restores int
+	open     map[uint64]*run // by ID: those in runs, and any that a snapshot may need
+
+	// folder is held while files are deleted, and guards what must not be.
+	folder sync.Mutex
+	busy   map[uint64]int    // being written, merged or fetched
+	wanted map[uint64]uint64 // by the snapshot with this index, which was fetched
+}
+
+type cached struct {
+	key   common.Hash
+	value uint64
+	valid bool
+}
+
+// Open returns an empty table that keeps its files in a folder.
+func Open(fs vfs.FS, dir string) (*Table, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	t := &Table{
+		fs: fs, dir: dir, residentBytes: residentBytes, mergeDue: make(chan struct{}, 1),
+		young: map[common.Hash]uint64{}, cache: make([]cached, cacheLines), block: make([]byte, blockBytes),
+		open: map[uint64]*run{}, busy: map[uint64]int{}, wanted: map[uint64]uint64{},
+	}
+	t.broken, t.fail = context.WithCancelCause(context.Background())
+	return t, syncFolder(fs, fs.PathDir(dir))
+}
+
+// Close releases the files, once nothing else uses the table.
+func (t *Table) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range t.open {
+		r.close()
+	}
+	clear(t.open)
+}
+
+// Err is nil until the disk has failed the table.
+func (t *Table) Err() error { return context.Cause(t.broken) }
+
+// A fault unwinds the caller of a Get that has no answer: any value might let a nonce run twice.
+type fault struct{ err error }
+
+// Recover, if deferred, turns the failure of a Get into an error. What called Get must not be used again.
+func Recover(err *error) {
+	switch crash := recover().(type) {
+	case nil:
+	case fault:
+		*err = crash.err
+	default:
+		panic(crash)
+	}
+}
+
+func (t *Table) path(f File) string { return t.fs.PathJoin(t.dir, f.name()) }
+
+func (t *Table) line(hash uint64) *cached { return &t.cache[hash%cacheLines] }
+
+// Set gives a key a value.
+func (t *Table) Set(key common.Hash, value uint64) {
+	t.young[key], *t.line(hashOf(&key)) = value, cached{key, value, true}
+}
+
+// Get returns a key's value.
+func (t *Table) Get(key common.Hash) uint64 {
+	hash := hashOf(&key)
+	line := t.line(hash)
+	if !line.valid || line.key != key {
+		value, sure := t.find(&key, hash, t.block)
+		if !sure {
+			panic(fault{t.Err()})
+		}
+		*line = cached{key, value, true}
+	}
+	return line.value
+}
+
+// find looks past the cache. It gives up if a read fails, or if it needs the disk and has no block to read into.
+func (t *Table) find(key *common.Hash, hash uint64, block []byte) (value uint64, sure bool) {
+	if value, found := t.young[*key]; found {
+		return value, true
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if value, found := t.frozen[*key]; found {
+		return value, true
+	}
+	for _, r := range t.runs {
+		if !r.filter.mayHave(hash) {
+			continue
+		}
+		into := block
+		if into == nil && r.file != nil {
+			return 0, false
+		} else if into == nil {
+			into = t.block
+		}
+		value, found, err := r.get(key, into)
+		if err != nil {
+			t.fail(err)
+			return 0, false
+		}
+		if found {
+			return value, true
+		}
+	}
+	return 0, true
+}
+
+// Prefetch brings keys into the cache. Those that need the disk are read together, not one after another.
+func (t *Table) Prefetch(keys iter.Seq[common.Hash]) {
+	var cold []cached
+	for key := range keys {
+		hash := hashOf(&key)
+		if line := t.line(hash); line.valid && line.key == key {
+			continue
+		} else if value, sure := t.find(&key, hash, nil); sure {
+			*line = cached{key, value, true}
+		} else {
+			cold = append(cold, cached{key: key})
+		}
+	}
+	if len(cold) < 2 {
+		return
+	}
+	var readers sync.WaitGroup
+	for first := range min(len(cold), readsAtOnce) {
+		readers.Go(func() {
+			block := make([]byte, blockBytes)
+			for i := first; i < len(cold); i += readsAtOnce {
+				cold[i].value, cold[i].valid = t.find(&cold[i].key, hashOf(&cold[i].key), block)
+			}
+		})
+	}
+	readers.Wait()
+	for _, c := range cold {
+		*t.line(hashOf(&c.key)) = c
+	}
+}
+
+// Size returns the number of runs and their bytes.
+func (t *Table) Size() (runs int, bytes int64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, r := range t.runs {
+		bytes += r.Bytes
+	}
+	return len(t.runs), bytes
+}
+
+// ErrSuperseded means that the table was restored after it was frozen, so that snapshot is of no use.
+var ErrSuperseded = errors.New("a later snapshot has replaced the table")
