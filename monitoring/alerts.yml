@@ -13,6 +13,56 @@ groups:
         annotations:
           summary: No sequencer leads, so nothing can be saved. "weft status" says what each one waits for.
 
+      - alert: WeftLogStandsStill
+        expr: |
+          weft_sequencer_still_because == 1 and on (node) weft_sequencer_still_seconds > 10
+          or on (node) label_replace(weft_sequencer_still_seconds > 10 and on (node) weft_sequencer_leader == 1, "cause", "unknown", "", "")
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} leads, but the log stands still. Cause: {{ $labels.cause }}. \"weft status\" says more."
+
+      - alert: WeftSavedTransactionsWait
+        expr: weft_sequencer_oldest_unfinished_seconds > 30 and on (node) weft_sequencer_leader == 1
+        labels: {severity: page}
+        annotations:
+          summary: A saved transaction has waited {{ $value | humanizeDuration }} for {{ $labels.waits_for }}. "weft status" names it.
+
+      - alert: WeftRepeatedVoids
+        expr: weft_sequencer_most_voids >= 10 and on (node) weft_sequencer_leader == 1
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: A saved transaction has gone void {{ $value }} times. "weft status" names it and its contract.
+
+      - alert: WeftGatewaySilent
+        expr: |
+          weft_sequencer_gateway_silent_seconds > 10 and on (node) weft_sequencer_leader == 1
+          and on (gateway) label_replace(weft_node_ready == 1, "gateway", "$1", "node", "(.*)")
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.gateway }} says that it is ready, but nothing from it reaches the log."
+
+      - alert: WeftFork
+        expr: weft_node_forked == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has stopped, because its log differs from another node's. See docs/upgrades.md."
+
+      - alert: WeftWrongClock
+        expr: abs(weft_sequencer_clock_error_seconds) > 5 and on (node) weft_node_ready == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} off the log's time.
+
+      - alert: WeftUpgradeUnfinished
+        expr: max(weft_node_newest_rules) > max(weft_sequencer_rules)
+        for: 7d
+        labels: {severity: ticket}
+        annotations:
+          summary: For a week some nodes have known newer rules than the log follows. Run "weft upgrade", or go back.
+
       - alert: WeftGroupDown
         expr: sum by (group) (weft:ready{role="host"}) == 0
         for: 20s

@@ -33,3 +33,51 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, node: host-0-0}
             exp_annotations: {summary: "The disk of host-0-0 is over 95% full, or will be full within half an hour. Lower a team's quota, or move a contract."}
+
+  - name: a log that stands still is blamed on its cause, if that is known; a follower that is cut off is no news
+    interval: 10s
+    input_series:
+      - {series: 'weft_sequencer_leader{node="sequencer-0"}', values: 1x6}
+      - {series: 'weft_sequencer_still_seconds{node="sequencer-0"}', values: 0+10x6}
+      - {series: 'weft_sequencer_still_because{node="sequencer-0", cause="followers"}', values: 0 1 1 1 0 0 0}
+      - {series: 'weft_sequencer_still_because{node="sequencer-0", cause="disk"}', values: 0x6}
+      - {series: 'weft_sequencer_leader{node="sequencer-1"}', values: 0x6}
+      - {series: 'weft_sequencer_still_seconds{node="sequencer-1"}', values: 0+10x6}
+    alert_rule_test:
+      - {eval_time: 10s, alertname: WeftLogStandsStill, exp_alerts: []}
+      - eval_time: 30s
+        alertname: WeftLogStandsStill
+        exp_alerts:
+          - exp_labels: {severity: page, node: sequencer-0, cause: followers}
+            exp_annotations: {summary: 'sequencer-0 leads, but the log stands still. Cause: followers. "weft status" says more.'}
+      - eval_time: 1m
+        alertname: WeftLogStandsStill
+        exp_alerts:
+          - exp_labels: {severity: page, node: sequencer-0, cause: unknown}
+            exp_annotations: {summary: 'sequencer-0 leads, but the log stands still. Cause: unknown. "weft status" says more.'}
+
+  - name: transactions that grow old or keep going void, and a gateway that is ready but silent
+    interval: 10s
+    input_series:
+      - {series: 'weft_sequencer_leader{node="sequencer-0"}', values: 1x6}
+      - {series: 'weft_sequencer_oldest_unfinished_seconds{node="sequencer-0", waits_for="its outcome from group 2"}', values: 0+10x6}
+      - {series: 'weft_sequencer_most_voids{node="sequencer-0"}', values: 0+5x6}
+      - {series: 'weft_sequencer_gateway_silent_seconds{node="sequencer-0", gateway="gateway-0"}', values: 0+10x6}
+      - {series: 'weft_sequencer_gateway_silent_seconds{node="sequencer-0", gateway="gateway-1"}', values: 0+10x6}
+      - {series: 'weft_node_ready{node="gateway-0"}', values: 1x6}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WeftSavedTransactionsWait
+        exp_alerts:
+          - exp_labels: {severity: page, node: sequencer-0, waits_for: its outcome from group 2}
+            exp_annotations: {summary: A saved transaction has waited 1m 0s for its outcome from group 2. "weft status" names it.}
+      - eval_time: 1m
+        alertname: WeftRepeatedVoids
+        exp_alerts:
+          - exp_labels: {severity: page, node: sequencer-0}
+            exp_annotations: {summary: A saved transaction has gone void 30 times. "weft status" names it and its contract.}
+      - eval_time: 1m
+        alertname: WeftGatewaySilent
+        exp_alerts:
+          - exp_labels: {severity: page, node: sequencer-0, gateway: gateway-0}
+            exp_annotations: {summary: "gateway-0 says that it is ready, but nothing from it reaches the log."}

@@ -188,6 +188,7 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 		a.s.inbox.release(r)
 		a.s.metrics.commit.Observe(time.Since(r.started).Seconds())
 	}
+	a.noteProgress(proposal)
 	a.s.metrics.noteBatch(batch, replies)
 	a.bytes += len(record.Data)
 	a.maybeSnapshot(record)

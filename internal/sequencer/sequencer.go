@@ -52,6 +52,8 @@ type sequencer struct {
 	writes  chan []*consensus.Write
 	leads   atomic.Bool // for the operator
 
+	progress progress
+
 	// The rest belongs to the loop.
 	raft       *consensus.Node
 	clock      *clock.Clock
@@ -94,6 +96,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.clock = clock.New(s.moment(time.Now()))
 	s.applier = newApplier(s, embedded, c)
 	s.reportTable()
+	s.watchProgress()
 	s.serveClients()
 	s.serveMoves()
 	s.serveTeams()
@@ -196,6 +199,7 @@ func (s *sequencer) followStatus() {
 func (s *sequencer) report() {
 	s.metrics.term.Set(float64(s.status.Term))
 	s.leads.Store(s.lead != nil)
+	s.noteFollowers()
 	switch {
 	case s.lost != "":
 		s.env.SetNotReady(s.lost)
@@ -223,9 +227,11 @@ func (s *sequencer) write() error {
 				writes = append(writes, <-s.writes...)
 			}
 			start := time.Now()
+			s.progress.writingSince.Store(int64(uptime()))
 			if err := s.log.Write(writes); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}
+			s.progress.writingSince.Store(0)
 			s.metrics.noteWrite(writes, time.Since(start))
 			s.post(func() {
 				for _, w := range writes {

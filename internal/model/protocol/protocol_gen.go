@@ -690,6 +690,84 @@ func (z *AwaitRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Backlog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Count"
+	o = append(o, 0x83, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Count)
+	// string "Oldest"
+	o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o, err = z.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	// string "MostVoid"
+	o = append(o, 0xa8, 0x4d, 0x6f, 0x73, 0x74, 0x56, 0x6f, 0x69, 0x64)
+	o, err = z.MostVoid.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MostVoid")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Backlog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Count":
+			z.Count, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count")
+				return
+			}
+		case "Oldest":
+			bts, err = z.Oldest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Oldest")
+				return
+			}
+		case "MostVoid":
+			bts, err = z.MostVoid.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MostVoid")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Backlog) Msgsize() (s int) {
+	s = 1 + 6 + msgp.IntSize + 7 + z.Oldest.Msgsize() + 9 + z.MostVoid.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -2662,9 +2740,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 21
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x14, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x15, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -2713,6 +2791,17 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Leads"
 	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x64, 0x73)
 	o = msgp.AppendBool(o, z.Leads)
+	// string "Log"
+	o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+	if z.Log == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Log.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+	}
 	// string "Largest"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
@@ -2866,6 +2955,23 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Leads")
 				return
+			}
+		case "Log":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Log = nil
+			} else {
+				if z.Log == nil {
+					z.Log = new(LogHealth)
+				}
+				bts, err = z.Log.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Log")
+					return
+				}
 			}
 		case "Largest":
 			var zb0003 uint32
@@ -3047,7 +3153,13 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
+	if z.Log == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Log.Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
 	return
 }
 
@@ -3583,6 +3695,224 @@ func (z *LogEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LogEnd) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LogHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Rules"
+	o = append(o, 0x87, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+	o = msgp.AppendUint8(o, uint8(z.Rules))
+	// string "RulesFrom"
+	o = append(o, 0xa9, 0x52, 0x75, 0x6c, 0x65, 0x73, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendUint64(o, uint64(z.RulesFrom))
+	// string "StillMs"
+	o = append(o, 0xa7, 0x53, 0x74, 0x69, 0x6c, 0x6c, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.StillMs)
+	// string "Causes"
+	o = append(o, 0xa6, 0x43, 0x61, 0x75, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Causes)))
+	for za0001 := range z.Causes {
+		o = msgp.AppendString(o, z.Causes[za0001])
+	}
+	// string "ClockErrorMs"
+	o = append(o, 0xac, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.ClockErrorMs)
+	// string "Backlog"
+	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
+	// map header, size 3
+	// string "Count"
+	o = append(o, 0x83, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Backlog.Count)
+	// string "Oldest"
+	o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o, err = z.Backlog.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Backlog", "Oldest")
+		return
+	}
+	// string "MostVoid"
+	o = append(o, 0xa8, 0x4d, 0x6f, 0x73, 0x74, 0x56, 0x6f, 0x69, 0x64)
+	o, err = z.Backlog.MostVoid.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Backlog", "MostVoid")
+		return
+	}
+	// string "SilentMs"
+	o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x4d, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.SilentMs)))
+	for za0002, za0003 := range z.SilentMs {
+		o = msgp.AppendString(o, za0002)
+		o = msgp.AppendInt64(o, za0003)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Rules":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rules")
+					return
+				}
+				z.Rules = compat.Version(zb0002)
+			}
+		case "RulesFrom":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RulesFrom")
+					return
+				}
+				z.RulesFrom = entry.Position(zb0003)
+			}
+		case "StillMs":
+			z.StillMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StillMs")
+				return
+			}
+		case "Causes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Causes")
+				return
+			}
+			if cap(z.Causes) >= int(zb0004) {
+				z.Causes = (z.Causes)[:zb0004]
+			} else {
+				z.Causes = make([]string, zb0004)
+			}
+			for za0001 := range z.Causes {
+				z.Causes[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Causes", za0001)
+					return
+				}
+			}
+		case "ClockErrorMs":
+			z.ClockErrorMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClockErrorMs")
+				return
+			}
+		case "Backlog":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlog")
+				return
+			}
+			for zb0005 > 0 {
+				zb0005--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backlog")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Backlog.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backlog", "Count")
+						return
+					}
+				case "Oldest":
+					bts, err = z.Backlog.Oldest.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backlog", "Oldest")
+						return
+					}
+				case "MostVoid":
+					bts, err = z.Backlog.MostVoid.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backlog", "MostVoid")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backlog")
+						return
+					}
+				}
+			}
+		case "SilentMs":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SilentMs")
+				return
+			}
+			if z.SilentMs == nil {
+				z.SilentMs = make(map[string]int64, zb0006)
+			} else if len(z.SilentMs) > 0 {
+				clear(z.SilentMs)
+			}
+			for zb0006 > 0 {
+				var za0003 int64
+				zb0006--
+				var za0002 string
+				za0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SilentMs")
+					return
+				}
+				za0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SilentMs", za0002)
+					return
+				}
+				z.SilentMs[za0002] = za0003
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LogHealth) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint8Size + 10 + msgp.Uint64Size + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Causes {
+		s += msgp.StringPrefixSize + len(z.Causes[za0001])
+	}
+	s += 13 + msgp.Int64Size + 8 + 1 + 6 + msgp.IntSize + 7 + z.Backlog.Oldest.Msgsize() + 9 + z.Backlog.MostVoid.Msgsize() + 9 + msgp.MapHeaderSize
+	if z.SilentMs != nil {
+		for za0002, za0003 := range z.SilentMs {
+			_ = za0003
+			s += msgp.StringPrefixSize + len(za0002) + msgp.Int64Size
+		}
+	}
 	return
 }
 
@@ -9405,6 +9735,136 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transaction) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Unfinished) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Hash"
+	o = append(o, 0x87, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendBytes(o, (z.To)[:])
+	// string "AgeMs"
+	o = append(o, 0xa5, 0x41, 0x67, 0x65, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.AgeMs)
+	// string "Voids"
+	o = append(o, 0xa5, 0x56, 0x6f, 0x69, 0x64, 0x73)
+	o = msgp.AppendInt(o, z.Voids)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Groups"
+	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0003 := range z.Groups {
+		o = msgp.AppendUint16(o, uint16(z.Groups[za0003]))
+	}
+	// string "Void"
+	o = append(o, 0xa4, 0x56, 0x6f, 0x69, 0x64)
+	o = msgp.AppendBool(o, z.Void)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Unfinished) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Hash":
+			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "To":
+			bts, err = msgp.ReadExactBytes(bts, (z.To)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "AgeMs":
+			z.AgeMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AgeMs")
+				return
+			}
+		case "Voids":
+			z.Voids, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voids")
+				return
+			}
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		case "Groups":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if cap(z.Groups) >= int(zb0003) {
+				z.Groups = (z.Groups)[:zb0003]
+			} else {
+				z.Groups = make([]entry.Group, zb0003)
+			}
+			for za0003 := range z.Groups {
+				{
+					var zb0004 uint16
+					zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Groups", za0003)
+						return
+					}
+					z.Groups[za0003] = entry.Group(zb0004)
+				}
+			}
+		case "Void":
+			z.Void, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Void")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Unfinished) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 3 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Int64Size + 6 + msgp.IntSize + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + 5 + msgp.BoolSize
 	return
 }
 

@@ -35,6 +35,7 @@ type HealthReply struct {
 	Position entry.Position // the end of the log; for a host, of its executed prefix
 	Block    uint64         // sequencers and relays: the open block
 	Leads    bool
+	Log      *LogHealth // sequencers only
 
 	// Hosts only.
 	Largest []ContractSize // as measured lately, largest first

@@ -8,21 +8,24 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
 const commands = "weft.dev/weft/cmd/"
 
-// Build compiles weft into a folder and returns its path, for a test's Config.Binary.
+// Build compiles weft into a folder and returns its path, for a test's Config.Binary. The flags are go build's.
 //
 // go test reuses a result until a file changes that the test's own process looked at
 // while its tests ran. So Build looks at weft's sources, and TestMain may not call it.
-func Build(ctx context.Context, dir string) (string, error) { return build(ctx, dir, "weft") }
+func Build(ctx context.Context, dir string, flags ...string) (string, error) {
+	return build(ctx, dir, "weft", flags...)
+}
 
 // BuildLab is Build for weft-lab, whose nodes take faults from a switchboard.
 func BuildLab(ctx context.Context, dir string) (string, error) { return build(ctx, dir, "weft-lab") }
 
-func build(ctx context.Context, dir, command string) (string, error) {
+func build(ctx context.Context, dir, command string, flags ...string) (string, error) {
 	mainPackage := commands + command
 	if !flag.Parsed() { // as m.Run does first
 		return "", errors.New("build weft from a test, not from TestMain: go test would reuse the result after weft has changed")
@@ -30,7 +33,7 @@ func build(ctx context.Context, dir, command string) (string, error) {
 	looked := make(chan error, 1)
 	go func() { looked <- lookAtSources(ctx, mainPackage) }()
 	binary := filepath.Join(dir, command)
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, mainPackage).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, "go", slices.Concat([]string{"build", "-o", binary}, flags, []string{mainPackage})...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return binary, <-looked

@@ -1,4 +1,4 @@
-// Package membership is the operator's side of changing a live network's nodes.
+// Package membership is the operator's side of changing a live network's nodes, and the rules that they follow.
 //
 // The log decides; the cluster file and the files beside it are then brought up
 // to date. Each step may be repeated, so an interrupted command is simply run again.
@@ -191,7 +191,7 @@ func nextPort(nodes []cluster.Node, machine string, rpc bool) string {
 
 // change asks the leader, and then updates the files.
 func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) error {
-	roster, err := e.ask(ctx, request)
+	roster, err := ask(ctx, e, protocol.ChangeNodes, request)
 	if err != nil || roster.Version <= e.File.Version {
 		return err
 	}
@@ -215,17 +215,18 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 	return deploy.Refresh(e.path)
 }
 
-func (e *Editor) ask(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
+// ask calls the leader until it answers or refuses.
+func ask[Request, Reply any](ctx context.Context, e *Editor, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	for {
 		if err := health.AwaitLeader(ctx, e.network, e.out); err != nil {
-			return nil, fmt.Errorf("no sequencer has confirmed the list of nodes; it is safe to try again: %w", err)
+			return nil, fmt.Errorf("no sequencer has confirmed the request; it is safe to try again: %w", err)
 		}
-		roster, err := protocol.ChangeNodes.Call(ctx, e.network.Leader().Peer, request)
+		reply, err := method.Call(ctx, e.network.Leader().Peer, request)
 		switch rpc.CodeOf(err) {
 		case 0:
-			return roster, nil
+			return reply, nil
 		case rpc.Invalid, rpc.Denied:
 			return nil, fmt.Errorf("refused: %w", err)
 		}

@@ -7,7 +7,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
+
+var severity = map[bool]int{true: 1}
 
 // report judges a survey.
 func (s *survey) report() *Report {
@@ -16,7 +19,7 @@ func (s *survey) report() *Report {
 		r.Position, r.Block = max(r.Position, reply.Position), max(r.Block, reply.Block)
 		r.InFlight += reply.InFlight
 		r.AtGate += reply.AtGate
-		if reply.Leads {
+		if reply.Leads && (r.Leader == "" || reply.Block > s.replies[r.Leader].Block) { // a deposed one may not know yet
 			r.Leader = name
 		}
 	}
@@ -50,8 +53,11 @@ func (s *survey) report() *Report {
 		r.Latest = append(r.Latest, Sighting(sighting))
 	}
 	r.findProblems()
+	s.judgeProgress(r)
+	r.Versions = s.versions()
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)
+	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return severity[b.Severe] - severity[a.Severe] })
 	return r
 }
 
@@ -67,8 +73,12 @@ func (s *survey) node(member *peers.Member, block uint64) Node {
 	n := Node{Name: member.Name, Role: member.Role, Zone: member.Zone, State: Down, Why: "no answer"}
 	reply := s.replies[member.Name]
 	if reply == nil {
+		if err := s.failures[member.Name]; err != nil && rpc.CodeOf(err) != rpc.Unreachable {
+			n.Why = err.Error()
+		}
 		return n
 	}
+	n.Release = reply.Release
 	n.Why, n.Progress, n.Position = reply.NotReady, reply.Progress, reply.Position
 	n.MemoryMiB, n.UptimeS = reply.MemoryBytes>>20, reply.UptimeMs/1000
 	n.DiskPercent, n.FreeMiB = reply.DiskPercent(), reply.FreeBytes>>20
@@ -110,14 +120,11 @@ func (g *Group) judge() {
 }
 
 func (r *Report) findProblems() {
-	var mild []Problem
-	severe := func(format string, args ...any) {
-		r.Problems = append(r.Problems, Problem{true, fmt.Sprintf(format, args...)})
-	}
+	severe := func(format string, args ...any) { r.add(true, format, args...) }
 	note := func(nodes []Node) {
 		for _, n := range nodes {
 			if n.State != OK {
-				mild = append(mild, Problem{Text: fmt.Sprintf("%s is %s: %s", n.Name, n.State, n.Why)})
+				r.add(false, "%s is %s: %s", n.Name, n.State, n.Why)
 			}
 		}
 	}
@@ -139,7 +146,6 @@ func (r *Report) findProblems() {
 		// Of a group that is down, only a host that has something to say is news.
 		note(slices.DeleteFunc(slices.Clone(g.Hosts), func(n Node) bool { return g.State == Down && n.State == Down }))
 	}
-	r.Problems = append(r.Problems, mild...)
 }
 
 func keyName(k entry.Key) string {

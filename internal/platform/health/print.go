@@ -36,6 +36,8 @@ func (r *Report) Print(w io.Writer, limit int) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d MiB\t%v\n", n.Name, n.State, n.Position, n.MemoryMiB, time.Duration(n.UptimeS)*time.Second)
 	}
 
+	r.Versions.print(table)
+
 	groups := slices.Clone(r.Groups)
 	if len(groups) > limit {
 		rank := map[State]int{Down: 3, Lagging: 2, Degraded: 1}

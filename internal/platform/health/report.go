@@ -37,6 +37,9 @@ type Report struct {
 	InFlight int      `json:"inFlight"`
 	AtGate   int      `json:"atGate"` // senders that wait outside the log for a congested key
 
+	Progress Progress `json:"progress"`
+	Versions Versions `json:"versions"`
+
 	Problems  []Problem  `json:"problems"` // the worst first
 	Nodes     []Node     `json:"nodes"`    // all but the hosts
 	Groups    []Group    `json:"groups"`
@@ -75,6 +78,7 @@ type Node struct {
 	Role     cluster.Role   `json:"role"`
 	Zone     string         `json:"zone,omitempty"`
 	State    State          `json:"state"`
+	Release  string         `json:"release,omitempty"`
 	Why      string         `json:"why,omitempty"`
 	Progress float64        `json:"progress,omitempty"`
 	Position entry.Position `json:"position,omitempty"`

@@ -24,6 +24,8 @@ type attempt struct {
 	Entry    *entry.Entry
 	Verdict  entry.Verdict // 0 until it is settled
 	PlacedMs int64
+	SavedMs  int64 // when the transaction's first attempt was placed
+	Retries  int   // how many came before this one
 }
 
 // senders makes each nonce run once, and in order.
@@ -60,8 +62,9 @@ func (s *senders) turn(a *entry.Attempt) (previous *attempt, denial protocol.Adm
 }
 
 func (s *senders) add(e *entry.Entry, clockMs int64) {
-	pending, a := s.pending[e.Sender], &attempt{Entry: e, PlacedMs: clockMs}
+	pending, a := s.pending[e.Sender], &attempt{Entry: e, PlacedMs: clockMs, SavedMs: clockMs}
 	if i := indexOf(pending, e.Nonce); i >= 0 {
+		a.SavedMs, a.Retries = pending[i].SavedMs, pending[i].Retries+1
 		pending[i] = a
 	} else {
 		s.pending[e.Sender] = append(pending, a)

@@ -53,6 +53,8 @@ type attemptImage struct {
 	Entry    *entry.Entry
 	Verdict  entry.Verdict
 	PlacedMs int64
+	SavedMs  int64
+	Retries  int
 }
 
 type leaseImage struct {

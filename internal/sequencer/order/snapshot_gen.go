@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -24,6 +24,8 @@ func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendInt64(o, z.PlacedMs)
+	o = msgp.AppendInt64(o, z.SavedMs)
+	o = msgp.AppendInt(o, z.Retries)
 	return
 }
 
@@ -35,8 +37,8 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -69,6 +71,16 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "PlacedMs")
 		return
 	}
+	z.SavedMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SavedMs")
+		return
+	}
+	z.Retries, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Retries")
+		return
+	}
 	o = bts
 	return
 }
@@ -81,7 +93,7 @@ func (z *attemptImage) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize
 	return
 }
 

@@ -11,7 +11,8 @@ function showReport(report) {
   }
   samples = samples.filter(sample => sample.at >= report.unixMs - chartMs);
   showProblems(report.problems ?? []);
-  $('head').textContent = `position ${number(report.position)} · block ${number(report.block)}`;
+  $('head').textContent = `position ${number(report.position)} · block ${number(report.block)} · rules ${report.versions.rules}`;
+  $('head').title = (report.versions.binaries ?? []).map(b => `${b.release} on ${b.nodes} nodes`).join('\n');
   if ($('overview').hidden) return;
   showFigures(report);
   showMap(report.groups);

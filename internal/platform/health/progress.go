@@ -1,0 +1,101 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// Nodes that all answer prove little. These say when work counts as stuck.
+const (
+	stillLimit  = 2 * time.Second // the log has not grown
+	silentLimit = 3 * time.Second // a gateway has not reached the log
+	ageLimit    = 5 * time.Second // a saved transaction has no outcome
+	voidLimit   = 10              // attempts of one transaction
+	clockLimit  = 5 * time.Second // a sequencer's clock differs from the log's time
+)
+
+// Progress is how the saved transactions fare, as the leader sees it.
+type Progress struct {
+	StillMs    int64 `json:"stillMs"`    // since the log last grew
+	Unfinished int   `json:"unfinished"` // saved, with no outcome in the log yet
+	OldestMs   int64 `json:"oldestMs"`   // of those
+	MostVoids  int   `json:"mostVoids"`
+}
+
+func ms(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func seconds(n int64) time.Duration { return ms(n).Round(time.Second) }
+
+func (r *Report) add(severe bool, format string, args ...any) {
+	r.Problems = append(r.Problems, Problem{severe, fmt.Sprintf(format, args...)})
+}
+
+// judgeProgress needs the nodes and groups to have been judged.
+func (s *survey) judgeProgress(r *Report) {
+	for _, n := range r.Nodes {
+		if reply := s.replies[n.Name]; reply != nil && reply.Forked {
+			r.add(true, "The log has forked, and %s has stopped: results since may be wrong", n.Name)
+		}
+	}
+	leader := s.replies[r.Leader]
+	if leader == nil || leader.Log == nil {
+		return
+	}
+	log, backlog := leader.Log, &leader.Log.Backlog
+	r.Progress = Progress{log.StillMs, backlog.Count, backlog.Oldest.AgeMs, backlog.MostVoid.Voids}
+	if ms(log.StillMs) > stillLimit {
+		why := cmp.Or(strings.Join(log.Causes, "; "), "it proposes nothing; see its log and profile")
+		r.add(true, "The log has stood still for %v, so nothing can be saved. %s leads, but %s", seconds(log.StillMs), r.Leader, why)
+		return // all else is as of then
+	}
+	if u := &backlog.MostVoid; u.Voids >= voidLimit {
+		r.add(true, "Transaction %v has gone void %d times in %v: which keys its call of %v uses keeps changing", u.Hash, u.Voids, seconds(u.AgeMs), u.To)
+	}
+	if u := &backlog.Oldest; ms(u.AgeMs) > ageLimit && u.Voids < voidLimit {
+		r.add(true, "%d saved transactions have no outcome yet, the oldest for %v: %v %s", backlog.Count, seconds(u.AgeMs), u.Hash, r.whyUnfinished(u))
+	}
+	for _, n := range r.Nodes {
+		if n.State != OK {
+			continue
+		}
+		reply := s.replies[n.Name]
+		if silent := min(log.SilentMs[n.Name], reply.UptimeMs); ms(silent) > silentLimit {
+			r.add(true, "%s runs, but nothing from it has reached the log for %v: see its log, and its link to %s", n.Name, seconds(silent), r.Leader)
+		}
+		// One that is behind compares its clock with old records.
+		if own := reply.Log; own != nil && ms(own.ClockErrorMs).Abs() > clockLimit && reply.Block+entry.BlocksPerSecond >= leader.Block {
+			side := map[bool]string{true: "ahead of", false: "behind"}[own.ClockErrorMs > 0]
+			r.add(false, "The clock of %s is %v %s the log's time", n.Name, seconds(own.ClockErrorMs).Abs(), side)
+		}
+	}
+}
+
+func (r *Report) whyUnfinished(u *protocol.Unfinished) string {
+	if u.Void {
+		why := fmt.Sprintf("was void at position %d, and no gateway has tried it again", u.Position)
+		if i := slices.IndexFunc(r.Groups, func(g Group) bool { return g.State == Down }); i >= 0 {
+			why += fmt.Sprintf(", perhaps because it needs group %d", i)
+		}
+		return why
+	}
+	if u.Voids > 0 {
+		return fmt.Sprintf("is at position %d, after %d void attempts to call %v", u.Position, u.Voids, u.To)
+	}
+	for _, number := range u.Groups {
+		if slices.ContainsFunc(r.group(number).Hosts, func(n Node) bool { return n.Position >= u.Position }) {
+			return fmt.Sprintf("has run in group %d, but no gateway has told the log", number)
+		}
+	}
+	for _, number := range u.Groups {
+		if g := r.group(number); g.State == Down {
+			return fmt.Sprintf("waits for group %d, which is down", number)
+		}
+	}
+	return fmt.Sprintf("is at position %d, which group %d has not got to", u.Position, u.Groups[0])
+}

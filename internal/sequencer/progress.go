@@ -1,0 +1,166 @@
+package sequencer
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	surveyEvery = 500 * time.Millisecond
+	// stuckAfter is how long a stage of the pipeline may take before it is blamed for a log that stands still.
+	stuckAfter = time.Second
+)
+
+// A progress tells whether the log moves and saved transactions finish. Each stage of the pipeline leaves
+// its part where any goroutine can read it, so the answer comes even if that stage is the one that hangs.
+type progress struct {
+	appliedAt    atomic.Int64 // on the clock of uptime
+	writingSince atomic.Int64 // 0 while the writer is idle
+	unconfirmed  atomic.Pointer[string]
+	survey       atomic.Pointer[protocol.LogHealth]
+
+	// These are the applier's.
+	surveyedAt time.Duration
+	heardIn    map[string]uint64 // the block of each gateway's last request
+	oldest     *prometheus.GaugeVec
+	silent     *prometheus.GaugeVec
+}
+
+func uptime() time.Duration { return time.Since(started) }
+
+// A cause is a reason why a log may stand still. explain returns nothing unless it holds.
+type cause struct {
+	name    string
+	explain func(*sequencer) string
+}
+
+var causes = []cause{
+	{"followers", func(s *sequencer) string { return *s.progress.unconfirmed.Load() }},
+	{"disk", func(s *sequencer) string {
+		if since := time.Duration(s.progress.writingSince.Load()); since != 0 && uptime()-since > stuckAfter {
+			return fmt.Sprintf("a write to its disk has taken %v so far", (uptime() - since).Round(time.Second))
+		}
+		return ""
+	}},
+	{"applier", func(s *sequencer) string {
+		if len(s.applier.tasks) > 0 {
+			return "it can't apply what is committed, most likely because its relay's disk is behind"
+		}
+		return ""
+	}},
+	{"not ready", func(s *sequencer) string { return s.env.NotReady() }},
+}
+
+func (s *sequencer) watchProgress() {
+	p := &s.progress
+	p.heardIn = map[string]uint64{}
+	p.appliedAt.Store(int64(uptime()))
+	p.unconfirmed.Store(new(string))
+	p.survey.Store(new(protocol.LogHealth))
+	s.env.OnHealth(func(health *protocol.HealthReply) {
+		health.Log = new(*p.survey.Load())
+		health.Log.StillMs = p.still().Milliseconds()
+		for _, c := range causes {
+			if why := s.blame(c); why != "" {
+				health.Log.Causes = append(health.Log.Causes, why)
+			}
+		}
+	})
+	s.measureProgress()
+}
+
+func (p *progress) still() time.Duration { return uptime() - time.Duration(p.appliedAt.Load()) }
+
+func (s *sequencer) blame(c cause) string {
+	if !s.leads.Load() || s.progress.still() < stuckAfter {
+		return ""
+	}
+	return c.explain(s)
+}
+
+// noteFollowers has the loop say who lacks the oldest record that is not committed.
+func (s *sequencer) noteFollowers() {
+	var why string
+	if s.lead != nil && len(s.lead.rounds) > 0 && s.progress.still() > stuckAfter/2 {
+		var names []string
+		index := s.lead.rounds[0].end.Index
+		for _, f := range s.raft.Followers() {
+			if f.Voter && f.Match < index {
+				names = append(names, s.nameOf(f.ID))
+			}
+		}
+		if names != nil {
+			why = fmt.Sprintf("record %d has not been saved by %s", index, strings.Join(names, ", "))
+		}
+	}
+	s.progress.unconfirmed.Store(&why)
+}
+
+// noteProgress follows each record that is applied.
+func (a *applier) noteProgress(proposal *protocol.Proposal) {
+	p, head, now := &a.s.progress, a.machine.Head(), uptime()
+	p.appliedAt.Store(int64(now))
+	for _, request := range proposal.Requests {
+		p.heardIn[request.Gateway] = head.Block
+	}
+	if now-p.surveyedAt < surveyEvery && head.Rules == p.survey.Load().Rules {
+		return
+	}
+	log := &protocol.LogHealth{
+		Rules: head.Rules, RulesFrom: head.RulesFrom, Backlog: a.machine.Backlog(), SilentMs: map[string]int64{},
+		ClockErrorMs: a.s.env.Wall(time.Now()).Milliseconds() - proposal.WallMs,
+	}
+	p.silent.Reset()
+	for _, gateway := range a.s.env.Network.WithRole(cluster.Gateway) {
+		if p.heardIn[gateway.Name] == 0 {
+			p.heardIn[gateway.Name] = head.Block
+		}
+		silence := time.Duration(head.Block-p.heardIn[gateway.Name]) * entry.BlockInterval
+		log.SilentMs[gateway.Name] = silence.Milliseconds()
+		p.silent.WithLabelValues(gateway.Name).Set(silence.Seconds())
+	}
+	p.oldest.Reset()
+	p.oldest.WithLabelValues(waitsFor(&log.Backlog.Oldest)).Set(float64(log.Backlog.Oldest.AgeMs) / 1000)
+	p.surveyedAt = now
+	p.survey.Store(log)
+}
+
+func waitsFor(u *protocol.Unfinished) string {
+	switch {
+	case u.Position == 0:
+		return "nothing"
+	case u.Voids > 0:
+		return "an attempt that is not void"
+	}
+	return fmt.Sprintf("its outcome from group %d", u.Groups[0])
+}
+
+func (s *sequencer) measureProgress() {
+	p, factory := &s.progress, s.env.Metrics
+	options := func(name, help string) prometheus.GaugeOpts {
+		return prometheus.GaugeOpts{Name: "weft_sequencer_" + name, Help: help}
+	}
+	surveyed := func(name, help string, value func(*protocol.LogHealth) float64) {
+		factory.NewGaugeFunc(options(name, help), func() float64 { return value(p.survey.Load()) })
+	}
+	factory.NewGaugeFunc(options("still_seconds", "The time since a record was applied."), func() float64 { return p.still().Seconds() })
+	for _, c := range causes {
+		o := options("still_because", "1 if this sequencer leads, and its log stands still for this cause.")
+		o.ConstLabels = prometheus.Labels{"cause": c.name}
+		factory.NewGaugeFunc(o, func() float64 { return float64(min(len(s.blame(c)), 1)) })
+	}
+	surveyed("rules", "The version of the log's rules in force.", func(l *protocol.LogHealth) float64 { return float64(l.Rules) })
+	surveyed("clock_error_seconds", "How far the wall clock is ahead of the log's time.", func(l *protocol.LogHealth) float64 { return float64(l.ClockErrorMs) / 1000 })
+	surveyed("unfinished", "Saved transactions without an outcome in the log.", func(l *protocol.LogHealth) float64 { return float64(l.Backlog.Count) })
+	surveyed("most_voids", "The most void attempts of one of those.", func(l *protocol.LogHealth) float64 { return float64(l.Backlog.MostVoid.Voids) })
+	p.oldest = factory.NewGaugeVec(options("oldest_unfinished_seconds", "The age of the oldest of those."), []string{"waits_for"})
+	p.silent = factory.NewGaugeVec(options("gateway_silent_seconds", "The time since a gateway's last request was applied."), []string{"gateway"})
+}

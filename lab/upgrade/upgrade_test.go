@@ -1,0 +1,301 @@
+// Package upgrade has only a test: it rehearses the upgrade to a next release, on real processes under load.
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/chaos"
+	"weft.dev/weft/lab/checker"
+)
+
+var present, next = compat.Rules.Newest, compat.Rules.Newest + 1
+
+// nextRelease is the edits that make the next release from this one. Under its rules the participant with
+// the lowest number leads an entry. That changes most batches, so sequencers that disagreed on it would fork at once.
+var nextRelease = []struct{ file, old, new string }{
+	{
+		"internal/model/compat/compat.go",
+		fmt.Sprintf(`%q, Span{%d, %d}`, compat.Rules.Name, compat.Rules.Oldest, present),
+		fmt.Sprintf(`%q, Span{%d, %d}`, compat.Rules.Name, present, next),
+	},
+	{
+		"internal/sequencer/order/order.go",
+		"e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]",
+		fmt.Sprintf("if m.head.Rules >= %d { i = slices.Index(e.Groups, slices.Min(e.Groups)) }\n", next) +
+			"e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]",
+	},
+}
+
+func TestAnUpgradeUnderLoad(t *testing.T) {
+	r := start(t)
+	record, err := chaos.Record(r.ctx, chaos.Load{Seed: 1, Rate: 100}, r.URLs(), time.Second, func() {
+		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
+		var half []string
+		for i := 0; i < len(r.File.Nodes); i += 2 {
+			half = append(half, r.File.Nodes[i].Name)
+		}
+		r.restart(r.new, half...)
+		r.expectRefusal("not every node knows")
+		r.expectStatus("next", "follows rules "+fmt.Sprint(present))
+		r.letLead(r.new)
+		r.letLead(r.old)
+		r.restart(r.old, half...)
+
+		// All get it. Even then one can go back, and one that is down is not taken for granted.
+		for _, n := range r.File.Nodes {
+			r.restart(r.new, n.Name)
+		}
+		r.expectStatus(`"weft upgrade" switches`)
+		r.restart(r.old, "host-0-0")
+		r.expectRefusal("host-0-0 knows")
+		r.do(launch.Kill, "host-0-0")
+		r.expectRefusal("host-0-0 does not answer")
+		r.restart(r.new, "host-0-0")
+
+		r.weft(r.new, "upgrade")
+		r.expectStatus("follows rules " + fmt.Sprint(next))
+
+		// From now on the old release does no work, and leaves its folder as the new one needs it.
+		latecomers := []string{"sequencer-1", "relay-0", "gateway-1", "host-1-0"}
+		for _, name := range latecomers {
+			r.run(r.old, name)
+		}
+		for _, name := range latecomers {
+			r.expectInLog(name, fmt.Sprintf("version %d of the log's rules", next), fmt.Sprintf("the log follows version %d of its rules", next))
+			r.run(r.new, name)
+		}
+		r.must(r.WaitReady(r.ctx, launch.All))
+		r.advance()
+	})
+	r.must(err)
+	report, err := checker.Check(record)
+	r.must(err)
+	r.must((&chaos.Result{Report: report}).Err())
+	if len(r.crashes) > 0 {
+		t.Errorf("nodes crashed:\n%s", strings.Join(r.crashes, "\n"))
+	}
+	r.weft(r.new, "verify")
+	r.expectNewRulesFromOnePosition()
+}
+
+// A rehearsal is a network whose nodes start from a link, which points at either release.
+type rehearsal struct {
+	*devnet.Network
+	t              *testing.T
+	ctx            context.Context
+	dir            string
+	old, new, link string
+	runs           map[string]string // by node; old if absent
+	operator       *peers.Network
+
+	mu      sync.Mutex
+	crashes []string
+}
+
+func start(t *testing.T) *rehearsal {
+	// The test process is this release. Its own calls as an operator must go through after the switch too.
+	compat.Rules.Newest = next
+	t.Cleanup(func() { compat.Rules.Newest = present })
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+	t.Cleanup(cancel)
+	r := &rehearsal{t: t, ctx: ctx, dir: t.TempDir(), link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
+	r.build()
+	r.must(os.Symlink(r.old, r.link))
+	var err error
+	shape := cluster.Shape{Sequencers: 3, Relays: 1, Gateways: 2, Groups: 3, Replicas: 2}
+	r.Network, err = devnet.Start(ctx, devnet.Config{Dir: r.dir, Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}, OnCrash: r.onCrash})
+	r.must(err)
+	t.Cleanup(r.Stop)
+	r.operator, err = node.Dial(r.ClusterFile)
+	r.must(err)
+	t.Cleanup(r.operator.Close)
+	return r
+}
+
+func (r *rehearsal) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rehearsal) build() {
+	dir, replace := r.t.TempDir(), map[string]string{}
+	for _, edit := range nextRelease {
+		path, err := filepath.Abs("../../" + edit.file)
+		r.must(err)
+		source, err := os.ReadFile(path)
+		r.must(err)
+		if strings.Count(string(source), edit.old) != 1 {
+			r.t.Fatalf("%s no longer has %q just once: bring nextRelease up to date", edit.file, edit.old)
+		}
+		replace[path] = filepath.Join(dir, filepath.Base(path))
+		r.must(os.WriteFile(replace[path], []byte(strings.Replace(string(source), edit.old, edit.new, 1)), 0o644))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	r.must(err)
+	r.must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
+	r.old, err = devnet.Build(r.ctx, r.t.TempDir())
+	r.must(err)
+	r.new, err = devnet.Build(r.ctx, dir, "-overlay", filepath.Join(dir, "overlay.json"), "-ldflags", "-X weft.dev/weft/internal/platform/release.version=next")
+	r.must(err)
+}
+
+// onCrash excuses a node that has refused rules which it does not know.
+func (r *rehearsal) onCrash(p launch.Process) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if tail := p.LogTail(20); !strings.Contains(p.LogTail(1), fmt.Sprintf("unknown version %d of the log's rules", next)) {
+		r.crashes = append(r.crashes, p.Name+": "+tail)
+	}
+}
+
+func (r *rehearsal) do(action launch.Action, name string) launch.Process {
+	r.t.Helper()
+	processes, err := r.Do(r.ctx, action, name)
+	r.must(err)
+	return processes[0]
+}
+
+// run kills a node, and starts it from a binary.
+func (r *rehearsal) run(binary, name string) {
+	r.do(launch.Kill, name)
+	r.must(os.Remove(r.link))
+	r.must(os.Symlink(binary, r.link))
+	r.do(launch.Start, name)
+	r.runs[name] = binary
+}
+
+// restart runs one node after another from a binary, and has transactions go through after each.
+func (r *rehearsal) restart(binary string, names ...string) {
+	for _, name := range names {
+		r.run(binary, name)
+		r.must(r.WaitReady(r.ctx, name))
+		r.advance()
+	}
+}
+
+func (r *rehearsal) await(what string, holds func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("never happened: %s. Problems: %+v", what, health.NewMonitor(r.operator).Look().Problems)
+		}
+	}
+}
+
+func (r *rehearsal) head() (head *protocol.Head) {
+	r.await("a sequencer leads", func() bool {
+		head, _ = r.operator.Latest(r.ctx)
+		return head != nil
+	})
+	return head
+}
+
+func (r *rehearsal) advance() {
+	from := r.head().Position
+	r.await("transactions are saved", func() bool { return r.head().Position >= from+20 })
+}
+
+// letLead restarts leaders until there is one that runs the binary.
+func (r *rehearsal) letLead(binary string) {
+	r.await("a leader runs "+binary, func() bool {
+		r.head()
+		leader := r.operator.Leader().Name
+		runs := cmp.Or(r.runs[leader], r.old)
+		if runs != binary {
+			r.restart(runs, leader)
+		}
+		return runs == binary
+	})
+	r.advance()
+}
+
+func (r *rehearsal) try(binary, command string) (string, error) {
+	output, err := exec.CommandContext(r.ctx, binary, command, "--dir", r.dir).CombinedOutput()
+	return string(output), err
+}
+
+func (r *rehearsal) weft(binary, command string) {
+	r.t.Helper()
+	output, err := r.try(binary, command)
+	if r.t.Log(output); err != nil {
+		r.t.Fatalf("weft %s: %v", command, err)
+	}
+}
+
+func (r *rehearsal) expectRefusal(why string) {
+	r.t.Helper()
+	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != present {
+		r.t.Fatalf("want a refusal with %q, got %q", why, output)
+	}
+}
+
+func (r *rehearsal) expectStatus(words ...string) {
+	r.t.Helper()
+	r.await(fmt.Sprint("status says ", words), func() bool {
+		output, _ := r.try(r.new, "status")
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(output, word) })
+	})
+}
+
+func (r *rehearsal) expectInLog(name string, anyOf ...string) {
+	r.t.Helper()
+	r.await(fmt.Sprint(name, " logs one of ", anyOf), func() bool {
+		tail := r.do(launch.Status, name).LogTail(10)
+		return slices.ContainsFunc(anyOf, func(words string) bool { return strings.Contains(tail, words) })
+	})
+}
+
+// expectNewRulesFromOnePosition reads the whole log of each sequencer and relay.
+func (r *rehearsal) expectNewRulesFromOnePosition() {
+	head := r.head()
+	for _, source := range r.operator.Relays() {
+		var at protocol.Checkpoint
+		shared, ledByLowest := map[compat.Version]int{}, map[compat.Version]int{}
+		for at.Seq < head.Seq {
+			reply, err := peers.Ask(r.ctx, []*peers.Member{source}, protocol.Tail, &protocol.TailRequest{After: at.Seq}, time.Second)
+			r.must(err)
+			for _, b := range reply.Batches {
+				if b.Parent != at.Hash || b.Seq == head.Seq && b.Hash != head.Hash {
+					r.t.Fatalf("the log of %s forks at batch %d", source.Name, b.Seq)
+				}
+				at = protocol.Checkpoint{Seq: b.Seq, Hash: b.Hash}
+				for _, e := range b.Entries {
+					if (e.Rules == next) != (e.Position >= head.RulesFrom) {
+						r.t.Fatalf("position %d has rules %d, and the new ones begin at %d", e.Position, e.Rules, head.RulesFrom)
+					}
+					if len(e.Groups) > 1 {
+						shared[e.Rules]++
+						if e.Groups[0] == slices.Min(e.Groups) {
+							ledByLowest[e.Rules]++
+						}
+					}
+				}
+			}
+		}
+		r.t.Logf("%s: of the entries with several participants, by rules %v, the lowest leads %v", source.Name, shared, ledByLowest)
+		if ledByLowest[present] == shared[present] || ledByLowest[next] != shared[next] || shared[next] == 0 {
+			r.t.Error("the new rules must hold from their position on, and only from there")
+		}
+	}
+}
