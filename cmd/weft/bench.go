@@ -43,7 +43,7 @@ type benchFlags struct {
 
 func benchCommand() *cobra.Command {
 	cmd := loadCommand(&benchFlags{Config: bench.Defaults()})
-	cmd.AddCommand(tableCommand(), joinCommand())
+	cmd.AddCommand(tableCommand(), joinCommand(), fetchCommand())
 	return cmd
 }
 
@@ -274,4 +274,17 @@ func (b *benchFlags) devFault(event string) (bench.Fault, error) {
 		return nil, err
 	}
 	return bench.DevFault(dev.Control, kind, target)
+}
+
+func fetchCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "fetch", Short: "Fill the cache of real bytecode, to copy it to machines that don't reach npm", Args: cobra.NoArgs}
+	cache := cmd.Flags().String("cache", "", "as for weft bench")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		path, err := protocols.Fetch(*cache)
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), path)
+		}
+		return err
+	}
+	return cmd
 }

@@ -192,6 +192,7 @@ func (b benchFlags) measureRow(cmd *cobra.Command, name string, withAnvil bool) 
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "and on anvil:")
 	b.start.what, b.checkedNetwork, b.afterSetup, b.Generators = "anvil", checkedNetwork{}, "", bench.Generators{}
+	capacity.ShrinkForAnvil(&b.Load)
 	if row.Anvil, err = b.findRate(cmd); err != nil {
 		row.Anvil, err = nil, fmt.Errorf("anvil %w", err)
 	}

@@ -10,7 +10,14 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/workload"
 )
+
+// ShrinkForAnvil gives a load the least state, which is anvil's best case. Each of its blocks takes
+// time in proportion to all the state: with 60,000 slots it holds no rate at all.
+func ShrinkForAnvil(load *workload.Config) {
+	load.Senders, load.Contracts, load.OldSlots = min(load.Senders, 1000), 100, 0
+}
 
 // StartAnvil starts Foundry's anvil on loopback, with the settings at which it was fastest in journal/peers.md.
 func StartAnvil(ctx context.Context, binary string) (url string, stop func(), err error) {
