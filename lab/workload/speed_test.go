@@ -107,3 +107,40 @@ func drawAndSign(b *testing.B, config Config) {
 		}
 	}
 }
+
+// BenchmarkProtocols describes each workload at its full size: what a transaction does on average, and how fast one core
+// runs them on the oracle. Give it a count, such as -benchtime 20000x.
+func BenchmarkProtocols(b *testing.B) {
+	forEachProtocol(b, func(b *testing.B, config Config) {
+		config = fullSize(config)
+		config.Rate, config.OldSlots = 4000, 1_000_000
+		plan, oracle := setUp(b, config)
+		machine, state := evm.NewMachine(1), setUpMemory(plan)
+		var gas, keys, writes, reverts, oracleSeconds float64
+		for stream := plan.Stream(); b.Loop(); {
+			d, start := stream.Next(), time.Now()
+			receipt, err := oracle.Apply(d.Message(), blockAt(d.At))
+			if err != nil {
+				b.Fatal(err)
+			}
+			oracleSeconds += time.Since(start).Seconds()
+			if gas += float64(receipt.GasUsed); !receipt.OK {
+				reverts++
+			}
+			for _, access := range state.run(machine, &d.Tx, blockAt(d.At)).Accesses {
+				if keys++; access.After != access.Before {
+					writes++
+				}
+			}
+		}
+		for unit, total := range map[string]float64{"gas": gas, "keys": keys, "writes": writes, "%reverted": 100 * reverts} {
+			b.ReportMetric(total/float64(b.N), unit)
+		}
+		b.ReportMetric(float64(b.N)/oracleSeconds, "tx/s")
+		b.ReportMetric(0, "ns/op")
+	})
+}
+
+func BenchmarkDrawAndSignProtocols(b *testing.B) {
+	forEachProtocol(b, func(b *testing.B, config Config) { drawAndSign(b, fullSize(config)) })
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,6 +23,8 @@ type Drawn struct {
 	Part     uint8         // an index into the workload's Parts
 	Attack   bool
 	Only     bool // the sender has no other transaction
+
+	encode func() []byte // if it is set, Data is still to be made
 }
 
 // Stream draws a plan's load in the order of sending. Every stream of a plan draws the same.
@@ -35,6 +39,7 @@ type Stream struct {
 	// For a workload of package protocols: what draws it, and what is left of the last arrival.
 	arrive func(time.Duration) []protocols.Call
 	due    []protocols.Call
+	ahead  []*Drawn // drawn and encoded, and not yet returned
 }
 
 type senderState struct {
@@ -51,6 +56,8 @@ type call struct {
 	data  []byte
 	trade *trade
 	part  uint8
+
+	encode func() []byte // in place of data
 }
 
 const defaultGas = 600_000
@@ -78,6 +85,45 @@ func (p *Plan) Stream() *Stream {
 
 // Next returns the next transaction, or nil after the last.
 func (s *Stream) Next() *Drawn {
+	if s.arrive == nil {
+		return s.draw()
+	}
+	if len(s.ahead) == 0 {
+		if s.ahead = s.drawBatch(); len(s.ahead) == 0 {
+			return nil
+		}
+	}
+	d := s.ahead[0]
+	s.ahead = s.ahead[1:]
+	return d
+}
+
+// drawBatch draws in order, and then encodes on several cores what is too slow for one.
+func (s *Stream) drawBatch() (batch []*Drawn) {
+	const size, eachEncodes = 512, 128
+	var slow []*Drawn
+	for len(batch) < size {
+		d := s.draw()
+		if d == nil {
+			break
+		}
+		if batch = append(batch, d); d.encode != nil {
+			slow = append(slow, d)
+		}
+	}
+	var encoders sync.WaitGroup
+	for some := range slices.Chunk(slow, eachEncodes) {
+		encoders.Go(func() {
+			for _, d := range some {
+				d.Data, d.encode = d.encode(), nil
+			}
+		})
+	}
+	encoders.Wait()
+	return batch
+}
+
+func (s *Stream) draw() *Drawn {
 	p := s.plan
 	for s.arrive != nil && len(s.due) == 0 && s.nextWorkload < p.Duration {
 		if s.due = s.arrive(s.nextWorkload); len(s.due) == 0 {
@@ -107,7 +153,7 @@ func (s *Stream) Next() *Drawn {
 	sender := &s.senders[c.from]
 	d.Previous = int(sender.drawn) - 1
 	d.Nonce, d.To, d.Value, d.Gas, d.Data = uint64(sender.nonce), &c.to, c.value, cmp.Or(c.gas, defaultGas), c.data
-	d.trade, d.Part = c.trade, c.part
+	d.trade, d.Part, d.encode = c.trade, c.part, c.encode
 	s.drawn++
 	*sender = senderState{sender.nonce + 1, uint32(s.drawn)}
 	return d
@@ -119,7 +165,7 @@ func (s *Stream) nextCall() call {
 	}
 	c := s.due[0]
 	s.due = s.due[1:]
-	return call{from: c.From, to: *c.To, value: c.Value, gas: c.Gas, data: c.Data, part: c.Part}
+	return call{from: c.From, to: *c.To, value: c.Value, gas: c.Gas, data: c.Data, part: c.Part, encode: c.Encode}
 }
 
 // gap draws the time between two arrivals of a Poisson process.

@@ -27,6 +27,10 @@ func setUp(t testing.TB, config Config) (*Plan, *verify.Oracle) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return plan, runSetup(t, plan)
+}
+
+func runSetup(t testing.TB, plan *Plan) *verify.Oracle {
 	oracle := verify.New(1)
 	oracle.Load(types.GenesisAlloc{plan.Treasury.Address: {Balance: plan.Funding}})
 	for _, stage := range plan.Setup {
@@ -36,7 +40,7 @@ func setUp(t testing.TB, config Config) (*Plan, *verify.Oracle) {
 			}
 		}
 	}
-	return plan, oracle
+	return oracle
 }
 
 func small(name string) Config {

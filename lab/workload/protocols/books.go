@@ -44,12 +44,11 @@ func layOrderBooks(m market) traffic {
 	}
 	return func(s *stream) func() {
 		user, maker, book := m.picker(s, users), m.picker(s, makers), s.zipf(len(o.books), 2)
-		byUser := func(call func(book int) []byte) func() {
-			return func() {
-				i := user()
-				book := favourites[i][s.IntN(2)]
-				s.send(users[i], o.books[book], bookGas, call(book))
-			}
+		type limitOrder struct{ user, book, order int }
+		var open []limitOrder // of users, who cancel half of theirs
+		anyOrder := func() limitOrder {
+			i := user()
+			return limitOrder{users[i], favourites[i][s.IntN(2)], s.IntN(2 * makerLevels)}
 		}
 		requote := func(maker, book, order int) {
 			s.send(maker, o.books[book], bookGas, o.quote(s.random, book, order, 2000))
@@ -63,15 +62,26 @@ func layOrderBooks(m market) traffic {
 					requote(from, (first+i/(2*makerLevels))%len(o.books), i%(2*makerLevels))
 				}
 			})},
-			share{24, byUser(func(book int) []byte {
-				slippage := 60
+			share{24, func() {
+				l, slippage := anyOrder(), 60
 				if s.chance(0.05) {
 					slippage = 0
 				}
-				return o.bookCode.Call("take", s.chance(0.5), o.bases[book].worth(s.around(medianTrade)), number(slippage))
-			})},
-			share{4, byUser(func(book int) []byte { return o.quote(s.random, book, s.IntN(2), medianTrade) })},
-			share{2, byUser(func(int) []byte { return o.bookCode.Call("cancel", uint32(s.IntN(2))) })},
+				size := o.bases[l.book].worth(s.around(medianTrade))
+				s.send(l.user, o.books[l.book], bookGas, o.bookCode.Call("take", s.chance(0.5), size, number(slippage)))
+			}},
+			share{6, func() {
+				if len(open) > 20 {
+					s.send(open[0].user, o.books[open[0].book], bookGas, o.bookCode.Call("cancel", uint32(open[0].order)))
+					open = open[1:]
+					return
+				}
+				l := anyOrder()
+				s.send(l.user, o.books[l.book], bookGas, o.quote(s.random, l.book, l.order, medianTrade))
+				if s.chance(0.5) {
+					open = append(open, l)
+				}
+			}},
 		)
 	}
 }

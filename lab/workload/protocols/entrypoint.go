@@ -36,6 +36,14 @@ type smartAccount struct {
 	token   *token
 }
 
+type payment struct {
+	from      smartAccount
+	nonce     int
+	payee     common.Address
+	dollars   float64
+	paymaster common.Address
+}
+
 // userOperation is the EntryPoint's PackedUserOperation.
 type userOperation struct {
 	Sender                      common.Address
@@ -69,14 +77,19 @@ func layEntryPoint(m market) traffic {
 		pick, payee, nonces := s.zipf(len(all)/bundlers, 4), m.picker(s, users), make([]int, len(all))
 		return func() {
 			bundler := s.IntN(bundlers) // an account keeps to one, so that its nonces arrive in order
-			var bundle []userOperation
+			var bundle []payment
 			for len(bundle) == 0 || len(bundle) < 6 && s.chance(0.3) {
-				i := pick()*bundlers + bundler
-				bundle = append(bundle, e.operation(s, all[i], nonces[i], m.address(users[payee()])))
+				i, dollars := pick()*bundlers+bundler, s.around(50)
+				if s.chance(0.02) {
+					dollars = tooManyDollars // it fails inside its bundle
+				}
+				bundle = append(bundle, payment{all[i], nonces[i], m.address(users[payee()]), dollars, e.paymasters[s.IntN(paymasters)]})
 				nonces[i]++
 			}
-			gas := 100_000 + 4*operationGas*uint64(len(bundle))
-			s.send(senders[bundler], e.entry, gas, e.entryCode.Call("handleOps", bundle, m.address(senders[bundler])))
+			s.add(Call{
+				From: senders[bundler], To: &e.entry, Gas: 100_000 + 4*operationGas*uint64(len(bundle)),
+				Encode: func() []byte { return e.handleOps(bundle, senders[bundler]) },
+			})
 		}
 	}
 }
@@ -91,18 +104,23 @@ func (e *entryPoint) addPaymaster() {
 	}
 }
 
-// operation is a signed and sponsored payment. One in fifty is for more than the account has, and fails inside its bundle.
-func (e *entryPoint) operation(s *stream, from smartAccount, nonce int, payee common.Address) userOperation {
-	dollars := s.around(50)
-	if s.chance(0.02) {
-		dollars = 1000 * openingDollars
+func (e *entryPoint) handleOps(bundle []payment, bundler int) []byte {
+	var operations []userOperation
+	for _, p := range bundle {
+		operations = append(operations, e.operation(p))
 	}
+	return e.entryCode.Call("handleOps", operations, e.address(bundler))
+}
+
+// operation has a payment signed by the sponsor, and then by the account's owner.
+func (e *entryPoint) operation(p payment) userOperation {
+	from := p.from
 	op := userOperation{
-		Sender: from.address, Nonce: number(nonce), PreVerificationGas: number(30_000),
-		CallData:         e.accountCode.Call("execute", from.token.address, zero, e.erc20.Call("transfer", payee, from.token.worth(dollars))),
+		Sender: from.address, Nonce: number(p.nonce), PreVerificationGas: number(30_000),
+		CallData:         e.accountCode.Call("execute", from.token.address, zero, e.erc20.Call("transfer", p.payee, from.token.worth(p.dollars))),
 		AccountGasLimits: halves(operationGas, operationGas), GasFees: halves(e.gasPrice, e.gasPrice),
 	}
-	paymaster, paymasterGas := e.paymasters[s.IntN(paymasters)], halves(operationGas, 0)
+	paymaster, paymasterGas := p.paymaster, halves(operationGas, 0)
 	head := [][]byte{op.Sender[:], op.Nonce.Bytes(), emptyHash, crypto.Keccak256(op.CallData), op.AccountGasLimits[:]}
 	fees := [][]byte{op.PreVerificationGas.Bytes(), op.GasFees[:]}
 	always := make([]byte, 64) // valid from any time, until any time

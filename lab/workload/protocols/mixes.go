@@ -61,10 +61,9 @@ func layTransfers(m market) traffic {
 			to := m.address(users[user()])
 			switch i := user(); {
 			case i < len(payers) && !m.NoValue && s.chance(0.5):
-				s.send(users[i], to, params.TxGas, nil)
-				s.due[len(s.due)-1].Value = number(1 + s.IntN(params.GWei))
+				s.add(Call{From: users[i], To: &to, Value: number(1 + s.IntN(params.GWei)), Gas: params.TxGas})
 			case s.chance(0.01):
-				m.transfer(s, users[i], held[i], to, 1000*openingDollars)
+				m.transfer(s, users[i], held[i], to, tooManyDollars)
 			default:
 				m.transfer(s, users[i], held[i], to, s.around(100))
 			}

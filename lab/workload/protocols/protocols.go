@@ -45,6 +45,9 @@ type Call struct {
 	Gas   uint64
 	Data  []byte
 	Part  uint8 // an index into the workload's Parts
+
+	// Encode, if it is set, returns the Data of a call of the load. It is slow, and may run beside any other.
+	Encode func() []byte
 }
 
 // Load is a workload that has been laid out.

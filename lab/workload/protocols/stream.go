@@ -46,7 +46,12 @@ type stream struct {
 }
 
 func (s *stream) send(from int, to common.Address, gas uint64, data []byte) {
-	s.due = append(s.due, Call{From: from, To: &to, Gas: gas, Data: data, Part: s.part})
+	s.add(Call{From: from, To: &to, Gas: gas, Data: data})
+}
+
+func (s *stream) add(call Call) {
+	call.Part = s.part
+	s.due = append(s.due, call)
 }
 
 // share is how often one kind of transaction is drawn, compared with the others of its mix.

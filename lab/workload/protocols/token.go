@@ -13,6 +13,7 @@ import (
 
 const (
 	openingDollars = 1e11 // a holder has at least this worth of a token, which lasts a bot for hours
+	tooManyDollars = 1000 * openingDollars
 	importGas      = 32_000
 	importsPerStep = 500 // as many as one transaction has gas for
 )
