@@ -56,7 +56,7 @@ func backupCommand() *cobra.Command {
 	clusterFlag(cmd, &clusterFile)
 	requiredFlag(cmd, &dir, "to", "the backup's folder")
 	cmd.Flags().UintSliceVar(&groups, "group", nil, "the groups to take snapshots of (default all, and those that are added later)")
-	cmd.Flags().DurationVar(&schedule.Every, "every", 0, "keep archiving the log, and take snapshots this often")
+	cmd.Flags().Var((*duration)(&schedule.Every), "every", "keep archiving the log, and take snapshots this often")
 	return cmd
 }
 

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
@@ -31,7 +34,8 @@ func devCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&config.Dir, "dir", defaultDevDir, "the network's folder")
 	shapeFlags(cmd, &config.Shape)
 	flags.IntVar(&config.Port, "port", 8545, "the first gateway's port, for HTTP and WebSocket; the others follow (0: any)")
-	retentionFlag(cmd, &config.Retention)
+	retentionFlag(cmd, &config.Retention, cluster.DevRetentionSeconds)
+	historyStoreFlag(cmd, &config.HistoryStore, "the folder history in --dir")
 	rttFlag(cmd, &config.RTT)
 	flags.StringVar(&config.Binary, "binary", "", "run the nodes from this program: another version of weft, or weft-lab (default: this one)")
 	withDemo := flags.Bool("demo", false, "open a small exchange and trade on it; a new network gets 12 groups")
@@ -41,6 +45,9 @@ func devCommand() *cobra.Command {
 		if *withDemo && !flags.Changed("groups") {
 			config.Shape.Groups = demo.Groups
 		}
+		if config.Shape.History < 1 {
+			return errors.New("a dev network has at least one history node")
+		}
 		if err := config.Shape.Validate(); err != nil {
 			return err
 		}
@@ -49,7 +56,7 @@ func devCommand() *cobra.Command {
 			s := &config.Shape
 			for name, value := range map[string]*int{
 				"groups": &s.Groups, "replicas": &s.Replicas, "sequencers": &s.Sequencers,
-				"relays": &s.Relays, "gateways": &s.Gateways, "port": &config.Port,
+				"relays": &s.Relays, "gateways": &s.Gateways, "history": &s.History, "port": &config.Port,
 			} {
 				if !flags.Changed(name) {
 					*value = 0
@@ -71,10 +78,23 @@ func shapeFlags(cmd *cobra.Command, shape *cluster.Shape) {
 	flags.IntVar(&shape.Sequencers, "sequencers", shape.Sequencers, "sequencers")
 	flags.IntVar(&shape.Relays, "relays", shape.Relays, "relays, besides the one in each sequencer")
 	flags.IntVar(&shape.Gateways, "gateways", shape.Gateways, "gateways")
+	flags.IntVar(&shape.History, "history", shape.History, "history nodes, which keep blocks, receipts and logs from the genesis on")
 }
 
-func retentionFlag(cmd *cobra.Command, retention *time.Duration) {
-	cmd.Flags().DurationVar(retention, "retention", cluster.DefaultRetentionSeconds*time.Second, "how long the log, receipts and old state are kept at least")
+func historyStoreFlag(cmd *cobra.Command, store *string, fallback string) {
+	cmd.Flags().Func("history-store", "a folder, or s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION], for all history nodes (default "+fallback+")", func(given string) (err error) {
+		if *store = given; !strings.Contains(given, "://") {
+			*store, err = filepath.Abs(given)
+			return err
+		}
+		_, err = objects.Open(given)
+		return err
+	})
+}
+
+func retentionFlag(cmd *cobra.Command, retention *time.Duration, seconds time.Duration) {
+	*retention = seconds * time.Second
+	cmd.Flags().Var((*duration)(retention), "retention", "how long old state is kept at least, such as 10m or 30d; history keeps the rest")
 }
 
 func rttFlag(cmd *cobra.Command, rtt *time.Duration) {

@@ -21,10 +21,11 @@ const initHelp = `Turn a list of machines into a cluster file, certificates and 
 
 MACHINES is a file, or - for standard input, with a line for each machine:
 
-  ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [host]
+  ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [host] [history]
 
 A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smaller
-share. Replicas never share a machine, and are spread over the zones.`
+share. Replicas never share a machine, and are spread over the zones. If no machine
+takes history nodes, they go to those with the least on a transaction's way.`
 
 const safeSequencers = 5
 
@@ -48,7 +49,9 @@ func initCommand() *cobra.Command {
 	// With three, one dead and one restarting leave no quorum: see docs/nodes.md.
 	shape.Sequencers = safeSequencers
 	shapeFlags(cmd, &shape)
-	retentionFlag(cmd, &retention)
+	retentionFlag(cmd, &retention, cluster.DefaultRetentionSeconds)
+	flags.Lookup("history").DefValue = "3, if there are that many machines; with 0 the past is dropped after the retention"
+	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
 	flags.IntVar(&ports.Base, "base-port", 7100, "each machine's first port; every node takes two")
 	flags.IntVar(&ports.RPC, "port", 8545, "each machine's first port for clients")
@@ -66,6 +69,9 @@ func initCommand() *cobra.Command {
 		machines, err := readMachines(args[0])
 		if err != nil {
 			return err
+		}
+		if fitting := deploy.HistoryNodes(machines); !flags.Changed("history") {
+			shape.History = fitting
 		}
 		if file.Nodes, err = deploy.Place(machines, shape, ports); err != nil {
 			if !flags.Changed("sequencers") && strings.Contains(err.Error(), "for sequencer-") {
@@ -131,14 +137,14 @@ func readMachines(path string) ([]deploy.Machine, error) {
 
 func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tHOSTS")
+	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tHOSTS\tHISTORY")
 	placed := deploy.ByMachine(file.Nodes)
 	for _, m := range machines {
 		count := map[cluster.Role]int{}
 		for _, n := range placed[m.Address] {
 			count[n.Role]++
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\n", m.Address, m.Zone, count[cluster.Sequencer], count[cluster.Relay], count[cluster.Gateway], count[cluster.Host])
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%d\n", m.Address, m.Zone, count[cluster.Sequencer], count[cluster.Relay], count[cluster.Gateway], count[cluster.Host], count[cluster.History])
 	}
 	table.Flush()
 	if rate := file.Limits.CallsPerSecond; rate > 0 {

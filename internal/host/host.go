@@ -26,6 +26,7 @@ type host struct {
 	life    *lifeMetrics
 	replica atomic.Pointer[replica] // nil while no store is open
 	engine  atomic.Pointer[engine]  // nil while there is nothing to answer from
+	sealed  atomic.Uint64           // the position up to which history has the log
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
 }

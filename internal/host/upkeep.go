@@ -47,6 +47,7 @@ type milestone struct {
 }
 
 // prune goes by this process's monotonic clock, so that no jump of a wall clock shortens the retention.
+// It keeps whatever history has not sealed.
 func (r *replica) prune(ctx context.Context) error {
 	retention := r.env.Cluster.Retention()
 	milestones := r.oldMilestones()
@@ -62,7 +63,7 @@ func (r *replica) prune(ctx context.Context) error {
 			continue
 		}
 		var before entry.Position
-		for len(milestones) > 0 && time.Since(milestones[0].at) > retention {
+		for len(milestones) > 0 && time.Since(milestones[0].at) > retention && uint64(milestones[0].position) <= r.sealed.Load() {
 			before, milestones = milestones[0].position, milestones[1:]
 		}
 		// A host that stands still may be needed as it is: for a vote, or as the last copy.

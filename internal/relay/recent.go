@@ -40,6 +40,7 @@ type recent struct {
 	backlog    int                                  // unwritten bytes
 	ahead      queue                                // consecutive, after a gap
 	lost       uint64                               // the Seq that an archive had reached before it was replaced
+	sealed     seal
 	closed     bool
 	changed    chan struct{} // if not nil, closed when the head or written moves
 	polls      polls

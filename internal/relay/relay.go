@@ -32,6 +32,7 @@ type Relay struct {
 	standalone bool
 	recent     *recent
 	durable    atomic.Uint64
+	full       atomic.Pointer[string]
 
 	disk    sync.RWMutex      // held for reading while the archive is in use
 	archive *logstore.Archive // nil while it is being replaced
@@ -69,6 +70,7 @@ func (r *Relay) Wait() error {
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
 	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
+	r.recent.setSeal(safeSeal(make([]seal, len(env.Network.History())), false))
 	damage, err := r.open()
 	if err != nil {
 		return nil, err
@@ -80,6 +82,7 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 		ctx, cancel := context.WithCancel(ctx)
 		var servers sync.WaitGroup
 		servers.Go(func() { r.recent.deliver(ctx) })
+		servers.Go(func() { r.watchHistory(ctx) })
 		servers.Go(func() { snapshot.Serve(ctx, env, r.checkpoint) })
 		r.failure = r.run(ctx, damage)
 		cancel()
@@ -137,6 +140,11 @@ func (r *Relay) measure() {
 	gauge("position", "The end of the relay's log.", func() uint64 { return uint64(r.recent.end().Position) })
 	gauge("seq", "The relay's newest batch.", func() uint64 { return r.recent.end().Seq })
 	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
+	gauge("unsealed_blocks", "The blocks that wait for history to seal them.", func() uint64 {
+		blocks, _ := r.unsealed()
+		return blocks
+	})
+	gauge("full", "Whether so much waits for history that new transactions are refused, if this node leads.", func() uint64 { return uint64(min(len(r.Full()), 1)) })
 	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
 		_ = r.withArchive(func(a *logstore.Archive) error { // none has no size
 			size = database.DiskBytes(a.DB())

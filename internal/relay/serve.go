@@ -41,7 +41,7 @@ func (r *Relay) serve() {
 	protocol.Activity.Handle(s, r.activity)
 	r.env.OnHealth(func(health *protocol.HealthReply) {
 		head := r.recent.end()
-		health.Position, health.Block = head.Position, head.Block
+		health.Position, health.Block, health.Full = head.Position, head.Block, r.Full()
 	})
 }
 
@@ -69,7 +69,11 @@ func (r *Relay) batches(ctx context.Context, request *protocol.TailRequest) (*pr
 		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, nil
 	}
 	return read(r, func(v *logstore.View) (*protocol.TailReply, error) {
-		page, err := v.Batches(request.After)
+		after := request.After
+		if request.OrOldest {
+			after = max(after, v.OldestSeq()-1)
+		}
+		page, err := v.Batches(after)
 		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, err
 	})
 }
@@ -156,7 +160,8 @@ func lookUp[Reply any](ctx context.Context, r *Relay, enough func(*protocol.Head
 func (r *Relay) find(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
 	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
 	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.EntriesReply, error) {
-		return &protocol.EntriesReply{Entries: v.Find(request.Hash)}, nil
+		pruned, _ := v.Pruned()
+		return &protocol.EntriesReply{Entries: v.Find(request.Hash), PrunedThrough: pruned}, nil
 	})
 }
 
@@ -196,7 +201,8 @@ func (r *Relay) locate(ctx context.Context, request *protocol.FindRequest) (*pro
 	enough := func(h *protocol.Head) bool { return h.Seq >= request.Seq }
 	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.LocateReply, error) {
 		block, found := v.Locate(request.Hash)
-		return &protocol.LocateReply{Found: found, Block: block}, nil
+		pruned, _ := v.Pruned()
+		return &protocol.LocateReply{Found: found, Block: block, PrunedThrough: pruned}, nil
 	})
 }
 

@@ -209,6 +209,10 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 		if ready, lacking := caughtUp(others(net.Hosts(n.Group)), 0); ready == 0 {
 			return fmt.Errorf("%s may hold the last copy of group %d, as no other host of it is caught up %q", n.Name, n.Group, lacking)
 		}
+	case n.Role == cluster.History && !force:
+		if ready, lacking := caughtUp(others(net.History()), 0); ready == 0 {
+			return fmt.Errorf("without %s old receipts would be lost, as no other history node is ready %q", n.Name, lacking)
+		}
 	case n.Role == cluster.Relay:
 		if ready, lacking := caughtUp(others(net.Relays()), head.Block); ready == 0 {
 			return fmt.Errorf("%s may hold the last copy of the log, as no other relay is caught up %q", n.Name, lacking)

@@ -136,7 +136,7 @@ func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
 	cpu, memory := ownUsage()
 	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(ownTxs), memory}
 	elapsed, before, after := time.Since(m.began), m.before, scrapeAll(ctx, m.nodes)
-	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host} {
+	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
 		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Counters: map[string]float64{}}
 		for i, node := range m.nodes {
 			if node.Role != role {

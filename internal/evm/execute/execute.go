@@ -90,6 +90,13 @@ type state struct {
 	after   []common.Hash
 }
 
+// StateOf returns the state that an entry runs on, for a caller that traces it.
+func StateOf(t *entry.Work, library Library) evm.State {
+	s := new(state)
+	s.reset(t, library)
+	return s
+}
+
 func (s *state) reset(t *entry.Work, library Library) {
 	*s = state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library, after: s.after[:0]}
 	if claims := t.Entry.Claims; len(claims) > 48 {

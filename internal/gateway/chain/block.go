@@ -124,5 +124,9 @@ func (c *Chain) describe(ctx context.Context, request *protocol.BlockRequest) (*
 	if request.Number == 0 && request.At == 0 {
 		return &protocol.BlockReply{First: 1}, nil // genesis
 	}
-	return peers.Ask(ctx, c.network.Relays(), protocol.Block, request, slowPatience)
+	reply, old, err := peers.AskLog(ctx, c.network, protocol.Block, request, slowPatience)
+	if old && err == nil {
+		c.network.NotePruned(reply.Last)
+	}
+	return reply, err
 }

@@ -133,11 +133,7 @@ func (c *Chain) Attempts(ctx context.Context, hash common.Hash) ([]*entry.Entry,
 	if err != nil {
 		return nil, err
 	}
-	found, err := peers.Ask(ctx, c.network.Relays(), protocol.Find, &protocol.FindRequest{Seq: head.Seq, Hash: hash}, peers.Patience)
-	if err != nil {
-		return nil, err
-	}
-	return found.Entries, nil
+	return c.network.Find(ctx, head.Seq, hash)
 }
 
 // Transaction returns a transaction's last attempt, with its outcome unless that is void.

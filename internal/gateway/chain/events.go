@@ -11,6 +11,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // ErrTooMany means that a range has more matching events than one answer may hold.
@@ -34,12 +36,34 @@ func (c *Chain) EventsAfter(ctx context.Context, filter protocol.Filter, after, 
 	return events, g.last, nil
 }
 
+// gather takes the start of the range from history, for as long as the hosts have pruned it, and the rest from them.
 func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.Position, g *gathering) ([]protocol.Event, error) {
-	if first > g.last {
-		return nil, nil
+	for next := first; next != 0 && next <= g.last; {
+		if !c.network.Pruned(next) {
+			if err := c.gatherRecent(ctx, filter, next, g); err == nil {
+				break
+			} else if rpc.CodeOf(err) != rpc.Pruned {
+				return nil, err
+			}
+			c.network.NotePruned(next)
+			g.forget(next)
+		}
+		page, err := peers.AskHistory(ctx, c.network, protocol.Logs, &protocol.LogsRequest{First: next, Last: max(g.last, next), Filter: filter})
+		if err != nil {
+			return nil, err
+		}
+		if err := g.add(ctx, page.Events); err != nil {
+			return nil, err
+		}
+		next = page.Next
 	}
+	g.sort()
+	return g.events, nil
+}
+
+func (c *Chain) gatherRecent(ctx context.Context, filter protocol.Filter, first entry.Position, g *gathering) error {
 	groups := c.groupsOf(filter, first, g.last)
-	err := each(ctx, len(groups), func(ctx context.Context, i int) error {
+	return each(ctx, len(groups), func(ctx context.Context, i int) error {
 		for next := first; next != 0 && next <= g.end(); {
 			request := &protocol.LogsRequest{First: next, Last: g.end(), Filter: filter}
 			page, err := c.eventsOf(ctx, groups[i], request)
@@ -53,11 +77,6 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	g.sort()
-	return g.events, nil
 }
 
 // A gathering merges the groups' pages. It keeps within its bounds by ending the range earlier.
@@ -96,6 +115,16 @@ func (g *gathering) add(ctx context.Context, page []protocol.Event) error {
 	}
 	g.reserved = g.bytes
 	return share.Reserve(ctx, 2*more)
+}
+
+// forget drops the events from a position on.
+func (g *gathering) forget(from entry.Position) {
+	g.events = slices.DeleteFunc(g.events, func(e protocol.Event) bool {
+		if e.Record.Position >= from {
+			g.bytes -= e.Log.Size()
+		}
+		return e.Record.Position >= from
+	})
 }
 
 func (g *gathering) full(count int) bool { return count > limits.Events || g.bytes > g.maxBytes }

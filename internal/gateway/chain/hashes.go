@@ -9,7 +9,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/peers"
 )
 
 // settlementPoll is about how long a gateway takes to note a void in the log.
@@ -68,7 +67,7 @@ func (c *Chain) SystemTransaction(ctx context.Context, hash common.Hash) (*proto
 
 // locate finds a block by its own hash or by that of one of its system transactions.
 func (c *Chain) locate(ctx context.Context, seq uint64, hash common.Hash) (number uint64, found bool, err error) {
-	reply, err := peers.Ask(ctx, c.network.Relays(), protocol.Locate, &protocol.FindRequest{Seq: seq, Hash: hash}, peers.Patience)
+	reply, err := c.network.Locate(ctx, seq, hash)
 	if err != nil {
 		return 0, false, err
 	}

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -31,9 +32,9 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 		for ctx.Err() == nil && !c.network.GroupSuspected(g) {
 			time.Sleep(suspectAfter)
 		}
-		// After any other failure, such as a log that has been pruned, only the group can answer.
-		if page, err := c.rebuild(ctx, g, request); err == nil {
-			answers <- answer{page: page}
+		// History has what the log has pruned. After any other failure, only the group can answer.
+		if page, err := c.rebuild(ctx, g, request); err == nil || rpc.CodeOf(err) == rpc.Pruned && len(c.network.History()) > 0 {
+			answers <- answer{page, err}
 		}
 	})
 	defer rescue.Stop()

@@ -57,7 +57,7 @@ func (c console) position(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	request := &protocol.EntriesRequest{Positions: []entry.Position{entry.Position(position)}}
-	found, err := peers.Ask(ctx, c.network.Relays(), protocol.Entries, request, peers.Patience)
+	found, _, err := peers.AskLog(ctx, c.network, protocol.Entries, request, peers.Patience)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return

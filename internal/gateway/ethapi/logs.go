@@ -108,7 +108,7 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v: ask for a shorter range", err)
 	}
 	if rpc.CodeOf(err) == rpc.Pruned { // many tools start from block 0 unless they are told
-		return nil, fmt.Errorf("%w; give a later fromBlock, or run the network with a longer --retention", err)
+		return nil, fmt.Errorf("%w; a later fromBlock may work", err)
 	}
 	return found, err
 }

@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const prestateTracer = "prestateTracer"
@@ -40,6 +41,7 @@ type replay struct {
 	config *traceConfig
 	// codeBytes is how much code its last traced run loaded.
 	codeBytes int
+	sealed    evm.State // from history, in place of the view, once hosts have pruned that
 }
 
 // TraceTransaction replays a transaction on the state just before its position.
@@ -89,8 +91,28 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 		origin:     &tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
 		config:     cmp.Or(config, new(traceConfig)),
 	}
-	return r, b.fetch(ctx, r)
+	if r.config.Tracer == prestateTracer { // it reads more than the entry claimed, which is all that history has
+		return r, b.fetch(ctx, r)
+	}
+	if of.Sender == entry.SystemAddress {
+		r.sealed = emptyState{}
+		return r, nil
+	}
+	if !b.network.Pruned(place.Position) {
+		if err := b.fetch(ctx, r); rpc.CodeOf(err) != rpc.Pruned {
+			return r, err
+		}
+	}
+	r.sealed, err = b.chain.SealedState(ctx, place.Position)
+	return r, err
 }
+
+// emptyState is enough for a system transaction, which does nothing.
+type emptyState struct{}
+
+func (emptyState) Get(entry.Key) (common.Hash, bool) { return common.Hash{}, true }
+
+func (emptyState) Code(common.Address, common.Hash) ([]byte, bool) { return nil, false }
 
 // fetch reads a replay's state, so that the slow run happens once.
 func (b *backend) fetch(ctx context.Context, r *replay) error {
@@ -170,12 +192,17 @@ func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error)
 
 func (b *backend) runTraced(ctx context.Context, r *replay) (tracer *tracers.Tracer, result *evm.Result, err error) {
 	var invalid error
-	err = r.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
+	run := func(machine *evm.Machine, state evm.State) {
 		if tracer, invalid = b.newTracer(r.origin, r.config); invalid == nil {
 			r.codeBytes = 0
 			result = machine.Trace(r.env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
 		}
-	})
+	}
+	if r.sealed != nil {
+		run(evm.NewMachine(b.chainID), r.sealed)
+	} else {
+		err = r.view.Do(ctx, run)
+	}
 	if err == nil && invalid != nil {
 		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", invalid)
 	}

@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/peers"
 )
 
 const (
@@ -166,14 +165,14 @@ func (s *sender) checkFunds(j *job, predicted error) {
 	if err != nil {
 		return
 	}
-	found, err := peers.Ask(s.ctx, s.env.Network.Relays(), protocol.Find, &protocol.FindRequest{Seq: head.Seq, Hash: j.tx.Hash}, peers.Patience)
+	found, err := s.env.Network.Find(s.ctx, head.Seq, j.tx.Hash)
 	if err != nil {
 		return
 	}
 	balance := new(uint256.Int).SetBytes(value[:])
-	if len(found.Entries) == 0 && errors.Is(predicted, evm.ErrTooMuchCode) {
+	if len(found) == 0 && errors.Is(predicted, evm.ErrTooMuchCode) {
 		s.refuse(j, &Refusal{Message: predicted.Error()})
-	} else if j.funded = len(found.Entries) > 0 || !balance.Lt(&j.tx.Value); !j.funded {
+	} else if j.funded = len(found) > 0 || !balance.Lt(&j.tx.Value); !j.funded {
 		s.refuse(j, &Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, s.address, balance, &j.tx.Value)})
 	}
 }

@@ -195,18 +195,18 @@ func (s *sender) diagnose(j *job, place entry.Place, claims entry.Claims, void *
 // findOriginal answers a transaction whose nonce is used: by itself, or by another.
 func (s *sender) findOriginal(j *job, next uint64) {
 	for ; s.ctx.Err() == nil; time.Sleep(retryPause) {
-		request := &protocol.FindRequest{Seq: max(s.log.news.Load().head.Seq, s.noncesSeq.Load()), Hash: j.tx.Hash}
-		found, err := peers.Ask(s.ctx, s.env.Network.Relays(), protocol.Find, request, peers.Patience)
-		if rpc.CodeOf(err) == rpc.Pruned {
-			found = &protocol.EntriesReply{}
+		found, err := s.env.Network.Find(s.ctx, max(s.log.news.Load().head.Seq, s.noncesSeq.Load()), j.tx.Hash)
+		if rpc.CodeOf(err) == rpc.Pruned { // history is away, and it may be the original
+			s.finish(j, Result{}, err)
+			return
 		} else if err != nil {
 			continue
 		}
-		if len(found.Entries) == 0 {
+		if len(found) == 0 {
 			s.finish(j, Result{}, protocol.RefuseUsedNonce(s.address, j.tx.Nonce, next))
 			return
 		}
-		place := found.Entries[len(found.Entries)-1].Place
+		place := found[len(found)-1].Place
 		j.saved.Store(true)
 		s.await(j, protocol.Admission{Place: place}, nil, nil)
 		return

@@ -269,6 +269,8 @@ func (s *sender) admitted(run []*job, placings []protocol.Placing, tickets []*ti
 		case a.Status == protocol.Leased:
 			s.knowNext = false // whatever was missing has come
 			s.rest(s.lane.heard(a.Holder, a.Keys))
+		case a.Status == protocol.Full:
+			missing = func() { s.refuse(j, protocol.RefuseFull()) }
 		case a.Status == protocol.Stale:
 			s.rest(10 * time.Millisecond) // until a fresher witness is to be had
 		}

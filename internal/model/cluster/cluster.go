@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:ignore File Account TLS
+//msgp:ignore File Account TLS HistorySettings
 //msgp:replace entry.Group with:uint16
 
 // A Role is what a node does. It is also in the node's certificate.
@@ -23,6 +23,7 @@ const (
 	Relay     Role = "relay"
 	Host      Role = "host"
 	Gateway   Role = "gateway"
+	History   Role = "history"
 	Operator  Role = "operator" // a person's tools, not a node
 )
 
@@ -44,9 +45,10 @@ type File struct {
 	Instance string `json:"instance,omitempty"`
 	// Groups is how many groups share addresses by hash. It never changes.
 	Groups int `json:"groups"`
-	// RetentionSeconds is how long the log, receipts and old versions are kept at least.
-	RetentionSeconds int    `json:"retentionSeconds"`
-	Limits           Limits `json:"limits,omitzero"`
+	// RetentionSeconds is how long relays keep the log, and hosts receipts and old state, at least.
+	RetentionSeconds int             `json:"retentionSeconds"`
+	Limits           Limits          `json:"limits,omitzero"`
+	History          HistorySettings `json:"history,omitzero"`
 	// Anonymous is the first quota of the clients that show no API key. Without it they have none.
 	Anonymous *Quota `json:"anonymous,omitempty"`
 	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else.
@@ -62,6 +64,8 @@ type File struct {
 	Version uint64                     `json:"version,omitempty"`
 	Nodes   []Node                     `json:"nodes"`
 	Genesis map[common.Address]Account `json:"genesis"`
+
+	folder string // that History.Store is relative to
 }
 
 // A TLS names PEM files on each gateway's machine.

@@ -24,8 +24,11 @@ const (
 	DevEther    = 10_000 // in each funded account
 )
 
-// DefaultRetentionSeconds is how long the past is kept unless the operator chooses.
-const DefaultRetentionSeconds = 600
+// How long old state is kept unless the operator chooses: on a real network, and on a developer's.
+const (
+	DefaultRetentionSeconds = 600
+	DevRetentionSeconds     = 24 * 3600
+)
 
 // Multicall3 is where tools look for that contract on every chain.
 var Multicall3 = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")

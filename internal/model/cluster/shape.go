@@ -14,10 +14,11 @@ type Shape struct {
 	Gateways   int
 	Groups     int
 	Replicas   int // hosts in each group
+	History    int
 }
 
-// Nodes returns nodes without addresses, named sequencer-0, relay-0, gateway-0
-// and host-GROUP-REPLICA, in that order.
+// Nodes returns nodes without addresses, named sequencer-0, relay-0, gateway-0,
+// host-GROUP-REPLICA and history-0, in that order.
 func (s Shape) Nodes() []Node {
 	var nodes []Node
 	add := func(role Role, count int) {
@@ -33,12 +34,13 @@ func (s Shape) Nodes() []Node {
 			nodes = append(nodes, Node{Name: fmt.Sprintf("%s-%d-%d", Host, g, i), Role: Host, Group: entry.Group(g)})
 		}
 	}
+	add(History, s.History)
 	return nodes
 }
 
 // Shape counts the file's nodes. Replicas is that of group 0.
 func (f *File) Shape() Shape {
-	s := Shape{Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)), Groups: f.Groups}
+	s := Shape{Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)), Groups: f.Groups, History: len(f.WithRole(History))}
 	for _, n := range f.WithRole(Host) {
 		if n.Group == 0 {
 			s.Replicas++
@@ -49,7 +51,7 @@ func (f *File) Shape() Shape {
 
 // Validate rejects counts that make no network.
 func (s Shape) Validate() error {
-	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || s.Relays < 0 || s.Groups > math.MaxUint16 {
+	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || s.Relays < 0 || s.History < 0 || s.Groups > math.MaxUint16 {
 		return fmt.Errorf("cannot make a network of %v: it needs a sequencer, a gateway, and 1 to %d groups of at least one host", s, math.MaxUint16)
 	}
 	return nil
@@ -65,6 +67,9 @@ func (s Shape) String() string {
 	text := count(s.Sequencers, "sequencer")
 	if s.Relays != 0 {
 		text += ", " + count(s.Relays, "relay")
+	}
+	if s.History != 0 {
+		text += ", " + count(s.History, "history node")
 	}
 	return fmt.Sprintf("%s, %s of %s and %s", text, count(s.Groups, "group"), count(s.Replicas, "host"), count(s.Gateways, "gateway"))
 }

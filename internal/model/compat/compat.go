@@ -54,6 +54,7 @@ var (
 	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 1}}
 	Archive           = Format{"the archive's format", Span{1, 1}}
 	Store             = Format{"the store's format", Span{1, 1}}
+	Segment           = Format{"the format of history's segments", Span{1, 1}}
 	Backup            = Format{"the backup's format", Span{1, 1}}
 )
 

@@ -46,6 +46,11 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Message }
 
+// RefuseFull explains Full.
+func RefuseFull() *Refusal {
+	return &Refusal{Message: "the network takes no new transactions until it can store its history again", Retry: true}
+}
+
 // RefuseUsedNonce explains NonceUsed in go-ethereum's words, which clients match on.
 func RefuseUsedNonce(sender common.Address, nonce, next uint64) *Refusal {
 	if next == ContractNonce {

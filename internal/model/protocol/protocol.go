@@ -17,11 +17,12 @@ import (
 // None is an empty request or reply.
 type None struct{}
 
-// Method ids: 1-29 sequencers, 30-59 relays, 60-89 hosts, 90-109 gateways, 110 and up any node.
+// Method ids: 1-29 sequencers, 30-59 relays, 60-89 hosts, 90-109 gateways, 110-129 any node, 130-139 history nodes.
 const (
 	sequencer = cluster.Sequencer
 	relay     = cluster.Relay
 	host      = cluster.Host
 	gateway   = cluster.Gateway
+	history   = cluster.History
 	operator  = cluster.Operator
 )

@@ -1691,9 +1691,9 @@ func (z DigestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Entries"
-	o = append(o, 0x82, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
+	o = append(o, 0x83, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -1716,6 +1716,9 @@ func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "PrunedThrough"
+	o = append(o, 0xad, 0x50, 0x72, 0x75, 0x6e, 0x65, 0x64, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o = msgp.AppendUint64(o, z.PrunedThrough)
 	return
 }
 
@@ -1786,6 +1789,12 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PrunedThrough":
+			z.PrunedThrough, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PrunedThrough")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1812,6 +1821,7 @@ func (z *EntriesReply) Msgsize() (s int) {
 	for za0002 := range z.Settled {
 		s += z.Settled[za0002].Msgsize()
 	}
+	s += 14 + msgp.Uint64Size
 	return
 }
 
@@ -2089,13 +2099,16 @@ func (z *Filter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FindRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Seq"
-	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
+	o = append(o, 0x83, 0xa3, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.Seq)
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "Through"
+	o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o = msgp.AppendUint64(o, z.Through)
 	return
 }
 
@@ -2129,6 +2142,12 @@ func (z *FindRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Hash")
 				return
 			}
+		case "Through":
+			z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Through")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2143,15 +2162,15 @@ func (z *FindRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FindRequest) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 8 + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -2194,6 +2213,7 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Sealed))
 	return
 }
 
@@ -2205,8 +2225,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2321,6 +2341,15 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	{
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sealed")
+			return
+		}
+		z.Sealed = entry.Position(zb0008)
+	}
 	o = bts
 	return
 }
@@ -2351,6 +2380,7 @@ func (z *FollowReply) Msgsize() (s int) {
 			s += z.Known[za0004].Msgsize()
 		}
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -2740,9 +2770,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 21
+	// map header, size 22
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x15, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x16, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -2802,6 +2832,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Full"
+	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
+	o = msgp.AppendString(o, z.Full)
 	// string "Largest"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
@@ -2972,6 +3005,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Log")
 					return
 				}
+			}
+		case "Full":
+			z.Full, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Full")
+				return
 			}
 		case "Largest":
 			var zb0003 uint32
@@ -3159,7 +3198,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += z.Log.Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s += 5 + msgp.StringPrefixSize + len(z.Full) + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
 	return
 }
 
@@ -3456,6 +3495,108 @@ func (z HostProgress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *InputsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Entry"
+	o = append(o, 0x82, 0xa5, 0x45, 0x6e, 0x74, 0x72, 0x79)
+	if z.Entry == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+	}
+	// string "Inputs"
+	o = append(o, 0xa6, 0x49, 0x6e, 0x70, 0x75, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
+	for za0001 := range z.Inputs {
+		o = msgp.AppendBytes(o, (z.Inputs[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InputsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Entry":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Entry = nil
+			} else {
+				if z.Entry == nil {
+					z.Entry = new(entry.Entry)
+				}
+				bts, err = z.Entry.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entry")
+					return
+				}
+			}
+		case "Inputs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Inputs")
+				return
+			}
+			if cap(z.Inputs) >= int(zb0002) {
+				z.Inputs = (z.Inputs)[:zb0002]
+			} else {
+				z.Inputs = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.Inputs {
+				bts, err = msgp.ReadExactBytes(bts, (z.Inputs[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Inputs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InputsReply) Msgsize() (s int) {
+	s = 1 + 6
+	if z.Entry == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Entry.Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Inputs) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LeaseReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3598,13 +3739,16 @@ func (z *LeaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Found"
-	o = append(o, 0x82, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
+	o = append(o, 0x83, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
 	o = msgp.AppendBool(o, z.Found)
 	// string "Block"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.Block)
+	// string "PrunedThrough"
+	o = append(o, 0xad, 0x50, 0x72, 0x75, 0x6e, 0x65, 0x64, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o = msgp.AppendUint64(o, z.PrunedThrough)
 	return
 }
 
@@ -3638,6 +3782,12 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Block")
 				return
 			}
+		case "PrunedThrough":
+			z.PrunedThrough, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PrunedThrough")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3652,7 +3802,7 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LocateReply) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 6 + msgp.Uint64Size
+	s = 1 + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 14 + msgp.Uint64Size
 	return
 }
 
@@ -5701,14 +5851,15 @@ func (z *Placing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Derived.Seq)
 	o = msgp.AppendUint64(o, z.Derived.Hash)
 	o = msgp.AppendInt64(o, z.WallMs)
+	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
 	for za0001 := range z.Requests {
 		if z.Requests[za0001] == nil {
@@ -5732,8 +5883,8 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -5768,6 +5919,11 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "WallMs")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
 		return
 	}
 	var zb0004 uint32
@@ -5805,7 +5961,7 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proposal) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Requests {
 		if z.Requests[za0001] == nil {
 			s += msgp.NilSize
@@ -7101,6 +7257,238 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
 	s = 1 + 3 + msgp.Uint64Size + 6 + z.Start.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Block"
+	o = append(o, 0x83, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Able"
+	o = append(o, 0xa4, 0x41, 0x62, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.Able)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		case "Able":
+			z.Able, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Able")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SealedReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Segments"
+	o = append(o, 0x81, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+	for za0001 := range z.Segments {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Segments[za0001].Name)
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Segments":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments")
+				return
+			}
+			if cap(z.Segments) >= int(zb0002) {
+				z.Segments = (z.Segments)[:zb0002]
+			} else {
+				z.Segments = make([]SnapshotFile, zb0002)
+			}
+			for za0001 := range z.Segments {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Segments", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Segments", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Segments[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Segments", za0001, "Name")
+							return
+						}
+					case "Bytes":
+						z.Segments[za0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Segments", za0001, "Bytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Segments", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SegmentsReply) Msgsize() (s int) {
+	s = 1 + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Segments {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Segments[za0001].Name) + 6 + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SegmentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "AfterBlock"
+	o = append(o, 0x81, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.AfterBlock)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "AfterBlock":
+			z.AfterBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AfterBlock")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SegmentsRequest) Msgsize() (s int) {
+	s = 1 + 11 + msgp.Uint64Size
 	return
 }
 
@@ -8876,9 +9264,10 @@ func (z *TailReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z TailRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendBool(o, z.OrOldest)
 	return
 }
 
@@ -8890,13 +9279,18 @@ func (z *TailRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.After, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.OrOldest, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "OrOldest")
 		return
 	}
 	o = bts
@@ -8905,7 +9299,7 @@ func (z *TailRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TailRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

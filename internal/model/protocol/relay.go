@@ -16,7 +16,7 @@ var (
 	// Follow returns a group's next entries.
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
 	// Tail returns the next batches, waiting up to a second for the first.
-	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, operator).Batched()
+	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, history, operator).Batched()
 	// Entries returns the entries at the given positions, in that order.
 	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.
@@ -33,7 +33,7 @@ var (
 	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
 	// has witnessed, for ever; hosts answer too, for their own contracts.
-	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, operator)
+	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, history, operator)
 	// Restarts tells what the relay's own followers have said of their disks.
 	Restarts = rpc.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
 )
@@ -62,11 +62,15 @@ type FollowReply struct {
 	Settled    []entry.Settlement // of Unsettled, and of Entries that are not exact
 	// Known has parts of other groups' outcomes that the group needs for the Entries which it leads.
 	Known []*entry.Outcome
+	// Sealed is how far history has the log. The host must keep what comes after.
+	Sealed entry.Position
 }
 
 // A TailRequest asks for the batches after a Seq.
 type TailRequest struct {
 	After uint64
+	// OrOldest asks for the relay's oldest batches, which begin a block, if it has pruned the next.
+	OrOldest bool
 }
 
 // A TailReply holds consecutive batches of a bounded size.
@@ -86,6 +90,8 @@ type EntriesRequest struct {
 type FindRequest struct {
 	Seq  uint64
 	Hash common.Hash
+	// Through is for history nodes: the block that they must have searched up to, to say that there is none.
+	Through uint64
 }
 
 // A HoldsRequest names transactions.
@@ -103,6 +109,8 @@ type HoldsReply struct {
 type EntriesReply struct {
 	Entries []*entry.Entry
 	Settled []entry.Settlement // with Sources
+	// PrunedThrough is the last block that Find could not search, or 0.
+	PrunedThrough uint64
 }
 
 // A BlockRequest names a block by its Number or, if At is not 0, by a position in it.
@@ -129,6 +137,8 @@ type BlockReply struct {
 type LocateReply struct {
 	Found bool
 	Block uint64
+	// PrunedThrough is the last block that could not be searched, or 0.
+	PrunedThrough uint64
 }
 
 // A ShareRequest asks about the saved positions after After, up to Last.
@@ -152,6 +162,15 @@ type Summary struct {
 	Raw     []byte
 	Verdict entry.Verdict // 0 if not yet settled: ask a participant
 	GasUsed uint64
+}
+
+// Summarize leaves out the verdict, and the signed bytes unless raw.
+func Summarize(e *entry.Entry, raw bool) Summary {
+	s := Summary{Place: e.Place, Hash: e.Hash, Sender: e.Sender, Nonce: e.Nonce}
+	if raw {
+		s.Raw = e.Raw
+	}
+	return s
 }
 
 // A SenderRequest asks about the log up to At.

@@ -15,7 +15,7 @@ var (
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// It is the only call that is left to a removed node, which finds out by it.
-	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, operator).ForAnyCertificate()
+	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, history, operator).ForAnyCertificate()
 )
 
 // A Roster is the list of nodes, as the log has it.
@@ -31,7 +31,7 @@ type Roster struct {
 type ChangeRequest struct {
 	Remove string
 	Add    []cluster.Node
-	Force  bool // remove a host even though no other of its group is ready
+	Force  bool // remove a host or a history node even though no other that could replace it is ready
 }
 
 // An UpgradeRequest names a version of the log's rules.

@@ -20,7 +20,7 @@ var (
 	// NotLeader it may yet be applied. Sending it again is always safe.
 	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway).Batched()
 	// Latest returns a head that a quorum confirmed after the call arrived.
-	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, operator)
+	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, history, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.
 	Orphans = rpc.Define[OrphansRequest, OrphansReply](3, "Orphans", gateway, operator)
 	// Nonces reads senders' nonces from a state that holds all that was saved before the call.
@@ -99,6 +99,7 @@ const (
 	Leased                        // it writes a key that Holder has leased
 	TooSoon                       // it would make a busy key wait for another group: send it again
 	Spoiled                       // it was predicted on top of a submission that was turned down
+	Full                          // the log takes no new transactions until history has caught up
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).
@@ -120,6 +121,7 @@ type Proposal struct {
 	Rules    compat.Version // from this record on, unless newer ones are in force. It stays first: see RulesOf
 	Derived  Checkpoint     // the leader's newest batch
 	WallMs   int64          // the leader's clock, in Unix milliseconds
+	Full     bool           // the leader wants no new transactions
 	Requests []*SubmitRequest
 }
 

@@ -36,6 +36,7 @@ type HealthReply struct {
 	Block    uint64         // sequencers and relays: the open block
 	Leads    bool
 	Log      *LogHealth // sequencers only
+	Full     string     // why a relay, if its sequencer leads, has new transactions refused
 
 	// Hosts only.
 	Largest []ContractSize // as measured lately, largest first

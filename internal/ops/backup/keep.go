@@ -258,7 +258,7 @@ func (k *keeper) tidy(groups []entry.Group) error {
 			replaced = replaced && !had && err == nil
 		}
 	}
-	for k.log.Due() {
+	for k.log.Due(1 << 62) {
 		if err := k.log.Prune(from); err != nil {
 			k.Log.Warn("the backup keeps more of the log for now", "why", err)
 			break

@@ -22,7 +22,7 @@ type Machine struct {
 }
 
 var (
-	allRoles = []cluster.Role{cluster.Sequencer, cluster.Relay, cluster.Gateway, cluster.Host}
+	allRoles = []cluster.Role{cluster.Sequencer, cluster.Relay, cluster.Gateway, cluster.Host, cluster.History}
 	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 )
 

@@ -31,6 +31,27 @@ type team struct {
 	group entry.Group
 }
 
+// mostHistoryNodes keep two copies of everything while one of them is down.
+const mostHistoryNodes = 3
+
+// HistoryNodes returns how many history nodes suit the machines. If none is meant for that role, it lets
+// every machine take it, so that a list from before there was one still makes a network that keeps its past.
+func HistoryNodes(machines []Machine) int {
+	willing := 0
+	for _, m := range machines {
+		if m.Weights[cluster.History] > 0 {
+			willing++
+		}
+	}
+	if willing == 0 {
+		for _, m := range machines {
+			m.Weights[cluster.History] = 1
+		}
+		willing = len(machines)
+	}
+	return min(willing, mostHistoryNodes)
+}
+
 // Place gives each node of a shape its machine and ports. Sequencers never share
 // a machine, nor do a group's hosts, and both are spread over as many zones as
 // there are. Within that, each machine gets its weight's share.
@@ -66,7 +87,7 @@ func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node
 
 // choose returns the best site for one more node of a team, or nil.
 func choose(sites []*site, role cluster.Role, team []*site) *site {
-	replica := role == cluster.Sequencer || role == cluster.Host
+	replica := role == cluster.Sequencer || role == cluster.Host || role == cluster.History
 	var best *site
 	var bestCost []float64
 	for _, s := range sites {
@@ -88,6 +109,10 @@ func choose(sites []*site, role cluster.Role, team []*site) *site {
 		cost := []float64{load, inZone, float64(s.total), firsts}
 		if replica {
 			cost[0], cost[1] = inZone, load
+		}
+		if role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
+			busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Relay]
+			cost = slices.Insert(cost, 0, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
 		}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
 			best, bestCost = s, cost

@@ -29,7 +29,10 @@ import (
 )
 
 // DefaultShape is what a new network is like where its Config is silent.
-var DefaultShape = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 4, Replicas: 3}
+var DefaultShape = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 4, Replicas: 3, History: 1}
+
+// HistoryFolder is history's store in a network's folder, where wiping a node does not reach it.
+const HistoryFolder = "history"
 
 // A Config describes a network. A zero means "as before", or else the default.
 type Config struct {
@@ -38,10 +41,12 @@ type Config struct {
 	Shape     cluster.Shape
 	Port      int // the first gateway's, and the others follow; by default, any that are free
 	Retention time.Duration
-	RTT       time.Duration                      // added to the round trip between any two nodes, until the network stops
-	Genesis   map[common.Address]cluster.Account // added to a new network's dev genesis
-	Env       []string                           // added to each node's environment
-	OnCrash   func(launch.Process)
+	// HistoryStore is as in cluster.HistorySettings; by default, one history node has HistoryFolder, and several have one each.
+	HistoryStore string
+	RTT          time.Duration                      // added to the round trip between any two nodes, until the network stops
+	Genesis      map[common.Address]cluster.Account // added to a new network's dev genesis
+	Env          []string                           // added to each node's environment
+	OnCrash      func(launch.Process)
 }
 
 // A Network is a running network, and the means to break it.
@@ -123,7 +128,11 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		}
 		awaitPorts(file.Nodes)
 	}
-	file.RetentionSeconds = cmp.Or(int(config.Retention.Seconds()), file.RetentionSeconds, cluster.DefaultRetentionSeconds)
+	file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
+	if file.History.Store == "" && len(file.WithRole(cluster.History)) == 1 {
+		file.History.Store = HistoryFolder
+	}
+	file.RetentionSeconds = cmp.Or(int(config.Retention.Seconds()), file.RetentionSeconds, cluster.DevRetentionSeconds)
 	file.SimulatedRTTMicros = config.RTT.Microseconds()
 	if err := assignPorts(file.Nodes, config.Port, reserved); err != nil {
 		return nil, err
@@ -141,10 +150,11 @@ func orElse(s, other cluster.Shape) cluster.Shape {
 		Gateways:   cmp.Or(s.Gateways, other.Gateways),
 		Groups:     cmp.Or(s.Groups, other.Groups),
 		Replicas:   cmp.Or(s.Replicas, other.Replicas),
+		History:    cmp.Or(s.History, other.History, DefaultShape.History),
 	}
 }
 
-// reshape changes the numbers of gateways and relays, which hold nothing of their own.
+// reshape changes the numbers of gateways, relays and history nodes, which hold nothing of their own.
 func reshape(file *cluster.File, want cluster.Shape) error {
 	have := file.Shape()
 	switch want = orElse(want, have); {
@@ -157,7 +167,7 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 	case want.Replicas != have.Replicas:
 		return fmt.Errorf("has %d hosts in a group, not %d", have.Replicas, want.Replicas)
 	}
-	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways}.Nodes()
+	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, History: want.History}.Nodes()
 	for i, n := range nodes {
 		if old, err := file.Node(n.Name); err == nil {
 			nodes[i] = old

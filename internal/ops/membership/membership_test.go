@@ -218,10 +218,11 @@ func TestRefusals(t *testing.T) {
 	o.must(o.Remove(o.ctx, "sequencer-2", false))
 	o.must(o.Remove(o.ctx, "sequencer-0", false))
 	o.refused(o.Remove(o.ctx, "sequencer-1", false), "no sequencer")
+	o.refused(o.Remove(o.ctx, "history-0", false), "no other history node")
 
 	o.net.Stop()
 	o.start(cluster.Shape{})
-	if len(o.File.Nodes) != 3 {
+	if len(o.File.Nodes) != 4 {
 		t.Errorf("after a restart the nodes are %v", o.File.Nodes)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway"
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
@@ -22,6 +23,7 @@ var byName = map[cluster.Role]node.Role{
 	cluster.Gateway:   gateway.Run,
 	cluster.Sequencer: sequencer.Run,
 	cluster.Relay:     relay.Run,
+	cluster.History:   history.Run,
 	cluster.Host:      host.Run,
 }
 

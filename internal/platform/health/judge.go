@@ -20,7 +20,7 @@ func (s *survey) report() *Report {
 		r.InFlight += reply.InFlight
 		r.AtGate += reply.AtGate
 		if reply.Leads && (r.Leader == "" || reply.Block > s.replies[r.Leader].Block) { // a deposed one may not know yet
-			r.Leader = name
+			r.Leader, r.Full = name, reply.Full
 		}
 	}
 	for _, member := range s.members {
@@ -130,6 +130,9 @@ func (r *Report) findProblems() {
 	}
 	if r.Leader == "" {
 		severe("No sequencer leads, so nothing can be saved")
+	}
+	if r.Full != "" {
+		severe("New transactions are refused: %s", r.Full)
 	}
 	if !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role == cluster.Gateway && n.State == OK }) {
 		severe("No gateway is ready")

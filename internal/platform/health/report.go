@@ -30,6 +30,7 @@ type Report struct {
 	Position entry.Position `json:"position"`
 	Block    uint64         `json:"block"`
 	Leader   string         `json:"leader"`
+	Full     string         `json:"full,omitempty"` // why the leader refuses new transactions
 
 	Rate     float64  `json:"rate"` // transactions, without void attempts
 	VoidRate float64  `json:"voidRate"`

@@ -29,6 +29,7 @@ var mostGarbageBytes = map[cluster.Role]float64{
 	cluster.Sequencer: 512 << 20,
 	cluster.Relay:     256 << 20,
 	cluster.Host:      256 << 20,
+	cluster.History:   512 << 20,
 	cluster.Gateway:   768 << 20,
 }
 

@@ -55,14 +55,16 @@ type Network struct {
 	healthChecks healthChecks
 	code         codeUploads
 	log          atomic.Uint64
+	pruned       atomic.Uint64 // see Pruned
 }
 
 type directory struct {
-	all    []*Member
-	byName map[string]*Member
-	roles  map[cluster.Role][]*Member
-	groups map[entry.Group][]*Member
-	relays []*Member
+	all     []*Member
+	byName  map[string]*Member
+	roles   map[cluster.Role][]*Member
+	groups  map[entry.Group][]*Member
+	relays  []*Member
+	history []*Member
 }
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
@@ -102,6 +104,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	}
 	spread := int(xxhash.Sum64String(n.self) >> 33)
 	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
+	d.history = prefer(d.roles[cluster.History], spread, zone)
 	n.directory.Store(d)
 	for name, m := range old.byName {
 		if d.byName[name] != m {

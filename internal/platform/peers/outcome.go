@@ -19,7 +19,11 @@ func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outco
 
 // GoOutcome is Outcome with a callback, which must not block.
 func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*entry.Outcome, error)) {
-	s := &search{network: n, place: place, done: done}
+	if n.Pruned(place.Position) {
+		n.sealedOutcome(ctx, place.Position, done)
+		return
+	}
+	s := &search{network: n, place: place, done: done, caller: ctx}
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
 	widening := time.AfterFunc(pingTimeout/2, s.widen)
@@ -36,7 +40,7 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 // A search is one GoOutcome in progress.
 type search struct {
 	network       *Network
-	ctx           context.Context
+	caller, ctx   context.Context
 	place         *entry.Place
 	request       protocol.AwaitRequest
 	done          func(*entry.Outcome, error)
@@ -57,7 +61,12 @@ func (f *flagged) Err() error {
 }
 
 func (s *search) end(outcome *entry.Outcome, err error) {
-	if !s.over.Swap(true) {
+	switch {
+	case s.over.Swap(true):
+	case rpc.CodeOf(err) == rpc.Pruned:
+		s.network.NotePruned(s.place.Position)
+		s.network.sealedOutcome(s.caller, s.place.Position, s.done)
+	default:
 		s.done(outcome, err)
 	}
 }

@@ -84,6 +84,11 @@ func (l *layout) eraOf(p entry.Position) int {
 	return l.find(func(e era) bool { return e.First > p })
 }
 
+// Pruned returns the last block and position that have been pruned.
+func (l *layout) Pruned() (uint64, entry.Position) {
+	return max(l.Eras[0].Block, 1) - 1, l.Eras[0].First - 1
+}
+
 // Open opens the archive in a folder, or starts an empty one.
 func Open(options Options) (*Archive, error) {
 	tuning := database.Options(options.FS, options.Log, options.Damaged)
@@ -131,6 +136,13 @@ func (a *Archive) Head() protocol.Head {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	return a.head
+}
+
+// Pruned returns the last block and position that have been pruned.
+func (a *Archive) Pruned() (uint64, entry.Position) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.layout.Pruned()
 }
 
 // Spared returns the last position whose entry must be read from the archive, and not from a copy in memory.

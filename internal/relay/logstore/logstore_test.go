@@ -2,6 +2,7 @@ package logstore_test
 
 import (
 	"log/slog"
+	"math"
 	"reflect"
 	"slices"
 	"syscall"
@@ -61,7 +62,7 @@ func grow(t *testing.T, log *logtest.Log, a *logstore.Archive, batches int) {
 		if i%4 == 0 || i == batches-1 {
 			must(t, a.Write(log.Batches[a.Head().Seq:]))
 		}
-		for a.Due() {
+		for a.Due(math.MaxUint64) {
 			must(t, a.Prune(nil))
 		}
 	}
@@ -209,7 +210,7 @@ func TestAnUnsettledAttemptIsNotPruned(t *testing.T) {
 	}
 	must(t, a.Write([]*entry.Batch{fiveSecondsOn(3), fiveSecondsOn(0), fiveSecondsOn(0)}))
 	must(t, a.Prune(nil)) // the genesis
-	if !a.Due() || a.Prune(nil) == nil {
+	if !a.Due(math.MaxUint64) || a.Prune(nil) == nil {
 		t.Fatal("the era of an unsettled attempt was pruned, or was never due")
 	}
 	must(t, a.Write([]*entry.Batch{fiveSecondsOn(0)}))
@@ -263,7 +264,7 @@ func BenchmarkWrite(b *testing.B) {
 	b.ResetTimer()
 	total := run(func(batches []*entry.Batch) {
 		must(b, a.Write(batches))
-		for a.Due() {
+		for a.Due(math.MaxUint64) {
 			must(b, a.Prune(nil))
 		}
 	})

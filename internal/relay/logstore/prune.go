@@ -15,11 +15,11 @@ func (a *Archive) retention() uint64 {
 	return uint64(a.options.Retention.Seconds() * float64(entry.BlocksPerSecond))
 }
 
-// Due reports whether the oldest era is older than the retention.
-func (a *Archive) Due() bool {
+// Due reports whether the oldest era is older than the retention, and ends no later than the last block that history has sealed.
+func (a *Archive) Due(sealed uint64) bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block+a.retention()+entry.BlocksPerSecond/2 < a.head.Block
+	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block-1 <= sealed && a.layout.Eras[1].Block+a.retention()+entry.BlocksPerSecond/2 < a.head.Block
 }
 
 // Prune drops the oldest era, which must be Due, but spares what each group g

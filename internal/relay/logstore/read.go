@@ -60,6 +60,9 @@ func (v *View) entry(k key) *entry.Entry {
 	return e
 }
 
+// OldestSeq returns the first batch that has not been pruned.
+func (v *View) OldestSeq() uint64 { return v.Eras[0].Seq }
+
 // Batches returns a page of the batches after a Seq.
 func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 	if oldest := v.Eras[0].Seq; after+1 < oldest {
@@ -120,7 +123,7 @@ func (v *View) Share(request *protocol.ShareRequest) (*protocol.ShareReply, erro
 		if err != nil {
 			return nil, err
 		}
-		page.Entries = append(page.Entries, summarize(e, false))
+		page.Entries = append(page.Entries, protocol.Summarize(e, false))
 	}
 	return page, v.failure
 }
@@ -205,7 +208,7 @@ func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error
 		return block, v.failure
 	}
 	for p, size := block.First, 0; p <= block.Last; p++ {
-		s := summarize(v.entry(in.table(entries).position(p)), raw)
+		s := protocol.Summarize(v.entry(in.table(entries).position(p)), raw)
 		if size += len(s.Raw); size > limits.ListBytes {
 			return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)
 		}
@@ -216,14 +219,6 @@ func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error
 		s.Verdict, s.GasUsed = v.verdict(in, s.Place.Position)
 	}
 	return block, v.failure
-}
-
-func summarize(e *entry.Entry, raw bool) protocol.Summary {
-	s := protocol.Summary{Place: e.Place, Hash: e.Hash, Sender: e.Sender, Nonce: e.Nonce}
-	if raw {
-		s.Raw = e.Raw
-	}
-	return s
 }
 
 // verdict returns 0 for an entry that is not settled.
@@ -285,7 +280,7 @@ func (v *View) Sender(sender common.Address, at entry.Position) (*protocol.Sende
 			}
 			switch verdict, _ := v.verdict(in, p); verdict {
 			case 0:
-				reply.Unsettled = append(reply.Unsettled, summarize(v.entry(in.table(entries).position(p)), false))
+				reply.Unsettled = append(reply.Unsettled, protocol.Summarize(v.entry(in.table(entries).position(p)), false))
 			case entry.Committed, entry.Reverted:
 				reply.Nonce = nonce + 1
 			}

@@ -1,6 +1,7 @@
 package logstore_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -74,7 +75,7 @@ func stopAndRestart(t *testing.T, senders, percentKept int) {
 			if alive {
 				durable = all[dead]
 			}
-			for all[dead] = durable; a.Due(); {
+			for all[dead] = durable; a.Due(math.MaxUint64); {
 				must(t, a.Prune(all))
 			}
 		}

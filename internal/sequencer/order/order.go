@@ -35,6 +35,7 @@ const (
 type Machine struct {
 	head    protocol.Head
 	wallMs  int64  // of the last proposal
+	full    bool   // as that one said
 	clockMs int64  // never jumps and never goes back
 	encoded []byte // a buffer for seal
 
@@ -79,6 +80,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
 	}
 	m.tick(p.WallMs)
+	m.full = p.Full
 	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
@@ -159,6 +161,8 @@ func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) pro
 	previous, denial := m.senders.turn(a)
 	switch {
 	case denial.Status != 0:
+	case m.full && indexOf(m.senders.pending[a.Sender], a.Nonce) < 0: // a logged transaction must still run
+		denial.Status = protocol.Full
 	case !s.Leased:
 		denial = m.checkLeases(a.Claims, "")
 	default:

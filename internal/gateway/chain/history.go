@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// SealedState returns the state that a sealed entry ran on: the keys that it claimed, and their code.
+func (c *Chain) SealedState(ctx context.Context, p entry.Position) (evm.State, error) {
+	reply, err := peers.AskHistory(ctx, c.network, protocol.Inputs, &protocol.AwaitRequest{Position: p})
+	if err != nil {
+		return nil, err
+	}
+	code := map[common.Hash][]byte{}
+	for i, hash := range reply.Inputs {
+		if reply.Entry.Claims[i].Kind != entry.Code || hash == (common.Hash{}) || code[hash] != nil {
+			continue
+		}
+		request := &protocol.CodeRequest{Hash: hash}
+		found, err := peers.AskHistory(ctx, c.network, protocol.Code, request)
+		if err != nil { // it may have come in a block that has been dropped
+			found, err = peers.Ask(ctx, c.network.Relays(), protocol.Code, request, peers.Patience)
+		}
+		if err != nil {
+			return nil, err
+		}
+		code[hash] = found.Code
+	}
+	return execute.StateOf(&entry.Work{Entry: reply.Entry, Inputs: reply.Inputs}, func(hash common.Hash) ([]byte, bool) {
+		return code[hash], code[hash] != nil
+	}), nil
+}

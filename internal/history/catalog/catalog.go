@@ -1,0 +1,219 @@
+// Package catalog makes one history out of the objects in a store, and answers questions about it.
+//
+// The store's listing is all there is to know: no manifest has to be kept in step with it, and writers
+// need no lock. Two may seal the same blocks in different segments, and either copy serves.
+//
+// Each segment has its own index. Merge joins those four at a time, so a search reads a number
+// of indexes that grows with the logarithm of history's size.
+//
+// Errors have the codes of package rpc: NotReady for what is not sealed yet, and Pruned for what is missing.
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/singleflight"
+
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+)
+
+const (
+	cachedFiles     = 4096
+	cachedPageBytes = 128 << 20
+	cachedCodeBytes = 64 << 20
+)
+
+// A Catalog is safe for concurrent use. It knows nothing until Refresh.
+type Catalog struct {
+	store   objects.Store
+	from    uint64 // the first block that the operator wants kept
+	genesis map[common.Hash][]byte
+
+	update  sync.Mutex
+	current atomic.Pointer[contents]
+	damaged sync.Map // of segment.Ref
+
+	files   *lru.Cache[segment.Ref, *segment.File]
+	pages   *lru.SizeConstrainedCache[pageKey, []byte]
+	code    *lru.SizeConstrainedCache[common.Hash, []byte]
+	loading singleflight.Group
+}
+
+// New returns the catalog of a network's store.
+func New(store objects.Store, file *cluster.File) *Catalog {
+	c := &Catalog{
+		store: store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
+		files: lru.NewCache[segment.Ref, *segment.File](cachedFiles),
+		pages: lru.NewSizeConstrainedCache[pageKey, []byte](cachedPageBytes),
+		code:  lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes),
+	}
+	for _, account := range file.Genesis {
+		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
+	}
+	c.current.Store(&contents{})
+	return c
+}
+
+// A Gap is a run of blocks that history lacks.
+type Gap struct{ First, Last uint64 }
+
+// contents is the store at one moment. It never changes.
+type contents struct {
+	segments []segment.Ref // each begins and ends after the one before
+	gaps     []Gap         // before and between those
+	merged   []segment.Ref
+	indexes  []segment.Ref // the fewest of segments and merged that cover the most blocks, in order
+}
+
+// chain sorts objects, and leaves out those whose blocks an earlier one covers.
+func chain(refs []segment.Ref) []segment.Ref {
+	slices.SortFunc(refs, func(a, b segment.Ref) int {
+		return cmp.Or(cmp.Compare(a.FirstBlock, b.FirstBlock), cmp.Compare(b.LastBlock, a.LastBlock), cmp.Compare(b.Level, a.Level), cmp.Compare(a.ID, b.ID))
+	})
+	var reached uint64
+	return slices.DeleteFunc(refs, func(r segment.Ref) bool {
+		covered := r.LastBlock <= reached
+		reached = max(reached, r.LastBlock)
+		return covered
+	})
+}
+
+func gapsIn(chained []segment.Ref, from uint64) (gaps []Gap) {
+	for _, r := range chained {
+		if r.FirstBlock > from {
+			gaps = append(gaps, Gap{from, r.FirstBlock - 1})
+		}
+		from = max(from, r.LastBlock+1)
+	}
+	return gaps
+}
+
+func (s *contents) end() segment.Ref {
+	if len(s.segments) == 0 {
+		return segment.Ref{}
+	}
+	return s.segments[len(s.segments)-1]
+}
+
+// after returns the segments that end after a block.
+func (s *contents) after(block uint64) []segment.Ref {
+	return s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].LastBlock > block }):]
+}
+
+// install makes new contents current: the old with more segments, and with these merged indexes.
+// Its cost does not grow with history as long as the segments follow the old ones. The lock is held.
+func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
+	s := &contents{segments: old.segments, gaps: old.gaps, merged: merged}
+	if added = chain(added); len(added) > 0 && added[0].FirstBlock == old.end().LastBlock+1 {
+		s.segments = append(s.segments, added...) // older contents do not see beyond their own length
+		s.gaps = slices.Concat(s.gaps, gapsIn(added, max(c.from, added[0].FirstBlock)))
+	} else if len(added) > 0 {
+		s.segments = chain(slices.Concat(s.segments, added))
+		s.gaps = gapsIn(s.segments, c.from)
+	}
+	var reached uint64
+	for _, m := range chain(slices.Clone(merged)) {
+		for _, r := range s.after(reached) {
+			if r.FirstBlock >= m.FirstBlock || reached+1 >= m.FirstBlock {
+				break
+			}
+			s.indexes, reached = append(s.indexes, r), r.LastBlock
+		}
+		s.indexes, reached = append(s.indexes, m), max(reached, m.LastBlock)
+	}
+	s.indexes = chain(append(s.indexes, s.after(reached)...))
+	c.current.Store(s)
+}
+
+// Refresh lists the store: all of it, or only what follows the known end.
+func (c *Catalog) Refresh(ctx context.Context, all bool) error {
+	c.update.Lock()
+	defer c.update.Unlock()
+	old, after := c.current.Load(), ""
+	if all {
+		old = &contents{}
+	} else if end := old.end(); end.LastBlock > 0 {
+		after = end.Name()
+	}
+	added, err := c.list(ctx, segment.Segments, after)
+	if err != nil {
+		return err
+	}
+	merged, err := c.list(ctx, segment.Indexes, "")
+	if err == nil {
+		c.install(old, added, merged)
+	}
+	return err
+}
+
+func (c *Catalog) list(ctx context.Context, directory, after string) (refs []segment.Ref, err error) {
+	listed, err := c.store.List(ctx, directory, after)
+	for _, object := range listed {
+		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok {
+			refs = append(refs, r)
+		}
+	}
+	return refs, c.explain(err)
+}
+
+func (c *Catalog) explain(err error) error {
+	if err != nil {
+		return fmt.Errorf("history's store, %v: %w", c.store, err)
+	}
+	return nil
+}
+
+// Put stores a segment, or mends a damaged one.
+func (c *Catalog) Put(ctx context.Context, ref segment.Ref, data []byte) error {
+	if err := c.store.Put(ctx, ref.Name(), bytes.NewReader(data), ref.Bytes); err != nil {
+		return c.explain(err)
+	}
+	for _, bad := range c.Damaged() {
+		if bad.Name() == ref.Name() {
+			defer c.damaged.Delete(bad)
+			return c.Refresh(ctx, true) // its size may have changed
+		}
+	}
+	c.update.Lock()
+	defer c.update.Unlock()
+	old := c.current.Load()
+	c.install(old, []segment.Ref{ref}, old.merged)
+	return nil
+}
+
+// End returns the last segment, or zero if there is none.
+func (c *Catalog) End() segment.Ref { return c.current.Load().end() }
+
+// Gaps returns the blocks before the end that are in no segment, but for those that the operator has dropped.
+func (c *Catalog) Gaps() []Gap { return c.current.Load().gaps }
+
+// From returns the first block that history is meant to have.
+func (c *Catalog) From() uint64 { return c.from }
+
+// Segments returns those that end after a block, in order. The caller must not change them.
+func (c *Catalog) Segments(afterBlock uint64) []segment.Ref {
+	return c.current.Load().after(afterBlock)
+}
+
+// Indexes is how many a search reads.
+func (c *Catalog) Indexes() int { return len(c.current.Load().indexes) }
+
+// Damaged returns the objects in which a read has found damage.
+func (c *Catalog) Damaged() (refs []segment.Ref) {
+	for ref := range c.damaged.Range {
+		refs = append(refs, ref.(segment.Ref))
+	}
+	return refs
+}

@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// A search takes about this many positions from each index at a time, and reads so many records at a time.
+	stepPositions = 8192
+	stepRecords   = 512
+	// After this long a search ends its page, however empty. So one whose client has left ends soon.
+	searchTime = 200 * time.Millisecond
+)
+
+// Events returns a page of the matching events. It ends where history does, at the latest.
+func (c *Catalog) Events(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+	return persist(ctx, c, func(s *contents) (*protocol.LogsReply, error) {
+		p := &eventPage{LogsReply: protocol.LogsReply{Next: max(request.First, 1)}, filter: &request.Filter, began: time.Now()}
+		last, err := s.reach(p.Next, request.Last)
+		for more := true; more && err == nil && p.Next <= last; more = !p.full() {
+			err = c.step(ctx, s, p, last)
+		}
+		if p.Next > request.Last {
+			p.Next = 0
+		}
+		return &p.LogsReply, err
+	})
+}
+
+type eventPage struct {
+	protocol.LogsReply
+	filter *protocol.Filter
+	began  time.Time
+	bytes  int
+}
+
+func (p *eventPage) full() bool {
+	return p.bytes >= limits.PageBytes || time.Since(p.began) > searchTime
+}
+
+func (p *eventPage) add(r *segment.Record) {
+	for i := range r.Logs {
+		if log := &r.Logs[i]; p.filter.Matches(log) {
+			p.Events = append(p.Events, protocol.Event{Record: protocol.RecordOf(&r.Entry.Place, r.Entry.Hash), Index: uint32(i), Log: *log})
+			p.bytes += log.Size()
+		}
+	}
+	p.Next = r.Entry.Position + 1
+}
+
+// step moves the page on by at least one position.
+func (c *Catalog) step(ctx context.Context, s *contents, p *eventPage, last entry.Position) error {
+	positions, through, err := c.candidates(ctx, s, p.filter, p.Next, last)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(positions, stepRecords) {
+		records, err := c.Records(ctx, some)
+		if err != nil {
+			return err
+		}
+		for _, r := range records {
+			if p.add(r); p.bytes >= limits.PageBytes {
+				break
+			}
+		}
+		if p.full() {
+			return nil
+		}
+	}
+	p.Next = through + 1
+	return nil
+}
+
+// reach returns how far towards last the segments go from first without a gap.
+func (s *contents) reach(first, last entry.Position) (entry.Position, error) {
+	start, err := s.withPosition(first)
+	if err != nil {
+		return 0, err
+	}
+	for _, gap := range s.gaps {
+		if gap.First > start.LastBlock {
+			before, err := s.withBlock(gap.First - 1)
+			return min(last, before.Last), err
+		}
+	}
+	return min(last, s.end().Last), nil
+}
+
+// candidates returns the positions from first to through, which is at most last, where a log may match.
+//
+// Each of the filter's conditions gives a step of positions. The one that gets furthest is the most
+// selective here, and sets the pace; the others weed out its positions as far as they got.
+func (c *Catalog) candidates(ctx context.Context, s *contents, filter *protocol.Filter, first, last entry.Position) ([]uint64, entry.Position, error) {
+	conditions := conditionsOf(filter)
+	if len(conditions) == 0 {
+		last = min(last, first+stepPositions)
+		return consecutive(uint64(first), uint64(last)), last, nil
+	}
+	indexes := slices.DeleteFunc(slices.Clone(s.indexes), func(r segment.Ref) bool { return r.Last < first || r.First > last })
+	type step struct {
+		positions []uint64
+		through   uint64
+	}
+	steps, best := make([]step, len(conditions)), 0
+	for i, terms := range conditions {
+		var err error
+		if steps[i].positions, steps[i].through, err = c.search(ctx, indexes, terms, uint64(first), uint64(last), max(stepPositions/len(terms), 16)); err != nil {
+			return nil, 0, err
+		}
+		if steps[i].through > steps[best].through {
+			best = i
+		}
+	}
+	ruledOut := func(p uint64) bool {
+		return slices.ContainsFunc(steps, func(other step) bool {
+			_, has := slices.BinarySearch(other.positions, p)
+			return !has && p <= other.through
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(steps[best].positions), ruledOut), entry.Position(steps[best].through), nil
+}
+
+// conditionsOf returns sets of terms. A matching log has a term of each.
+func conditionsOf(filter *protocol.Filter) [][]segment.Term {
+	conditions := make([][]segment.Term, 1+len(filter.Topics))
+	for _, address := range filter.Addresses {
+		conditions[0] = append(conditions[0], segment.Logger(address))
+	}
+	for i, choices := range filter.Topics {
+		for _, topic := range choices {
+			conditions[1+i] = append(conditions[1+i], segment.Topic(i, topic))
+		}
+	}
+	return slices.DeleteFunc(conditions, func(terms []segment.Term) bool { return terms == nil })
+}

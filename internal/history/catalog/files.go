@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"time"
+
+	"weft.dev/weft/internal/history/segment"
+)
+
+// readTimeout bounds one read of the store.
+const readTimeout = 20 * time.Second
+
+type pageKey struct {
+	file   segment.Ref
+	offset int64
+}
+
+// A source is one object of the store, behind the catalog's cache.
+type source struct {
+	*Catalog
+	ref  segment.Ref
+	name string
+}
+
+func (s *source) Read(ctx context.Context, offset int64, bytes int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return s.store.Read(ctx, s.name, offset, bytes)
+}
+
+func (s *source) Cached(ctx context.Context, offset int64, load func(context.Context) ([]byte, error)) ([]byte, error) {
+	key := pageKey{s.ref, offset}
+	if page, ok := s.pages.Get(key); ok {
+		return page, nil
+	}
+	return once(ctx, s.Catalog, s.name+"@"+strconv.FormatInt(offset, 10), func(ctx context.Context) ([]byte, error) {
+		page, err := load(ctx)
+		if err == nil {
+			s.pages.Add(key, page)
+		}
+		return page, err
+	})
+}
+
+// once shares a load among all who want the same at the same time. It outlives those who give up.
+func once[T any](ctx context.Context, c *Catalog, key string, load func(context.Context) (T, error)) (T, error) {
+	select {
+	case result := <-c.loading.DoChan(key, func() (any, error) { return load(context.WithoutCancel(ctx)) }):
+		return result.Val.(T), result.Err
+	case <-ctx.Done():
+		return *new(T), ctx.Err()
+	}
+}
+
+func (c *Catalog) open(ctx context.Context, ref segment.Ref) (*segment.File, error) {
+	if f, ok := c.files.Get(ref); ok {
+		return f, nil
+	}
+	name := ref.Name()
+	return once(ctx, c, name, func(ctx context.Context) (*segment.File, error) {
+		f, err := segment.Open(ctx, &source{c, ref, name}, ref.Bytes)
+		if err == nil {
+			c.files.Add(ref, f)
+		}
+		return f, err
+	})
+}
+
+// read opens an object for a function, and notes any damage that it meets.
+func read[T any](ctx context.Context, c *Catalog, ref segment.Ref, use func(*segment.File) (T, error)) (value T, err error) {
+	f, err := c.open(ctx, ref)
+	if err == nil {
+		value, err = use(f)
+	}
+	return value, c.blame(ref, err)
+}
+
+func (c *Catalog) blame(ref segment.Ref, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, segment.ErrDamaged) {
+		c.damaged.Store(ref, true)
+	}
+	return c.explain(fmt.Errorf("%s: %w", ref.Name(), err))
+}
+
+// persist answers from the current contents. If an object has gone, as indexes do once they are
+// merged, it lists the store and tries once more.
+func persist[T any](ctx context.Context, c *Catalog, answer func(*contents) (T, error)) (T, error) {
+	known := c.current.Load()
+	value, err := answer(known)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return value, err
+	}
+	if c.current.Load() != known {
+		return persist(ctx, c, answer)
+	}
+	_, err = once(ctx, c, "the listing", func(ctx context.Context) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, 10*readTimeout)
+		defer cancel()
+		return true, c.Refresh(ctx, true)
+	})
+	if err != nil {
+		return value, err
+	}
+	return answer(c.current.Load())
+}

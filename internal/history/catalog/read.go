@@ -1,0 +1,231 @@
+package catalog
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// readsAtOnce hides the latency of a remote store from one question.
+	readsAtOnce = 32
+	// maxCandidates bounds the places that one hash leads to in one index.
+	maxCandidates = 1 << 12
+)
+
+func missing(what string, number uint64) error {
+	return rpc.Errorf(rpc.Pruned, "pruned history unavailable: %s %d is no longer in history's store", what, number)
+}
+
+func unsealed(what string, number uint64) error {
+	return rpc.Errorf(rpc.NotReady, "history has not sealed %s %d yet", what, number)
+}
+
+func (s *contents) withBlock(number uint64) (segment.Ref, error) {
+	switch later := s.after(number - 1); {
+	case len(later) == 0:
+		return segment.Ref{}, unsealed("block", number)
+	case later[0].FirstBlock > number:
+		return segment.Ref{}, missing("block", number)
+	default:
+		return later[0], nil
+	}
+}
+
+func (s *contents) withPosition(p entry.Position) (segment.Ref, error) {
+	switch i := sort.Search(len(s.segments), func(i int) bool { return s.segments[i].Last >= p }); {
+	case i == len(s.segments):
+		return segment.Ref{}, unsealed("position", uint64(p))
+	case s.segments[i].First > p:
+		return segment.Ref{}, missing("position", uint64(p))
+	default:
+		return s.segments[i], nil
+	}
+}
+
+// inSegment reads from the segment that find picks.
+func inSegment[Key, T any](ctx context.Context, c *Catalog, find func(*contents, Key) (segment.Ref, error), get func(*segment.File, context.Context, Key) (T, error), key Key) (T, error) {
+	return persist(ctx, c, func(s *contents) (value T, err error) {
+		ref, err := find(s, key)
+		if err != nil {
+			return value, err
+		}
+		return read(ctx, c, ref, func(f *segment.File) (T, error) { return get(f, ctx, key) })
+	})
+}
+
+// Block returns a block after the genesis.
+func (c *Catalog) Block(ctx context.Context, number uint64) (*segment.Block, error) {
+	return inSegment(ctx, c, (*contents).withBlock, (*segment.File).Block, number)
+}
+
+// Record returns the one at a position.
+func (c *Catalog) Record(ctx context.Context, p entry.Position) (*segment.Record, error) {
+	return inSegment(ctx, c, (*contents).withPosition, (*segment.File).Record, p)
+}
+
+// Records returns those at some positions, which are best given in order.
+func (c *Catalog) Records(ctx context.Context, positions []uint64) ([]*segment.Record, error) {
+	records := make([]*segment.Record, len(positions))
+	// Neighbours share a page, so each reader takes a run of them.
+	each := (len(positions) + readsAtOnce - 1) / readsAtOnce
+	group, ctx := errgroup.WithContext(ctx)
+	for start := 0; start < len(positions); start += each {
+		group.Go(func() (err error) {
+			for i := start; i < min(start+each, len(positions)) && err == nil; i++ {
+				records[i], err = c.Record(ctx, entry.Position(positions[i]))
+			}
+			return err
+		})
+	}
+	return records, group.Wait()
+}
+
+// Range returns the records from first to last.
+func (c *Catalog) Range(ctx context.Context, first, last entry.Position) ([]*segment.Record, error) {
+	return c.Records(ctx, consecutive(uint64(first), uint64(last)))
+}
+
+func consecutive(first, last uint64) (all []uint64) {
+	for n := first; n <= last; n++ {
+		all = append(all, n)
+	}
+	return all
+}
+
+// search returns the values of any of the terms from first on, in order. They are all that these
+// indexes have up to through, which is last unless some term has more than limit in one of them.
+func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []segment.Term, first, last uint64, limit int) (values []uint64, through uint64, _ error) {
+	found := make([][]uint64, len(indexes)*len(terms))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i := range found {
+		group.Go(func() (err error) {
+			found[i], err = read(ctx, c, indexes[i/len(terms)], func(f *segment.File) ([]uint64, error) {
+				return f.Search(ctx, terms[i%len(terms)], first, last, limit)
+			})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, 0, err
+	}
+	through = last
+	for _, part := range found {
+		if len(part) == limit {
+			through = min(through, part[limit-1])
+		}
+	}
+	values = slices.DeleteFunc(slices.Concat(found...), func(v uint64) bool { return v > through })
+	slices.Sort(values)
+	return slices.Compact(values), through, nil
+}
+
+// lookUp passes the values of a hash's term to a function, until that says that it has what it wants. If it
+// never does, lookUp succeeds only if it has searched every block up to through: "no such thing" must be certain.
+func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, take func(values []uint64) (found bool, err error)) error {
+	_, err := persist(ctx, c, func(s *contents) (found bool, err error) {
+		for first, last := uint64(0), uint64(0); last != math.MaxUint64; first = last + 1 {
+			var values []uint64
+			if values, last, err = c.search(ctx, s.indexes, []segment.Term{t}, first, math.MaxUint64, maxCandidates); err != nil {
+				return false, err
+			}
+			some, err := take(values)
+			if err != nil {
+				return false, err
+			}
+			found = found || some
+		}
+		if gaps := gapsIn(s.indexes, c.from); !found && len(gaps) > 0 && gaps[0].First <= through {
+			return false, rpc.Errorf(rpc.Pruned, "pruned history unavailable: history's store lacks blocks %d to %d, which may hold this hash", gaps[0].First, gaps[0].Last)
+		}
+		if !found && s.end().LastBlock < through && through >= c.from {
+			return false, unsealed("block", through)
+		}
+		return found, nil
+	})
+	return err
+}
+
+// Attempts returns a transaction's, oldest first. Unless one of them has run, it fails if a block up to through is missing.
+func (c *Catalog) Attempts(ctx context.Context, hash common.Hash, through uint64) (attempts []*entry.Entry, _ error) {
+	err := c.lookUp(ctx, segment.Transaction(hash), through, func(positions []uint64) (ran bool, err error) {
+		records, err := c.Records(ctx, positions)
+		if err != nil {
+			return false, err
+		}
+		for _, r := range records {
+			if r.Entry.Hash == hash && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
+				attempts = append(attempts, r.Entry)
+			}
+			ran = ran || r.Entry.Hash == hash && r.Verdict != entry.Void
+		}
+		return ran, nil
+	})
+	return attempts, err
+}
+
+// Locate finds a block by its hash, or by that of one of its system transactions. Block 0 means none.
+func (c *Catalog) Locate(ctx context.Context, hash common.Hash, through uint64) (number uint64, _ error) {
+	err := c.lookUp(ctx, segment.InBlock(hash), through, func(numbers []uint64) (bool, error) {
+		for _, candidate := range numbers {
+			if has, err := c.blockHas(ctx, candidate, hash); has || err != nil {
+				number = candidate
+				return has, err
+			}
+		}
+		return false, nil
+	})
+	return number, err
+}
+
+func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
+	block, err := c.Block(ctx, number)
+	if err != nil || block.Ancestry.Hash() == hash || entry.Opening(number).Hash == hash {
+		return err == nil, err
+	}
+	for p := block.First; p <= block.Last; p++ {
+		if entry.Voided(p).Hash == hash {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// Code returns the code with a hash, if the genesis or a sealed block has it.
+func (c *Catalog) Code(ctx context.Context, hash common.Hash) (code []byte, _ error) {
+	if code, ok := c.genesis[hash]; ok {
+		return code, nil
+	}
+	if code, ok := c.code.Get(hash); ok {
+		return code, nil
+	}
+	err := c.lookUp(ctx, segment.Code(hash), 0, func(numbers []uint64) (bool, error) {
+		for i := len(numbers) - 1; i >= 0 && code == nil; i-- { // the newest is the least likely to have been dropped
+			all, err := inSegment(ctx, c, (*contents).withBlock, (*segment.File).Code, numbers[i])
+			if err != nil {
+				return false, err
+			}
+			if k := slices.IndexFunc(all, func(one []byte) bool { return crypto.Keccak256Hash(one) == hash }); k >= 0 {
+				code = all[k]
+			}
+		}
+		return code != nil, nil
+	})
+	if code == nil && err == nil {
+		err = rpc.Errorf(rpc.Pruned, "history has no code with hash %s", hash)
+	}
+	if err == nil {
+		c.code.Add(hash, code)
+	}
+	return code, err
+}

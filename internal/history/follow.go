@@ -1,0 +1,139 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// settleBlocks is how long a block waits for its entries' settlements. With them, its entries can run in parallel.
+	settleBlocks = entry.BlocksPerSecond
+	// Batches are cheaper together.
+	tailPause   = 50 * time.Millisecond
+	tailTimeout = 3 * time.Second
+	// A writer that has had no batch for this long gives way to one that may reach the relays.
+	longestSilence = 15 * time.Second
+)
+
+// A block is a whole one, with the settlements that the log had for it in time.
+type block struct {
+	segment.Block
+	entries   []*entry.Entry
+	notes     []*entry.Settlement // for each entry, or nil
+	unsettled int
+	code      [][]byte
+}
+
+// An assembler turns batches into blocks.
+type assembler struct {
+	open []*block // the last is still growing
+}
+
+func (a *assembler) add(b *entry.Batch) {
+	if n := len(a.open); n == 0 || a.open[n-1].Number != b.Block {
+		first := b.Last + 1 - entry.Position(len(b.Entries))
+		a.open = append(a.open, &block{Block: segment.Block{Number: b.Block, Time: b.Time, Ancestry: b.Ancestry, First: first}})
+	}
+	last := a.open[len(a.open)-1]
+	last.Last, last.Seq, last.unsettled = b.Last, b.Seq, last.unsettled+len(b.Entries)
+	last.entries, last.code = append(last.entries, b.Entries...), append(last.code, b.Code...)
+	last.notes = append(last.notes, make([]*entry.Settlement, len(b.Entries))...)
+	for k := range b.Settled {
+		note := &b.Settled[k]
+		i := sort.Search(len(a.open), func(i int) bool { return a.open[i].Last >= note.Position })
+		if i < len(a.open) && a.open[i].First <= note.Position {
+			a.open[i].notes[note.Position-a.open[i].First] = note
+			a.open[i].unsettled--
+		}
+	}
+}
+
+// next returns the oldest block if it has ended, and is settled or has waited long enough.
+func (a *assembler) next() (b *block) {
+	if len(a.open) > 1 && (a.open[0].unsettled == 0 || len(a.open) > int(settleBlocks)) {
+		b, a.open[0] = a.open[0], nil
+		a.open = a.open[1:]
+	}
+	return b
+}
+
+// follow yields the blocks after a batch. If every relay has pruned the next, it goes on from the oldest that one has.
+func follow(ctx context.Context, network *peers.Network, seq uint64, blocks chan<- *block) error {
+	var a assembler
+	for t := (tailer{network: network}); ; {
+		reply, err := t.fetch(ctx, seq)
+		if err != nil {
+			return err
+		}
+		if reply.Batches[0].Seq != seq+1 {
+			a = assembler{}
+		}
+		for _, b := range reply.Batches {
+			a.add(b)
+			for next := a.next(); next != nil; next = a.next() {
+				select {
+				case blocks <- next:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			seq = b.Seq
+		}
+		if seq >= reply.End {
+			pause(ctx, tailPause)
+		}
+	}
+}
+
+// A tailer stays with one relay for as long as that has news.
+type tailer struct {
+	network *peers.Network
+	source  *peers.Member
+}
+
+// fetch returns at least one batch.
+func (t *tailer) fetch(ctx context.Context, after uint64) (*protocol.TailReply, error) {
+	var failure error
+	for began := time.Now(); time.Since(began) < longestSilence && ctx.Err() == nil; pause(ctx, tailPause) {
+		var oldest *protocol.TailReply
+		mayHave := false
+		for _, source := range t.sources() {
+			call, cancel := context.WithTimeout(ctx, tailTimeout)
+			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
+			switch cancel(); {
+			case err != nil:
+				failure, mayHave = err, mayHave || rpc.CodeOf(err) != rpc.Pruned && time.Since(began) < longestSilence/3
+			case len(reply.Batches) == 0:
+				failure = fmt.Errorf("%s has no batch after %d", source.Name, after)
+			case reply.Batches[0].Seq == after+1:
+				t.source = source
+				return reply, nil
+			case oldest == nil || reply.Batches[0].Seq < oldest.Batches[0].Seq:
+				oldest = reply
+			}
+		}
+		if oldest != nil && !mayHave {
+			return oldest, nil
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return nil, fmt.Errorf("no relay gives the log: %v", failure)
+}
+
+// sources puts the present one first, unless that leads the sequencers: the leader has enough to do.
+func (t *tailer) sources() []*peers.Member {
+	rank := map[*peers.Member]int{t.source: -1}
+	rank[t.network.Leader()] = 1
+	return slices.SortedStableFunc(slices.Values(t.network.Relays()), func(a, b *peers.Member) int { return rank[a] - rank[b] })
+}

@@ -1,0 +1,285 @@
+// Package history is the role that keeps the past: blocks, transactions, receipts, logs and
+// what it takes to trace them, from the genesis on, in immutable segments in object storage.
+//
+// One node at a time follows the log, runs every entry again from its inputs, and seals the results.
+// It holds no contract state, and no transaction waits for it. Relays and hosts prune only what is
+// sealed, and gateways turn to any history node for what those have pruned.
+//
+// The nodes either share a store or each have their own, and then copy one another's segments.
+// They need no agreement: if two write at once, each segment is still right.
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/snapshot"
+)
+
+const (
+	// OwnStore is where a node keeps its segments, in its own folder, if the nodes share no store.
+	OwnStore = "history"
+	// usedStore is the file in a node's folder that names the store which it has used.
+	usedStore = "store-in-use"
+	// labels is the store's directory for one empty object, whose name says which log it holds.
+	labels = "network"
+
+	longestRound = 2 * time.Second
+	checkTimeout = 5 * time.Second
+	// The whole store is listed this often, to notice what has been deleted or put back.
+	relistEvery = 10 * time.Minute
+	// A node whose writer has failed lets another try for this many rounds.
+	restRounds = 4
+)
+
+// sealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
+func sealInterval(file *cluster.File) time.Duration { return min(file.Retention()/4, time.Minute) }
+
+type historian struct {
+	env     *node.Env
+	store   objects.Store
+	shared  bool
+	catalog *catalog.Catalog
+	metrics *metrics
+	round   time.Duration
+
+	listed atomic.Bool // the catalog knows the store
+	able   atomic.Bool
+	merges atomic.Bool
+
+	// The rest belongs to the loop.
+	listedAt  time.Time
+	writer    *running
+	failure   error // the last writer's, until something is sealed again
+	failedAt  time.Time
+	failedEnd uint64
+	said      string
+}
+
+// running is a writer in the background.
+type running struct {
+	stop context.CancelFunc
+	done chan error
+}
+
+// Run is a history node. It outlasts any failure of its store.
+func Run(ctx context.Context, env *node.Env) error {
+	h := &historian{env: env, shared: env.Cluster.History.Store != "", round: min(sealInterval(env.Cluster)/2, longestRound)}
+	h.store = objects.Folder(env.FS, env.FS.PathJoin(env.Dir, OwnStore))
+	if h.shared {
+		var err error
+		if h.store, err = objects.Open(env.Cluster.HistoryStore()); err != nil {
+			return fmt.Errorf("history's store: %w", err)
+		}
+	}
+	h.catalog = catalog.New(h.store, env.Cluster)
+	h.metrics = newMetrics(h)
+	h.serve()
+
+	var merger sync.WaitGroup
+	defer merger.Wait()
+	defer h.stopWriting()
+	merger.Go(func() { h.mergeIndexes(ctx) })
+	for {
+		h.report(h.step(ctx))
+		if !pause(ctx, h.round) {
+			return nil
+		}
+	}
+}
+
+// step brings the catalog up to date, and starts or stops the writer.
+func (h *historian) step(ctx context.Context) error {
+	others := health.AskAll(h.env.Network.Others(h.env.Network.History()), protocol.Sealed, &protocol.None{})
+	err := h.checkStore(ctx)
+	if err == nil {
+		err = h.catchUp(ctx, others)
+	}
+	if h.metrics.storeUp.Set(one(err == nil)); err != nil {
+		h.listedAt = time.Time{} // it may come back changed
+	}
+	h.noteFailure()
+	h.able.Store(err == nil && time.Since(h.failedAt) > restRounds*h.round)
+
+	nodes := h.env.Network.WithRole(cluster.History)
+	first := slices.IndexFunc(nodes, func(m *peers.Member) bool {
+		return m.Name == h.env.Self.Name && h.able.Load() || others[m.Name] != nil && others[m.Name].Able
+	})
+	writes := first >= 0 && nodes[first].Name == h.env.Self.Name
+	if !writes {
+		h.stopWriting()
+	} else if h.writer == nil {
+		h.startWriting(ctx)
+	}
+	h.metrics.writing.Set(one(writes))
+	h.merges.Store(err == nil && (writes || !h.shared))
+	return errors.Join(err, h.failure)
+}
+
+// checkStore makes sure that the store is there and holds this network's history. It labels one that is new.
+func (h *historian) checkStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	roster, _ := h.env.Roster()
+	label, note := fmt.Sprintf("%s/%016x", labels, roster.Log), h.env.FS.PathJoin(h.env.Dir, usedStore)
+	used := h.hasUsed(note)
+	found, err := h.store.List(ctx, labels, "")
+	switch {
+	case len(found) == 0 && !used:
+		if err = h.store.Create(ctx); err == nil {
+			found, err = h.store.List(ctx, labels, "") // the first listing may have failed for another reason
+		}
+		if err == nil && len(found) == 0 {
+			err = h.store.Put(ctx, label, strings.NewReader(""), 0)
+		}
+	case len(found) == 0 && err == nil:
+		err = fmt.Errorf("it is empty, but was in use; if it is lost for good, delete %s", note)
+	}
+	if err == nil && slices.ContainsFunc(found, func(o objects.Object) bool { return o.Name != label }) {
+		err = errors.New("it holds the history of another network")
+	}
+	if err == nil && !used {
+		err = snapshot.WriteFile(h.env.FS, note, func(w io.Writer) error {
+			_, err := io.WriteString(w, h.storeName())
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("history's store, %v: %w", h.store, err)
+	}
+	return nil
+}
+
+// storeName does not depend on the working folder, as the store's own description may.
+func (h *historian) storeName() string { return "store: " + h.env.Cluster.History.Store + "\n" }
+
+func (h *historian) hasUsed(note string) bool {
+	file, err := h.env.FS.Open(note)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	name, _ := io.ReadAll(file) // a damaged note is written again
+	return string(name) == h.storeName()
+}
+
+// catchUp learns what the other nodes have sealed: from the shared store, or by copying it.
+func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.SealedReply) error {
+	ahead := func(reply *protocol.SealedReply) bool { return reply != nil && reply.Block > h.catalog.End().LastBlock }
+	relist := time.Since(h.listedAt) > relistEvery
+	// With nobody writing, the last writer may have died before it told anybody of its last segment.
+	news := h.shared && h.writer == nil
+	if relist || news {
+		listing, cancel := context.WithTimeout(ctx, relistEvery/2)
+		defer cancel()
+		if err := h.catalog.Refresh(listing, relist); err != nil {
+			return err
+		}
+	}
+	if h.listed.Store(true); relist {
+		h.listedAt = time.Now()
+	}
+	for _, m := range h.env.Network.History() {
+		reply := others[m.Name]
+		if h.shared || reply == nil || !ahead(reply) && len(h.catalog.Gaps())+len(h.catalog.Damaged()) == 0 {
+			continue
+		}
+		began := time.Now()
+		err := h.catalog.Copy(ctx, m.Peer, func(next segment.Ref) {
+			if h.metrics.copied.Inc(); time.Since(began) > restRounds*h.round { // it will take a while, so let another write
+				h.able.Store(false)
+				h.stopWriting()
+				h.merges.Store(true)
+				h.env.SetNotReady(fmt.Sprintf("copying from %s: at block %d of %d", m.Name, next.FirstBlock, reply.Block))
+			}
+		})
+		if errors.Is(err, catalog.ErrSource) {
+			h.env.Log.Warn("can't copy segments", "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *historian) startWriting(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	h.writer = &running{stop, make(chan error, 1)}
+	go func(done chan<- error) { done <- write(ctx, h.env, h.catalog, h.metrics) }(h.writer.done)
+}
+
+func (h *historian) stopWriting() {
+	if h.writer != nil {
+		h.writer.stop()
+		<-h.writer.done
+		h.writer = nil
+	}
+}
+
+// noteFailure notices that the writer has ended, and later that sealing works again.
+func (h *historian) noteFailure() {
+	if h.catalog.End().LastBlock > h.failedEnd {
+		h.failure = nil
+	}
+	if h.writer == nil || len(h.writer.done) == 0 {
+		return
+	}
+	h.writer.stop()
+	if err := <-h.writer.done; !errors.Is(err, errOvertaken) {
+		h.failure, h.failedAt, h.failedEnd = fmt.Errorf("sealing: %w", err), time.Now(), h.catalog.End().LastBlock
+	}
+	h.writer = nil
+}
+
+// report tells the operator of the worst that is wrong.
+func (h *historian) report(err error) {
+	why := ""
+	if gaps, damaged := h.catalog.Gaps(), h.catalog.Damaged(); err != nil {
+		why = strings.ReplaceAll(err.Error(), "\n", "; ")
+	} else if len(gaps) > 0 {
+		why = fmt.Sprintf("its store lacks blocks %d to %d: put their segments back, or set history.droppedBeforeBlock to %d",
+			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1)
+	} else if len(damaged) > 0 {
+		why = fmt.Sprintf("%s is damaged: put a good copy in its place, and restart this node", damaged[0].Name())
+	}
+	if h.env.SetNotReady(why); why != h.said && why != "" {
+		h.env.Log.Error("history is in trouble", "why", why)
+	}
+	h.said = why
+}
+
+func (h *historian) mergeIndexes(ctx context.Context) {
+	for pause(ctx, h.round) {
+		for more := true; more && h.merges.Load(); {
+			var err error
+			if more, err = h.catalog.Merge(ctx); err != nil && ctx.Err() == nil {
+				h.env.Log.Warn("can't merge indexes", "error", err)
+			}
+			more = more && err == nil
+		}
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,338 @@
+package history_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/contracts"
+)
+
+type object = map[string]any
+
+// A network has every role, a retention of two seconds, and a client that remembers its answers.
+type network struct {
+	*testing.T
+	*nodetest.Cluster
+	envs     map[string]*node.Env
+	operator *peers.Network
+	client   *ethrpc.Client
+
+	mu      sync.Mutex
+	answers []answer
+}
+
+type answer struct {
+	method string
+	params []any
+	result string
+}
+
+func start(t *testing.T, historyNodes int, settings cluster.HistorySettings) *network {
+	t.Parallel()
+	n := &network{T: t, Cluster: nodetest.New(t, cluster.Shape{Gateways: 1, Groups: 2, History: historyNodes}), envs: map[string]*node.Env{}}
+	n.File.RetentionSeconds, n.File.History = 2, settings
+	for _, member := range n.File.Nodes {
+		n.run(member.Name)
+	}
+	for name := range n.envs {
+		n.awaitState(name, "")
+	}
+	var err error
+	if n.client, err = ethrpc.Dial(n.File.URLs()[0]); err != nil {
+		t.Fatal(err)
+	}
+	n.operator = n.Dial(certs.Operator)
+	return n
+}
+
+func (n *network) run(name string) { n.envs[name] = n.Start(name, roles.Run) }
+
+func (n *network) until(what string, done func() bool) {
+	n.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			n.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+// awaitState waits until a node is ready or, if there are words, gives them as its reason.
+func (n *network) awaitState(name, words string) {
+	n.Helper()
+	n.until(fmt.Sprintf("%s says %q", name, words), func() bool {
+		why := n.envs[name].NotReady()
+		return (why == "") == (words == "") && strings.Contains(why, words)
+	})
+}
+
+func (n *network) try(method string, params ...any) (string, error) {
+	var result json.RawMessage
+	err := n.client.CallContext(n.Context(), &result, method, params...)
+	return string(result), err
+}
+
+// remember makes a call whose answer must never change.
+func (n *network) remember(method string, params ...any) gjson.Result {
+	result, err := n.try(method, params...)
+	if err != nil {
+		n.Errorf("%s%v: %v", method, params, err)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.answers = append(n.answers, answer{method, params, result})
+	return gjson.Parse(result)
+}
+
+func (n *network) askAgain() {
+	n.Helper()
+	for _, a := range n.answers {
+		if result, err := n.try(a.method, a.params...); err != nil || result != a.result {
+			n.Fatalf("%s%v gave\n%s\nand now gives\n%s %v", a.method, a.params, a.result, result, err)
+		}
+	}
+}
+
+// relayHas reports whether the relay still has a receipt's block.
+func (n *network) relayHas(receipt gjson.Result) bool {
+	request := &protocol.BlockRequest{Number: hexutil.MustDecodeUint64(receipt.Get("blockNumber").Str)}
+	_, err := protocol.Block.Call(n.Context(), n.operator.Relays()[0].Peer, request)
+	return rpc.CodeOf(err) != rpc.Pruned
+}
+
+// awaitPruning waits until only history has a receipt.
+func (n *network) awaitPruning(receipt gjson.Result) {
+	n.Helper()
+	n.until("the relay prunes a receipt", func() bool { return !n.relayHas(receipt) })
+	n.until("the log goes on", func() bool { // hosts keep its last position
+		_, err := n.try("eth_sendRawTransactionSync", newSender()(&common.Address{1}, nil))
+		return err == nil
+	})
+	for _, host := range n.operator.WithRole(cluster.Host) {
+		n.until(host.Name+" prunes a receipt", func() bool {
+			_, err := protocol.Logs.Call(n.Context(), host.Peer, &protocol.LogsRequest{First: positionOf(receipt), Last: positionOf(receipt)})
+			return rpc.CodeOf(err) == rpc.Pruned
+		})
+	}
+}
+
+func positionOf(receipt gjson.Result) entry.Position {
+	return entry.Position(hexutil.MustDecodeUint64(receipt.Get("position").Str))
+}
+
+// A sender signs one transaction after another.
+type sender func(to *common.Address, data []byte) hexutil.Bytes
+
+func newSender() sender {
+	key, _ := crypto.GenerateKey()
+	var nonce uint64
+	return func(to *common.Address, data []byte) hexutil.Bytes {
+		nonce++
+		tx := &types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), Nonce: nonce - 1, To: to, Data: data, Gas: 3_000_000}
+		raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(tx.ChainID), tx).MarshalBinary()
+		return raw
+	}
+}
+
+// send remembers the receipt, which the same bytes must get again, and all that can be asked about the transaction.
+func (n *network) send(raw hexutil.Bytes) gjson.Result {
+	receipt := n.remember("eth_sendRawTransactionSync", raw)
+	hash := crypto.Keccak256Hash(raw)
+	n.remember("eth_getTransactionReceipt", hash)
+	n.remember("eth_getTransactionByHash", hash)
+	n.remember("debug_traceTransaction", hash, object{"tracer": "callTracer", "tracerConfig": object{"withLog": true}})
+	return receipt
+}
+
+var token = contracts.Get("Token")
+
+// trade deploys a token, which senders then contend for, and returns the last receipt.
+func (n *network) trade() gjson.Result {
+	deployed := n.send(newSender()(nil, token.Deploy(common.Address{}, [3]common.Address{})))
+	address, payee := new(common.HexToAddress(deployed.Get("contractAddress").Str)), common.Address{1}
+	var senders sync.WaitGroup
+	for i := range int64(8) {
+		senders.Go(func() {
+			for sign, k := newSender(), int64(0); k < 4; k++ {
+				n.send(sign(address, token.Call("transfer", payee, big.NewInt(10*i+k))))
+			}
+		})
+	}
+	senders.Wait()
+	last := n.send(newSender()(address, token.Call("transfer", payee, new(big.Int).Lsh(common.Big1, 200))))
+	if last.Get("status").Str != "0x0" {
+		n.Fatalf("this should have reverted: %s", last.Raw)
+	}
+	n.remember("debug_traceTransaction", last.Get("transactionHash").Str)
+
+	end := last.Get("blockNumber").Str
+	for number := hexutil.MustDecodeUint64(deployed.Get("blockNumber").Str) - 1; number <= hexutil.MustDecodeUint64(end); number++ {
+		block := n.remember("eth_getBlockByNumber", hexutil.Uint64(number), true)
+		hash := block.Get("hash").Str
+		n.remember("eth_getBlockByHash", hash, false)
+		n.remember("eth_getBlockReceipts", hash)
+		n.remember("eth_getLogs", object{"blockHash": hash})
+		n.remember("debug_traceBlockByHash", hash, object{"tracer": "callTracer"})
+		n.remember("eth_getTransactionReceipt", block.Get("transactions.0.hash").Str)
+	}
+	logs := n.remember("eth_getLogs", object{"fromBlock": "0x0", "toBlock": end, "address": address})
+	mine := n.remember("eth_getLogs", object{"fromBlock": "0x0", "toBlock": end, "topics": []any{nil, logs.Get("0.topics.1").Str}})
+	if logs.Get("#").Int() != 32 || mine.Get("#").Int() != 4 {
+		n.Fatalf("the token has %d logs, and one sender %d", logs.Get("#").Int(), mine.Get("#").Int())
+	}
+	n.remember("eth_getLogs", object{"fromBlock": "0x0", "toBlock": end})
+	n.remember("eth_getTransactionReceipt", common.Hash{9})
+	return last
+}
+
+func TestEveryAnswerOutlastsTheRetention(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	n.awaitPruning(n.trade())
+	n.askAgain()
+	// Now a range of logs lies partly in history and partly on the hosts.
+	n.trade()
+	n.askAgain()
+
+	n.Stop("host-0-0")
+	n.Stop("host-1-0")
+	n.Stop("gateway-0") // it must find out anew what is old
+	n.run("gateway-0")
+	n.awaitState("gateway-0", "")
+	n.answers = n.answers[:len(n.answers)/3]
+	n.askAgain()
+}
+
+func TestNodesWithStoresOfTheirOwnReplaceEachOther(t *testing.T) {
+	n := start(t, 3, cluster.HistorySettings{})
+	n.trade()
+	n.Stop("history-0") // the writer
+	n.awaitPruning(n.trade())
+	n.askAgain()
+
+	// With one node left there would be only one copy, so nothing is pruned.
+	n.Stop("history-1")
+	last := n.trade()
+	time.Sleep(2 * n.File.Retention())
+	if !n.relayHas(last) {
+		t.Fatal("the relay has pruned what only one node holds")
+	}
+	n.SetFS("history-0", vfs.NewMem())
+	n.run("history-0")
+	n.awaitPruning(last)
+	n.awaitState("history-0", "")
+	n.Stop("history-2")
+	n.askAgain()
+}
+
+func TestNothingIsPrunedWhileTheStoreIsAway(t *testing.T) {
+	store := filepath.Join(t.TempDir(), "store")
+	n := start(t, 2, cluster.HistorySettings{Store: store, BacklogMiB: 1})
+	old := n.trade()
+	n.awaitPruning(old)
+	if err := os.Rename(store, store+".away"); err != nil {
+		t.Fatal(err)
+	}
+	n.awaitState("history-0", "is away")
+	n.Stop("history-1") // a restart must not take the missing folder for a new store
+	n.run("history-1")
+	if receipt, err := n.try("eth_getTransactionReceipt", old.Get("transactionHash").Str); err == nil {
+		t.Fatalf("without its store, history gave %s", receipt)
+	}
+
+	// The network goes on until the backlog is too large.
+	var accepted, refused hexutil.Bytes
+	var first gjson.Result
+	n.until("a transaction is refused", func() bool {
+		data := make([]byte, 20<<10)
+		for i := 0; i < len(data); i += 32 {
+			copy(data[i:], crypto.Keccak256(data[max(i-32, 0):i], accepted[:min(len(accepted), 200)])) // it must not compress
+		}
+		raw := newSender()(&common.Address{1}, data)
+		receipt, err := n.try("eth_sendRawTransactionSync", raw)
+		if err == nil {
+			if accepted = raw; !first.Exists() {
+				first = gjson.Parse(receipt)
+			}
+			n.answers = append(n.answers, answer{"eth_getTransactionReceipt", []any{crypto.Keccak256Hash(raw)}, receipt})
+		} else if refused = raw; !strings.Contains(err.Error(), "takes no new transactions") {
+			t.Fatal(err)
+		}
+		return err != nil
+	})
+	if !n.relayHas(first) {
+		t.Fatal("the relay has pruned what is not sealed")
+	}
+	n.remember("eth_getLogs", object{"fromBlock": object{"position": positionOf(first)}, "toBlock": first.Get("blockNumber").Str})
+	n.remember("eth_sendRawTransactionSync", accepted) // a duplicate is never refused
+
+	if err := os.Rename(store+".away", store); err != nil {
+		t.Fatal(err)
+	}
+	n.awaitPruning(first)
+	if receipt, err := n.try("eth_getTransactionReceipt", crypto.Keccak256Hash(refused)); receipt != "null" {
+		t.Fatalf("the refused transaction has %s %v", receipt, err)
+	}
+	n.until("transactions are taken again", func() bool {
+		_, err := n.try("eth_sendRawTransactionSync", refused)
+		return err == nil
+	})
+	n.askAgain()
+}
+
+func TestALostStoreGivesErrorsAndNeverNull(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	lost := n.trade()
+	n.awaitPruning(lost)
+	n.Stop("history-0")
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	n.SetFS("history-0", vfs.NewMem())
+	n.run("history-0")
+	n.awaitState("history-0", "lacks blocks 1 to")
+	if receipt, err := n.try("eth_getTransactionReceipt", lost.Get("transactionHash").Str); err == nil || !strings.Contains(err.Error(), "pruned history unavailable") {
+		t.Fatalf("the lost receipt is %s %v", receipt, err)
+	}
+
+	// History goes on after the gap.
+	n.answers = nil
+	n.awaitPruning(n.send(newSender()(&common.Address{1}, nil)))
+	n.askAgain()
+
+	// Once the operator has given those blocks up, an unknown hash is null again.
+	why := n.envs["history-0"].NotReady()
+	n.Stop("history-0")
+	settled := *n.File
+	if _, err := fmt.Sscan(why[strings.LastIndex(why, " "):], &settled.History.DroppedBeforeBlock); err != nil {
+		t.Fatal(why)
+	}
+	n.File = &settled
+	n.run("history-0")
+	n.awaitState("history-0", "")
+	if receipt, err := n.try("eth_getTransactionReceipt", common.Hash{9}); receipt != "null" {
+		t.Fatalf("an unknown hash has %s %v", receipt, err)
+	}
+	n.askAgain()
+}

@@ -1,0 +1,50 @@
+package history
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	storeUp, writing                             prometheus.Gauge
+	entries, sealedBytes, copied, contradictions prometheus.Counter
+}
+
+func newMetrics(h *historian) *metrics {
+	opts := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Name: "weft_history_" + name, Help: help}
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return h.env.Metrics.NewGauge(prometheus.GaugeOpts(opts(name, help)))
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return h.env.Metrics.NewCounter(prometheus.CounterOpts(opts(name, help)))
+	}
+	watch := func(name, help string, value func() uint64) {
+		h.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(value()) })
+	}
+	watch("sealed_block", "The last block in the store.", func() uint64 { return h.catalog.End().LastBlock })
+	watch("sealed_position", "The last position in the store.", func() uint64 { return uint64(h.catalog.End().Last) })
+	watch("indexes", "The indexes that one lookup reads.", func() uint64 { return uint64(h.catalog.Indexes()) })
+	watch("damaged_objects", "Objects in which a read has found damage.", func() uint64 { return uint64(len(h.catalog.Damaged())) })
+	watch("missing_blocks", "Blocks that the store should have, and lacks.", func() (blocks uint64) {
+		for _, gap := range h.catalog.Gaps() {
+			blocks += gap.Last - gap.First + 1
+		}
+		return blocks
+	})
+	return &metrics{
+		storeUp:        gauge("store_up", "Whether the store answers, and holds this network's history."),
+		writing:        gauge("writing", "Whether this node is the one that seals."),
+		entries:        counter("entries_total", "Entries that this node has run for sealing."),
+		sealedBytes:    counter("sealed_bytes_total", "The size of the segments that this node has sealed."),
+		copied:         counter("copied_segments_total", "Segments that it has copied from other nodes."),
+		contradictions: counter("contradictions_total", "Entries whose outcome differed from their settlement. It should stay at 0."),
+	}
+}
+
+func one(yes bool) float64 {
+	if yes {
+		return 1
+	}
+	return 0
+}

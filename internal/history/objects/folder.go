@@ -1,0 +1,138 @@
+package objects
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/snapshot"
+)
+
+const (
+	// Unfinished objects lie in this directory. One that has not grown for abandonedAfter was left by a crash.
+	unfinished     = "unfinished"
+	abandonedAfter = 10 * time.Minute
+	// A large object goes to the disk in steps, so that it never holds up another node's sync for long.
+	bytesPerSync = 512 << 10
+	// The folder leaves a fiftieth of its disk, or this much, to the nodes that may share it.
+	mostReserveBytes = 2 << 30
+)
+
+type folder struct {
+	fs   vfs.FS
+	root string
+}
+
+// Folder returns the store in a folder.
+func Folder(disk vfs.FS, path string) Store { return &folder{disk, path} }
+
+func (f *folder) String() string { return f.root }
+
+func (f *folder) path(name string) string { return f.fs.PathJoin(f.root, name) }
+
+// explain tells a store that is away from a file that is missing.
+func (f *folder) explain(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, away := f.fs.Stat(f.root); away != nil {
+			return fmt.Errorf("the folder is away: %v", away)
+		}
+	}
+	return err
+}
+
+func (f *folder) Create(context.Context) error { return f.makeFolder(f.root) }
+
+func (f *folder) makeFolder(path string) error {
+	if _, err := f.fs.Stat(path); err == nil {
+		return nil
+	}
+	return errors.Join(f.fs.MkdirAll(path, 0o755), snapshot.SyncFolder(f.fs, f.fs.PathDir(path)))
+}
+
+func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64) error {
+	if _, err := f.fs.Stat(f.root); err != nil {
+		return f.explain(err)
+	}
+	if usage, err := f.fs.GetDiskUsage(f.root); err == nil && usage.AvailBytes < min(usage.TotalBytes/50, mostReserveBytes)+uint64(max(size, 0)) {
+		return fmt.Errorf("its disk has only %d MiB left", usage.AvailBytes>>20)
+	}
+	f.removeAbandoned()
+	draft, path := f.path(unfinished+"/"+rand.Text()), f.path(name)
+	if err := errors.Join(f.makeFolder(f.path(unfinished)), f.makeFolder(f.fs.PathDir(path))); err != nil {
+		return err
+	}
+	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	// Hiding the reader's WriteTo makes it go through the buffer, which the file is allowed to overwrite.
+	if _, err = io.CopyBuffer(file, struct{ io.Reader }{data}, make([]byte, bytesPerSync)); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = f.fs.Rename(draft, path)
+	}
+	if err != nil {
+		return errors.Join(err, f.fs.RemoveAll(draft))
+	}
+	return snapshot.SyncFolder(f.fs, f.fs.PathDir(path))
+}
+
+func (f *folder) removeAbandoned() {
+	names, _ := f.fs.List(f.path(unfinished)) // there may be none yet
+	for _, name := range names {
+		path := f.path(unfinished + "/" + name)
+		if info, err := f.fs.Stat(path); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = f.fs.Remove(path) // the next Put tries again
+		}
+	}
+}
+
+func (f *folder) Read(_ context.Context, name string, offset int64, bytes int) ([]byte, error) {
+	file, err := f.fs.Open(f.path(name))
+	if err != nil {
+		return nil, f.explain(err)
+	}
+	defer file.Close()
+	data := make([]byte, bytes)
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(bytes)), data)
+	return data, err
+}
+
+func (f *folder) List(_ context.Context, directory, after string) ([]Object, error) {
+	files, err := f.fs.List(f.path(directory))
+	if err = f.explain(err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var listed []Object
+	for _, file := range files {
+		name := directory + "/" + file
+		if name <= after {
+			continue
+		}
+		info, err := f.fs.Stat(f.path(name))
+		if err = f.explain(err); err == nil {
+			listed = append(listed, Object{name, info.Size()})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	slices.SortFunc(listed, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return listed, nil
+}
+
+func (f *folder) Delete(_ context.Context, name string) error {
+	if err := f.explain(f.fs.Remove(f.path(name))); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

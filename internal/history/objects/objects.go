@@ -1,0 +1,48 @@
+// Package objects is object storage: a folder, or a bucket of any S3-compatible server.
+//
+// An object appears whole and durable, or not at all, and never changes. Its name is
+// "directory/file". A missing object is fs.ErrNotExist; a store that is away is another error.
+package objects
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A Store is safe for concurrent use.
+type Store interface {
+	// Create makes the folder or the bucket, unless it exists. Nothing else does, so that
+	// a store that has gone away is never mistaken for an empty one.
+	Create(ctx context.Context) error
+	// Put writes an object. size is -1 if it is not known.
+	Put(ctx context.Context, name string, data io.Reader, size int64) error
+	// Read returns bytes that the object must have.
+	Read(ctx context.Context, name string, offset int64, bytes int) ([]byte, error)
+	// List returns the objects of a directory whose names come after the given one, in order.
+	List(ctx context.Context, directory, after string) ([]Object, error)
+	// Delete removes an object, if it exists.
+	Delete(ctx context.Context, name string) error
+	// String says where the store is, without any secret.
+	String() string
+}
+
+// An Object is what List tells of one.
+type Object struct {
+	Name  string
+	Bytes int64
+}
+
+// Open returns the store at an s3:// address, or else in the folder with that path. It does no I/O.
+func Open(address string) (Store, error) {
+	if strings.HasPrefix(address, "s3://") {
+		return openBucket(address)
+	}
+	if strings.Contains(address, "://") {
+		return nil, fmt.Errorf("%s is neither a folder nor an s3:// address", address)
+	}
+	return Folder(vfs.Default, address), nil
+}

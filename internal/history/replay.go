@@ -1,0 +1,233 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// windowBlocks of outcomes stay in memory. The sequencer names no writer that is over four seconds old.
+	windowBlocks    = 5 * int(entry.BlocksPerSecond)
+	cachedCodeBytes = 128 << 20
+	codeTimeout     = 15 * time.Second
+)
+
+// errInputLost means that an entry depends on one in a gap of history.
+var errInputLost = errors.New("an input is lost")
+
+// A Runner runs entries again from their inputs, one at a time.
+type Runner struct {
+	executor *execute.Executor
+	code     func(context.Context, common.Hash) ([]byte, error)
+}
+
+// NewRunner returns a runner that takes code from a function, such as a catalog's Code.
+func NewRunner(chainID uint64, code func(context.Context, common.Hash) ([]byte, error)) *Runner {
+	return &Runner{execute.New(chainID), code}
+}
+
+// Run returns the whole outcome, as the entry's participants computed it.
+func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error) {
+	var message *evm.Message
+	if tx, err := evm.Decode(w.Entry.Raw, w.Entry.Sender); err == nil {
+		message = &tx.Message
+	}
+	var failure error
+	outcome := r.executor.Run(w, message, func(hash common.Hash) ([]byte, bool) {
+		code, err := r.code(ctx, hash)
+		failure = errors.Join(failure, err)
+		return code, err == nil
+	})
+	if outcome == nil {
+		return nil, fmt.Errorf("running position %d: %w", w.Entry.Position, failure)
+	}
+	return outcome, nil
+}
+
+// A replayer turns the log's blocks into records. An entry's inputs come from its witnesses and its
+// settlement or, failing that, from the outcomes of the entries before it. So it needs no host.
+type replayer struct {
+	env     *node.Env
+	catalog *catalog.Catalog
+	metrics *metrics
+	// sealAll returns once every block before the present one is in the catalog.
+	sealAll func(context.Context) error
+
+	runners []*Runner
+	cached  *lru.SizeConstrainedCache[common.Hash, []byte]
+	window  []*results // the last is the present block's
+}
+
+// results are what later entries may need of a block's outcomes.
+type results struct {
+	first    entry.Position
+	outcomes []*entry.Outcome // nil where one is not known
+}
+
+// replay returns a block's records, and the code that it brought or created.
+func (r *replayer) replay(ctx context.Context, b *block, workers int) ([]*segment.Record, [][]byte, error) {
+	for len(r.runners) < workers {
+		r.runners = append(r.runners, NewRunner(r.env.Cluster.ChainID, r.code))
+	}
+	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
+	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
+	records := make([]*segment.Record, len(b.entries))
+	run := func(ctx context.Context, runner *Runner, i int, w *entry.Work) error {
+		o, err := runner.Run(ctx, w)
+		if err == nil {
+			r.compare(o, b.notes[i])
+			records[i], present.outcomes[i] = segment.RecordOf(w, o), &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
+		}
+		return err
+	}
+
+	var taken atomic.Int64
+	group, parallel := errgroup.WithContext(ctx)
+	for _, runner := range r.runners[:min(workers, len(b.entries))] {
+		group.Go(func() (err error) {
+			for i := int(taken.Add(1)) - 1; i < len(b.entries) && err == nil; i = int(taken.Add(1)) - 1 {
+				if w := fromLog(b.entries[i], b.notes[i]); w != nil {
+					err = run(parallel, runner, i, w)
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+
+	code := b.code
+	var lost error
+	for i, e := range b.entries {
+		if records[i] == nil {
+			w, err := r.fromOutcomes(ctx, e, b.notes[i])
+			if errors.Is(err, errInputLost) {
+				lost = err
+				continue // later blocks may need the rest
+			}
+			if err == nil {
+				err = run(ctx, r.runners[0], i, w)
+			}
+			if err != nil {
+				return nil, nil, err
+			}
+		}
+		code = append(code, present.outcomes[i].Code...)
+	}
+	r.metrics.entries.Add(float64(len(records)))
+	return records, code, lost
+}
+
+// fromLog returns nil unless the entry and its settlement say all that it needs.
+func fromLog(e *entry.Entry, note *entry.Settlement) *entry.Work {
+	if note == nil && e.Previous != 0 {
+		return nil
+	}
+	if note == nil {
+		note = &entry.Settlement{}
+	}
+	if inputs, ok := e.UnpackInputs(note.Inputs); ok {
+		return &entry.Work{Entry: e, Inputs: inputs, Doomed: note.Verdict == entry.Void}
+	}
+	return nil
+}
+
+func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry.Settlement) (*entry.Work, error) {
+	w := &entry.Work{Entry: e, Inputs: make([]common.Hash, len(e.Claims)), Doomed: note != nil && note.Verdict == entry.Void}
+	if note == nil && e.Previous != 0 {
+		previous, err := r.outcome(ctx, e.Previous)
+		if err != nil {
+			return nil, err
+		}
+		w.Doomed = previous.Verdict == entry.Void
+	}
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		if w.Inputs[i] = c.Value; c.Writer == 0 {
+			continue
+		}
+		writer, err := r.outcome(ctx, c.Writer)
+		if err != nil {
+			return nil, err
+		}
+		change := writer.Find(&c.Key)
+		if change == nil {
+			return nil, fmt.Errorf("position %d takes a key from %d, which did not claim it", e.Position, c.Writer)
+		}
+		if w.Inputs[i] = change.After; c.Kind == entry.Code {
+			w.Code = append(w.Code, writer.Code...)
+		}
+	}
+	return w, nil
+}
+
+// outcome returns that of an earlier position. One from before the window, as after a restart, is run again from its record.
+func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcome, error) {
+	for _, block := range slices.Backward(r.window) {
+		if p >= block.first && int(p-block.first) < len(block.outcomes) {
+			if o := block.outcomes[p-block.first]; o != nil {
+				return o, nil
+			}
+			return nil, errInputLost
+		}
+	}
+	if p > r.catalog.End().Last {
+		if err := r.sealAll(ctx); err != nil {
+			return nil, err
+		}
+	}
+	record, err := r.catalog.Record(ctx, p)
+	if code := rpc.CodeOf(err); code == rpc.Pruned || code == rpc.NotReady {
+		return nil, errInputLost
+	} else if err != nil {
+		return nil, err
+	}
+	return r.runners[0].Run(ctx, record.Work())
+}
+
+// compare raises the alarm if hosts have told the log of another outcome. The log alone decides, so the record stands.
+func (r *replayer) compare(o *entry.Outcome, note *entry.Settlement) {
+	if note != nil && (note.Verdict != o.Verdict || note.GasUsed != o.GasUsed) {
+		r.metrics.contradictions.Inc()
+		r.env.Log.Error("an outcome differs from its settlement", "position", o.Position,
+			"verdict", o.Verdict, "gas", o.GasUsed, "settledVerdict", note.Verdict, "settledGas", note.GasUsed)
+	}
+}
+
+// code looks in history, which has what contracts have created, and then asks the relays, which have all that has been witnessed.
+func (r *replayer) code(ctx context.Context, hash common.Hash) ([]byte, error) {
+	if code, ok := r.cached.Get(hash); ok {
+		return code, nil
+	}
+	code, err := r.catalog.Code(ctx, hash)
+	if err != nil {
+		ctx, cancel := context.WithTimeout(ctx, codeTimeout)
+		defer cancel()
+		reply, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, 10*peers.Patience)
+		if err != nil {
+			return nil, err
+		}
+		code = reply.Code
+	}
+	r.cached.Add(hash, code)
+	return code, nil
+}

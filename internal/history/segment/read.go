@@ -1,0 +1,254 @@
+package segment
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// tailBytes is read from a file's end at first. It usually holds the whole footer.
+const tailBytes = 32 << 10
+
+// ErrDamaged means that an object is not as it was written.
+var ErrDamaged = errors.New("damaged")
+
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<30)) // the options are valid
+	return d
+})
+
+// A Source holds one object.
+type Source interface {
+	// Read returns some of its bytes.
+	Read(ctx context.Context, offset int64, bytes int) ([]byte, error)
+	// Cached returns the page at an offset, which it has kept or else gets from load.
+	Cached(ctx context.Context, offset int64, load func(context.Context) ([]byte, error)) ([]byte, error)
+}
+
+// A File is an open segment or merged index. It is safe for concurrent use.
+type File struct {
+	source Source
+	footer footer
+}
+
+// Open reads the footer of an object that has the given size.
+func Open(ctx context.Context, source Source, size int64) (*File, error) {
+	if size < int64(trailerBytes) {
+		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
+	}
+	f, n := &File{source: source}, min(size, tailBytes)
+	tail, err := source.Read(ctx, size-n, int(n))
+	if err != nil {
+		return nil, err
+	}
+	tail, trailer := tail[:len(tail)-trailerBytes], tail[len(tail)-trailerBytes:]
+	length, unknown := int(binary.BigEndian.Uint32(trailer)), compat.Segment.Check(compat.Version(binary.BigEndian.Uint32(trailer[4:])))
+	switch offset := size - int64(trailerBytes+length); {
+	case string(trailer[8:]) != magic || offset < 0:
+		return nil, fmt.Errorf("%w: it has no trailer", ErrDamaged)
+	case unknown != nil:
+		return nil, unknown
+	case length > len(tail):
+		if tail, err = source.Read(ctx, offset, length); err != nil {
+			return nil, err
+		}
+	}
+	plain, err := decompress(tail[len(tail)-length:])
+	if err == nil {
+		err = decode(plain, &f.footer)
+	}
+	return f, err
+}
+
+func decompress(compressed []byte) ([]byte, error) {
+	plain, err := decoder().DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrDamaged, err)
+	}
+	return plain, nil
+}
+
+func decode(plain []byte, into msgp.Unmarshaler) error {
+	if _, err := into.UnmarshalMsg(plain); err != nil {
+		return fmt.Errorf("%w: %v", ErrDamaged, err)
+	}
+	return nil
+}
+
+func (f *File) page(ctx context.Context, p page) ([]byte, error) {
+	return f.source.Cached(ctx, p.Offset, func(ctx context.Context) ([]byte, error) {
+		compressed, err := f.source.Read(ctx, p.Offset, p.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		return decompress(compressed)
+	})
+}
+
+// item decodes the one with a number, which the table must hold.
+func (f *File) item(ctx context.Context, table []page, number uint64, into msgp.Unmarshaler) error {
+	i := sort.Search(len(table), func(i int) bool { return table[i].Key > number }) - 1
+	if i < 0 {
+		return fmt.Errorf("%w: it lacks item %d", ErrDamaged, number)
+	}
+	plain, err := f.page(ctx, table[i])
+	if err != nil {
+		return err
+	}
+	for n := table[i].Key; len(plain) > 0; n++ {
+		length, size := binary.Uvarint(plain)
+		if size <= 0 || length > uint64(len(plain)-size) {
+			break
+		}
+		if plain = plain[size:]; n == number {
+			return decode(plain[:length], into)
+		}
+		plain = plain[length:]
+	}
+	return fmt.Errorf("%w: it lacks item %d", ErrDamaged, number)
+}
+
+// Block returns one of the segment's.
+func (f *File) Block(ctx context.Context, number uint64) (*Block, error) {
+	b := new(Block)
+	return b, f.item(ctx, f.footer.Blocks, number, b)
+}
+
+// Code returns what was added with one of the segment's blocks.
+func (f *File) Code(ctx context.Context, number uint64) ([][]byte, error) {
+	var c codes
+	err := f.item(ctx, f.footer.Code, number, &c)
+	return c.Code, err
+}
+
+// Record returns the one at a position of the segment.
+func (f *File) Record(ctx context.Context, p entry.Position) (*Record, error) {
+	r := new(Record)
+	return r, f.item(ctx, f.footer.Records, uint64(p), r)
+}
+
+// Search returns a term's values from first to last, in order, up to a limit.
+func (f *File) Search(ctx context.Context, t Term, first, last uint64, limit int) (values []uint64, err error) {
+	pages, from, to := f.footer.Index, Posting{t, first}, Posting{t, last}
+	after := sort.Search(len(pages), func(i int) bool { return pages[i].start().Compare(from) > 0 })
+	for _, p := range pages[max(after-1, 0):] {
+		if p.start().Compare(to) > 0 {
+			break
+		}
+		plain, err := f.page(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		for c := (cursor{p.start(), plain}); c.next(); {
+			if c.Compare(to) > 0 || len(values) == limit {
+				return values, nil
+			}
+			if c.Compare(from) >= 0 {
+				values = append(values, c.Value)
+			}
+		}
+	}
+	return values, nil
+}
+
+func (p page) start() Posting { return Posting{Term(p.Key), p.Value} }
+
+// A cursor walks a page of the index.
+type cursor struct {
+	Posting
+	rest []byte
+}
+
+func (c *cursor) next() bool {
+	step, n := binary.Uvarint(c.rest)
+	if n <= 0 {
+		return false
+	}
+	move, m := binary.Varint(c.rest[n:])
+	c.Term, c.Value, c.rest = c.Term+Term(step), c.Value+uint64(move), c.rest[n+max(m, 0):]
+	return true
+}
+
+// readAheadBytes of an index are read at once for a merge.
+const readAheadBytes = 4 << 20
+
+// A scanner walks a whole index, past the cache.
+type scanner struct {
+	cursor
+	source Source
+	pages  []page
+	ahead  []byte // the next pages, compressed
+}
+
+func (s *scanner) next(ctx context.Context) (ok bool, err error) {
+	for !s.cursor.next() {
+		if len(s.pages) == 0 {
+			return false, nil
+		}
+		p := s.pages[0]
+		if len(s.ahead) == 0 {
+			bytes := 0
+			for i := 0; i < len(s.pages) && bytes < readAheadBytes; i++ {
+				bytes += s.pages[i].Bytes
+			}
+			if s.ahead, err = s.source.Read(ctx, p.Offset, bytes); err != nil {
+				return false, err
+			}
+		}
+		if s.rest, err = decompress(s.ahead[:p.Bytes]); err != nil {
+			return false, err
+		}
+		s.Posting, s.pages, s.ahead = p.start(), s.pages[1:], s.ahead[p.Bytes:]
+	}
+	return true, nil
+}
+
+// A PartError says which of a merge's files could not be read.
+type PartError struct {
+	Part int
+	Err  error
+}
+
+func (e *PartError) Error() string { return e.Err.Error() }
+
+// Merge writes one index with the postings of a few files.
+func Merge(ctx context.Context, out io.Writer, parts []*File) error {
+	w, count := &fileWriter{out: out}, uint64(0)
+	scanners := make([]*scanner, len(parts)) // nil once at its end
+	advance := func(i int) {
+		ok, err := scanners[i].next(ctx)
+		if !ok {
+			scanners[i] = nil
+		}
+		if err != nil {
+			w.err = &PartError{i, err}
+		}
+	}
+	for i, f := range parts {
+		scanners[i], count = &scanner{source: f.source, pages: f.footer.Index}, count+f.footer.Postings
+		advance(i)
+	}
+	w.index(count, func() (least Posting, ok bool) {
+		from := -1
+		for i, s := range scanners {
+			if s != nil && (from < 0 || s.Compare(least) < 0) {
+				from, least = i, s.Posting
+			}
+		}
+		if from >= 0 {
+			advance(from)
+		}
+		return least, from >= 0
+	})
+	return w.close()
+}

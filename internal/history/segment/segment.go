@@ -1,0 +1,169 @@
+// Package segment is the format of history's objects. It does no I/O of its own.
+//
+// A segment holds a run of whole blocks, in four tables: the blocks, the code that each brought,
+// a record of each entry, and an index. A merged index is the same file with only that last table.
+//
+//	page, page, …   each compressed with zstd and checksummed, so that one is read without the rest
+//	footer          each table's pages, with the key that they start at
+//	trailer         the footer's length, the format's number and a magic number
+//
+// A record stands alone: it has the entry's inputs as well as its receipt, so that the entry can be
+// run again, to trace it or to restore a group, without any state and without any other entry.
+package segment
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:tuple Block Record codes page footer
+//msgp:ignore Ref Term Posting
+//msgp:replace common.Hash with:[32]byte
+//msgp:replace entry.Position with:uint64
+//msgp:replace entry.Verdict with:uint8
+//msgp:replace entry.Ancestry with:string
+
+// A Block covers the positions from First to Last; Last is First-1 if there are none.
+type Block struct {
+	Number      uint64
+	Time        uint64
+	Ancestry    entry.Ancestry
+	First, Last entry.Position
+	Seq         uint64 // of its last batch
+}
+
+// A Record is an entry with what went into it and what a client sees of its outcome.
+type Record struct {
+	Entry   *entry.Entry
+	Inputs  []common.Hash // for the claims that have a writer; the others' are their witnesses
+	Verdict entry.Verdict
+	GasUsed uint64
+	Logs    []entry.Log
+	Output  []byte
+}
+
+type codes struct{ Code [][]byte }
+
+// A page of blocks, code or records holds those from number Key on. One of
+// the index starts with the posting (Key, Value).
+type page struct {
+	Key, Value uint64
+	Offset     int64
+	Bytes      int
+}
+
+type footer struct {
+	Blocks, Code, Records, Index []page
+	Postings                     uint64
+}
+
+// RecordOf returns the record of a run.
+func RecordOf(w *entry.Work, o *entry.Outcome) *Record {
+	r := &Record{Entry: w.Entry, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output}
+	for i := range w.Entry.Claims {
+		if w.Entry.Claims[i].Writer != 0 {
+			r.Inputs = append(r.Inputs, w.Inputs[i])
+		}
+	}
+	return r
+}
+
+// Work returns what it takes to run the entry again.
+func (r *Record) Work() *entry.Work {
+	w := &entry.Work{Entry: r.Entry, Inputs: make([]common.Hash, len(r.Entry.Claims)), Doomed: r.Verdict == entry.Void}
+	for i, stored := 0, r.Inputs; i < len(w.Inputs); i++ {
+		if c := &r.Entry.Claims[i]; c.Writer == 0 {
+			w.Inputs[i] = c.Value
+		} else {
+			w.Inputs[i], stored = stored[0], stored[1:]
+		}
+	}
+	return w
+}
+
+// Receipt returns the part of the outcome that the record holds.
+func (r *Record) Receipt() *entry.Outcome {
+	return &entry.Outcome{Position: r.Entry.Position, Verdict: r.Verdict, GasUsed: r.GasUsed, Logs: r.Logs, Output: r.Output}
+}
+
+// The directories of a store.
+const (
+	Segments = "segments"
+	Indexes  = "indexes"
+)
+
+// A Ref is what an object's name and size say of it, so that listing a store is enough to know what it holds.
+type Ref struct {
+	FirstBlock, LastBlock uint64
+	First, Last           entry.Position
+	// Level is 0 for a segment, and for a merged index one more than that of its parts.
+	Level int
+	// ID keeps two writers of the same blocks from writing the same object. A segment's is the xxHash64 of its bytes.
+	ID    uint64
+	Bytes int64
+}
+
+// Names sort by their last block, so that what is new comes at the end of a listing.
+const nameFormat = "%012d-%012d-%d-%d-%d-%016x"
+
+// Name returns the object's.
+func (r Ref) Name() string {
+	directory := Segments
+	if r.Level > 0 {
+		directory = Indexes
+	}
+	return directory + "/" + fmt.Sprintf(nameFormat, r.LastBlock, r.FirstBlock, r.First, r.Last, r.Level, r.ID)
+}
+
+// ParseRef inverts Name.
+func ParseRef(name string, bytes int64) (r Ref, ok bool) {
+	r.Bytes = bytes
+	for _, directory := range []string{Segments, Indexes} {
+		if _, err := fmt.Sscanf(name, directory+"/"+nameFormat, &r.LastBlock, &r.FirstBlock, &r.First, &r.Last, &r.Level, &r.ID); err == nil {
+			return r, r.Name() == name
+		}
+	}
+	return r, false
+}
+
+// A Term is what the index is searched for: a kind and 48 bits of a hash. Different
+// things may share a term, so whatever the index finds has to be compared.
+type Term uint64
+
+// A Posting says where a term occurs.
+type Posting struct {
+	Term  Term
+	Value uint64
+}
+
+// Compare gives the index's order.
+func (p Posting) Compare(other Posting) int {
+	if p.Term != other.Term {
+		return cmp.Compare(p.Term, other.Term)
+	}
+	return cmp.Compare(p.Value, other.Value)
+}
+
+func term(kind int, hash uint64) Term { return Term(uint64(kind)<<48 | hash>>16) }
+
+// Transaction leads to the positions of a transaction's attempts.
+func Transaction(hash common.Hash) Term { return term(0, binary.BigEndian.Uint64(hash[:])) }
+
+// InBlock leads to the number of the block that has this hash, or a system transaction with it.
+func InBlock(hash common.Hash) Term { return term(1, binary.BigEndian.Uint64(hash[:])) }
+
+// Code leads to the numbers of blocks that hold the code with this hash.
+func Code(hash common.Hash) Term { return term(2, binary.BigEndian.Uint64(hash[:])) }
+
+// Logger leads to the positions at which a contract logged.
+func Logger(address common.Address) Term { return term(3, xxhash.Sum64(address[:])) }
+
+// Topic leads to the positions of logs with this as their i-th topic.
+func Topic(i int, topic common.Hash) Term { return term(4+i, xxhash.Sum64(topic[:])) }

@@ -1,0 +1,142 @@
+package history
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	answerTimeout = 10 * time.Second
+	// Questions that read many records take turns, which bounds their memory and leaves room for receipts.
+	largeAtOnce = 4
+	// recordsAtOnce of a block are in memory together.
+	recordsAtOnce = 512
+)
+
+var errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
+
+func (h *historian) serve() {
+	large := semaphore.NewWeighted(largeAtOnce)
+	handle(h, protocol.Sealed, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {
+		end := h.catalog.End()
+		return &protocol.SealedReply{Block: end.LastBlock, Position: end.Last, Able: h.able.Load()}, nil
+	})
+	handle(h, protocol.Find, func(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
+		attempts, err := h.catalog.Attempts(ctx, request.Hash, request.Through)
+		return &protocol.EntriesReply{Entries: attempts}, err
+	})
+	handle(h, protocol.Locate, func(ctx context.Context, request *protocol.FindRequest) (*protocol.LocateReply, error) {
+		number, err := h.catalog.Locate(ctx, request.Hash, request.Through)
+		return &protocol.LocateReply{Found: number != 0, Block: number}, err
+	})
+	handle(h, protocol.Await, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		r, err := h.catalog.Record(ctx, request.Position)
+		if err != nil {
+			return nil, err
+		}
+		return r.Receipt(), nil
+	})
+	handle(h, protocol.Inputs, func(ctx context.Context, request *protocol.AwaitRequest) (*protocol.InputsReply, error) {
+		r, err := h.catalog.Record(ctx, request.Position)
+		if err != nil {
+			return nil, err
+		}
+		return &protocol.InputsReply{Entry: r.Entry, Inputs: r.Work().Inputs}, nil
+	})
+	handle(h, protocol.Code, func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
+		code, err := h.catalog.Code(ctx, request.Hash)
+		return &protocol.CodeReply{Code: code}, err
+	})
+	handle(h, protocol.Entries, h.entries)
+	handle(h, protocol.Block, func(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
+		if request.List {
+			return inTurn(large, h.block)(ctx, request)
+		}
+		return h.block(ctx, request)
+	})
+	handle(h, protocol.Logs, inTurn(large, h.catalog.Events))
+	h.catalog.ServeCopies(h.env.Server)
+	h.env.OnHealth(func(health *protocol.HealthReply) {
+		end := h.catalog.End()
+		health.Position, health.Block = end.Last, end.LastBlock
+	})
+}
+
+type handler[Request, Reply any] = func(context.Context, *Request) (*Reply, error)
+
+func handle[Request, Reply any](h *historian, method *rpc.Method[Request, Reply], answer handler[Request, Reply]) {
+	method.Handle(h.env.Server, func(ctx context.Context, request *Request) (*Reply, error) {
+		if !h.listed.Load() {
+			return nil, errUnlisted
+		}
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+		defer cancel()
+		return answer(ctx, request)
+	})
+}
+
+func inTurn[Request, Reply any](turns *semaphore.Weighted, answer handler[Request, Reply]) handler[Request, Reply] {
+	return func(ctx context.Context, request *Request) (*Reply, error) {
+		if err := turns.Acquire(ctx, 1); err != nil {
+			return nil, rpc.Errorf(rpc.NotReady, "the history node is busy")
+		}
+		defer turns.Release(1)
+		return answer(ctx, request)
+	}
+}
+
+func (h *historian) entries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
+	reply, size := &protocol.EntriesReply{}, 0
+	for _, p := range request.Positions {
+		r, err := h.catalog.Record(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		if size += r.Entry.Msgsize(); size > limits.ListBytes {
+			return nil, rpc.Errorf(rpc.Invalid, "%d entries are too many for one reply", len(request.Positions))
+		}
+		reply.Entries = append(reply.Entries, r.Entry)
+	}
+	return reply, nil
+}
+
+func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
+	number := request.Number
+	if request.At != 0 {
+		r, err := h.catalog.Record(ctx, request.At)
+		if err != nil {
+			return nil, err
+		}
+		number = r.Entry.Block
+	}
+	if number == 0 {
+		return &protocol.BlockReply{First: 1}, nil
+	}
+	b, err := h.catalog.Block(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	reply := &protocol.BlockReply{Number: b.Number, Time: b.Time, Ancestry: b.Ancestry, First: b.First, Last: b.Last}
+	for first, size := b.First, 0; request.List && first <= b.Last; first += recordsAtOnce {
+		records, err := h.catalog.Range(ctx, first, min(first+recordsAtOnce-1, b.Last))
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			s := protocol.Summarize(r.Entry, request.Raw)
+			if size += len(s.Raw); size > limits.ListBytes {
+				return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)
+			}
+			s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
+			reply.Entries = append(reply.Entries, s)
+		}
+	}
+	return reply, nil
+}

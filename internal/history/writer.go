@@ -1,0 +1,143 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/node"
+)
+
+const (
+	// segmentBytes, before compression, is about three seconds of the log at 25,000 transactions a second.
+	segmentBytes = 128 << 20
+	queuedBlocks = 16
+	putTimeout   = time.Minute
+	leaderEvery  = 10 * time.Second
+)
+
+var errOvertaken = errors.New("another node has sealed these blocks")
+
+// A writer is a pipeline: one goroutine follows the log, one runs its blocks and fills a
+// segment, and one stores the segment before. It keeps nothing, so another can take over at any time.
+type writer struct {
+	replayer
+	draft  *segment.Builder
+	last   uint64                // the last block in any of its drafts
+	full   chan *segment.Builder // nil asks only to be taken, once all before it are stored
+	blocks uint64                // in a segment, at most
+}
+
+// write seals the log from the catalog's end on, until it fails.
+func write(ctx context.Context, env *node.Env, c *catalog.Catalog, m *metrics) error {
+	w := &writer{
+		replayer: replayer{env: env, catalog: c, metrics: m, cached: lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes)},
+		draft:    segment.NewBuilder(), last: c.End().LastBlock, full: make(chan *segment.Builder),
+		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
+	}
+	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
+	var seq uint64
+	if w.last > 0 {
+		end, err := c.Block(ctx, w.last)
+		if err != nil {
+			return err
+		}
+		seq = end.Seq
+	}
+	blocks := make(chan *block, queuedBlocks)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error { return follow(ctx, env.Network, seq, blocks) })
+	stages.Go(func() error { return w.fill(ctx, blocks) })
+	stages.Go(func() error { return w.store(ctx) })
+	stages.Go(func() error {
+		for ok := true; ok; ok = pause(ctx, leaderEvery) {
+			_, _ = env.Network.Latest(ctx) // only to learn who leads
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+func (w *writer) fill(ctx context.Context, blocks chan *block) error {
+	for {
+		select {
+		case b := <-blocks:
+			// One core is enough while it keeps up, and disturbs a shared machine least.
+			if err := w.add(ctx, b, min(1+len(blocks)/2, max(runtime.GOMAXPROCS(0)/2, 1))); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (w *writer) add(ctx context.Context, b *block, workers int) error {
+	if w.catalog.End().LastBlock > w.last {
+		return errOvertaken
+	}
+	records, code, err := w.replay(ctx, b, workers)
+	if errors.Is(err, errInputLost) { // the gap grows by this block
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if b.Number != w.last+1 {
+		w.env.Log.Error("history has a gap: the relays no longer have what it takes to seal these blocks", "first", w.last+1, "last", b.Number-1)
+		if err := w.seal(ctx); err != nil {
+			return err
+		}
+	}
+	w.draft.Add(&b.Block, records, code)
+	if w.last = b.Number; w.draft.Bytes() >= segmentBytes || w.draft.Blocks() >= w.blocks {
+		return w.seal(ctx)
+	}
+	return nil
+}
+
+// seal passes the draft on, if it has anything.
+func (w *writer) seal(ctx context.Context) error {
+	if w.draft.Blocks() == 0 {
+		return nil
+	}
+	full := w.draft
+	w.draft = segment.NewBuilder()
+	return w.hand(ctx, full)
+}
+
+func (w *writer) hand(ctx context.Context, full *segment.Builder) error {
+	select {
+	case w.full <- full:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *writer) store(ctx context.Context) error {
+	for {
+		select {
+		case full := <-w.full:
+			if full == nil {
+				continue
+			}
+			ref, data := full.Finish()
+			putting, cancel := context.WithTimeout(ctx, putTimeout)
+			err := w.catalog.Put(putting, ref, data)
+			if cancel(); err != nil {
+				return err
+			}
+			w.metrics.sealedBytes.Add(float64(len(data)))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

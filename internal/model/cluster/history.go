@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"cmp"
+	"path/filepath"
+	"strings"
+)
+
+// HistorySettings say where history nodes keep the past. A network without such nodes keeps only its retention.
+type HistorySettings struct {
+	// Store is shared by all history nodes: an s3:// address, or a folder, which may be relative
+	// to the cluster file. Without one, each node keeps a copy of its own in its own folder.
+	Store string `json:"store,omitempty"`
+	// BacklogMiB is how much unsealed log a relay may have to hold, once sealing is overdue, before new transactions are refused.
+	BacklogMiB uint64 `json:"backlogMiB,omitempty"`
+	// DroppedBeforeBlock says that the operator has given up the blocks before it.
+	DroppedBeforeBlock uint64 `json:"droppedBeforeBlock,omitempty"`
+}
+
+// BacklogBytes is BacklogMiB, or its default: about half an hour at 25,000 transactions a second.
+func (h HistorySettings) BacklogBytes() uint64 { return cmp.Or(h.BacklogMiB, 32<<10) << 20 }
+
+// HistoryStore returns the address of the shared store, or nothing if there is none.
+func (f *File) HistoryStore() string {
+	store := f.History.Store
+	if store == "" || strings.Contains(store, "://") || filepath.IsAbs(store) {
+		return store
+	}
+	return filepath.Join(f.folder, store)
+}

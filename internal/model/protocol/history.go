@@ -1,0 +1,46 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// History nodes answer these. For what is sealed they also answer the relays' Find, Locate, Block,
+// Entries and Code, and the hosts' Await and Logs. What is not sealed yet is rpc.NotReady, and what the store
+// has lost or the operator has dropped is rpc.Pruned.
+var (
+	// Sealed says how far the node's store reaches.
+	Sealed = rpc.Define[None, SealedReply](130, "Sealed", sequencer, relay, history, operator)
+	// Inputs returns what an entry ran on.
+	Inputs = rpc.Define[AwaitRequest, InputsReply](131, "Inputs", gateway, operator)
+	// ListSegments returns a page of the store's segments, in order.
+	ListSegments = rpc.Define[SegmentsRequest, SegmentsReply](132, "ListSegments", history, operator)
+	// ReadSegment returns part of one. Its name has the checksum.
+	ReadSegment = rpc.Define[ChunkRequest, Chunk](133, "ReadSegment", history, operator)
+)
+
+// A SealedReply gives the end of a history node's last segment.
+type SealedReply struct {
+	Block    uint64
+	Position entry.Position
+	// Able says that the node could seal what follows. The first such node in the list of nodes does.
+	Able bool
+}
+
+// An InputsReply has a value for each of the entry's claims.
+type InputsReply struct {
+	Entry  *entry.Entry
+	Inputs []common.Hash
+}
+
+// A SegmentsRequest asks for those that end after a block.
+type SegmentsRequest struct {
+	AfterBlock uint64
+}
+
+// A SegmentsReply names segments.
+type SegmentsReply struct {
+	Segments []SnapshotFile
+}

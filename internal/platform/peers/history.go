@@ -1,0 +1,85 @@
+package peers
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	// A history node may have to read a remote store several times over.
+	historyPatience = 250 * time.Millisecond
+	// historyTimeout is when a client is told that history is away, rather than kept waiting.
+	historyTimeout = 5 * time.Second
+)
+
+// History returns the history nodes.
+func (n *Network) History() []*Member { return n.directory.Load().history }
+
+// AskHistory is Ask for what relays or hosts have pruned, which they do only once it is sealed.
+// Any failure but rpc.Invalid and the end of the context is rpc.Pruned.
+func AskHistory[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	if len(n.History()) == 0 {
+		return nil, rpc.Errorf(rpc.Pruned, "pruned history unavailable: this network keeps only its retention")
+	}
+	asking, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	// Ask gives the last node's reason when it notices the end of the context by itself.
+	reply, err := rpc.Wait(ctx, func(done func(*Reply, error)) { Go(asking, n.History(), method, request, historyPatience, done) })
+	if code := rpc.CodeOf(err); err != nil && code != rpc.Invalid && code != rpc.Pruned && ctx.Err() == nil {
+		err = rpc.Errorf(rpc.Pruned, "history is unavailable for now: %v", err)
+	}
+	return reply, err
+}
+
+// Pruned reports whether a position is known to be so old that history is the place to ask.
+func (n *Network) Pruned(p entry.Position) bool { return p != 0 && uint64(p) <= n.pruned.Load() }
+
+// NotePruned records that relays or hosts no longer have a position.
+func (n *Network) NotePruned(p entry.Position) {
+	for old := n.pruned.Load(); len(n.History()) > 0 && old < uint64(p) && !n.pruned.CompareAndSwap(old, uint64(p)); {
+		old = n.pruned.Load()
+	}
+}
+
+// Find returns a transaction's attempts in the log up to a batch, oldest first; of an old one, perhaps only the last few.
+// It returns none only if there are none since the genesis, or since what the operator has dropped.
+func (n *Network) Find(ctx context.Context, seq uint64, hash common.Hash) ([]*entry.Entry, error) {
+	found, err := Ask(ctx, n.Relays(), protocol.Find, &protocol.FindRequest{Seq: seq, Hash: hash}, Patience)
+	if err == nil && len(found.Entries) == 0 && found.PrunedThrough > 0 && len(n.History()) > 0 {
+		if found, err = AskHistory(ctx, n, protocol.Find, &protocol.FindRequest{Hash: hash, Through: found.PrunedThrough}); err == nil && len(found.Entries) > 0 {
+			n.NotePruned(found.Entries[len(found.Entries)-1].Position)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found.Entries, nil
+}
+
+// Locate is Find for the hash of a block or of a system transaction.
+func (n *Network) Locate(ctx context.Context, seq uint64, hash common.Hash) (*protocol.LocateReply, error) {
+	reply, err := Ask(ctx, n.Relays(), protocol.Locate, &protocol.FindRequest{Seq: seq, Hash: hash}, Patience)
+	if err == nil && !reply.Found && reply.PrunedThrough > 0 && len(n.History()) > 0 {
+		return AskHistory(ctx, n, protocol.Locate, &protocol.FindRequest{Hash: hash, Through: reply.PrunedThrough})
+	}
+	return reply, err
+}
+
+// AskLog asks the relays and, if they have pruned the answer, history.
+func AskLog[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request, patience time.Duration) (reply *Reply, old bool, err error) {
+	if reply, err = Ask(ctx, n.Relays(), method, request, patience); rpc.CodeOf(err) == rpc.Pruned {
+		reply, err = AskHistory(ctx, n, method, request)
+		return reply, true, err
+	}
+	return reply, false, err
+}
+
+func (n *Network) sealedOutcome(ctx context.Context, p entry.Position, done func(*entry.Outcome, error)) {
+	go func() { done(AskHistory(ctx, n, protocol.Await, &protocol.AwaitRequest{Position: p})) }()
+}
