@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"crypto/ecdsa"
 	"encoding/binary"
 	"math/big"
 	"runtime"
@@ -59,7 +58,7 @@ type Tx struct {
 
 // Sign returns the transaction's bytes, as a legacy transaction. Its hash is their Keccak-256.
 func (tx *Tx) Sign(signer types.Signer, gasPrice *big.Int) []byte {
-	key := &ecdsa.PrivateKey{PublicKey: ecdsa.PublicKey{Curve: crypto.S256()}, D: new(big.Int).SetBytes(tx.From.Key[:])}
+	key := crypto.ToECDSAUnsafe(tx.From.Key[:])
 	signed := types.MustSignNewTx(key, signer, &types.LegacyTx{
 		Nonce: tx.Nonce, GasPrice: gasPrice, Gas: tx.Gas, To: tx.To, Value: tx.Value, Data: tx.Data,
 	})

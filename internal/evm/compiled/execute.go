@@ -77,6 +77,7 @@ func (r *Runner) execute(f *frame) (output []byte, reverted bool) {
 		case vm.DIV, vm.SDIV, vm.MOD, vm.SMOD, vm.ADDMOD, vm.MULMOD, vm.SIGNEXTEND, vm.XOR, vm.NOT, vm.BYTE, vm.SHL, vm.SHR, vm.SAR, vm.CLZ:
 			compute(in.op, z, a, b, &f.registers[0])
 			continue
+		//lint:ignore ST1015 it belongs with the cases above, which go on to the next instruction
 		default:
 			r.effect(f, in.op, z, a, b)
 			continue

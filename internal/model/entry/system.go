@@ -31,7 +31,7 @@ var (
 
 	curveOrder = uint256.MustFromBig(crypto.S256().Params().N)
 	systemR    = uint256.MustFromBig(crypto.S256().Params().Gx)
-	systemRD   = new(uint256.Int).MulMod(systemR, uint256.MustFromBig(systemKey.D), curveOrder)
+	systemRD   = new(uint256.Int).MulMod(systemR, new(uint256.Int).SetBytes(crypto.FromECDSA(systemKey)), curveOrder)
 )
 
 // newSystemTransaction signs with an ECDSA nonce of 1. That gives away the key, which is

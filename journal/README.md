@@ -1,0 +1,46 @@
+# The journal
+
+A page for each decision: the problem, the options with their numbers, the choice, and what failed. A page describes the code
+of its time, in the words and folders of its time. [docs/](../docs/README.md) says what is true now.
+
+## Ordering and delivery
+
+- [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.
+- [Changing nodes, and telling logs apart](nodes.md)
+- [The relay and its archive](relay.md): storing the log, and giving each group its part.
+
+## Execution and state
+
+- [How call results travel](call-results.md) between groups.
+- [The hot pool's chain](hot-chain.md): 10,000 dependent swaps a second, across machines.
+- [Trade-offs built both ways](trade-offs.md)
+- [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
+- [Straight-line programs](straight-line-programs.md), and the [compiled traces](compiled-traces.md) that replaced them.
+- [The store](store.md): a host's state on disk, and reads of the past.
+- [Rebuilding, voting and backups](rebuild.md)
+- [Moving a contract](moves.md) to another group, under load.
+
+## The gateway
+
+- [Predicting claims](prediction.md) without holding any state.
+- [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): admission control.
+- [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group.
+- [Serving JSON-RPC](json-rpc.md)
+- [Where the console's figures come from](console.md)
+- [A hang of `forge script`](a-hang-of-forge-script.md)
+
+## Cost and scale
+
+- [The baseline](baseline.md): the first complete version's figures.
+- [CPU per transaction](cpu-per-transaction.md)
+- [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
+- [The ceiling at 400 groups](ceiling.md)
+
+## Measuring and testing
+
+- [A load generator that checks fifteen million answers](load-generator.md)
+- [Making round trips visible, and measuring against R](measuring.md)
+- [What anvil and geth hold](peers.md)
+- [Chaos: what was tested, and what broke](chaos.md)
+- [The simulation](simulation.md)
+- [The layout of the tree](layout.md)
