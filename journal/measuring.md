@@ -64,3 +64,9 @@ Against a server of canned receipts, `market` with a million senders at 100,000 
 | 3, while the machine was oversubscribed | 99,917 | 38 | 2.4 ms | 24 ms |
 
 We had expected to need several for that rate, and on loopback one is enough. No real network has been offered it yet.
+
+## The search
+
+Short trials find a candidate, and a full-length run confirms it. At first a failed confirmation only stepped down, by growing steps, and took the first
+rate that held. That gave 502 tx/s for anvil where the lowest failure was 1,130, which would have made the goal too easy. Now both phases narrow the gap.
+A noisy machine still lowers the result, since a rate that has failed once is not tried again.

@@ -25,7 +25,7 @@ func TestASearchEndsWithARateThatHeldForTheFullDuration(t *testing.T) {
 	for _, c := range []struct{ briefly, forLong, least, most float64 }{
 		{7300, 7300, 7300 / 1.1, 7300},
 		{130, 130, 130 / 1.1, 130},
-		{20_000, 9000, 6000, 9000},
+		{20_000, 9000, 9000 / 1.1, 9000},
 		{1e9, 1e9, 100_000, 100_000},
 		{10, 10, 0, 0},
 		{5000, 0, 0, 0},

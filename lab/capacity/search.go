@@ -22,8 +22,8 @@ func Holds(r *bench.Report) bool {
 		r.Mismatches.Count == 0 && r.Checked.Receipts >= r.Waits.Count-r.Waits.Failed
 }
 
-// A Search doubles the rate until a short trial fails, halves the gap between the best trial and
-// the lowest failure, and then comes down from the best until a run of the full duration holds.
+// A Search doubles the rate until a short trial fails, and halves the gap between the best trial and the
+// lowest failure. Then it runs the best for the full duration and, if that fails, searches below it in the same way.
 type Search struct {
 	// Run offers one load, and checks it.
 	Run             func(rate float64, duration time.Duration) (*bench.Report, error)
@@ -53,57 +53,39 @@ type Run struct {
 
 // Find returns what it has found so far even if a run fails. A wrong answer at any rate is an error.
 func (s *Search) Find() (*Result, error) {
-	result, trial := new(Result), min(s.Trial, s.Duration)
-	var best *bench.Report
-	for rate, failed := min(s.From, s.Most), math.Inf(1); ; {
-		report, err := s.try(result, rate, trial)
+	result := new(Result)
+	best, err := s.narrow(result, min(s.From, s.Most), s.Most, min(s.Trial, s.Duration), 4)
+	if best != nil && s.Trial < s.Duration {
+		best, err = s.narrow(result, best.Load.Rate, best.Load.Rate, s.Duration, 1+s.Precision)
+	}
+	if best != nil {
+		result.Rate, result.Report = best.Load.Rate, best
+	}
+	return result, err
+}
+
+// narrow returns the best run of one duration, or nil if none holds. Until one does, it divides the rate by ever larger steps.
+func (s *Search) narrow(result *Result, rate, most float64, duration time.Duration, step float64) (best *bench.Report, err error) {
+	for held, failed := 0.0, math.Inf(1); held < rate && rate < failed && failed > held*(1+s.Precision); {
+		report, err := s.try(result, rate, duration)
 		if err != nil {
-			return result, err
+			return nil, err
 		}
 		if Holds(report) {
-			best = report
+			best, held = report, rate
 		} else {
 			failed = rate
 		}
-		if rate = s.next(best, failed, result.R); rate == 0 {
-			break
+		switch {
+		case best == nil:
+			rate, step = max(rounded(failed/step), leastRate), min(step*step, 4)
+		case math.IsInf(failed, 1):
+			rate = min(rounded(max(2*held, result.R/2)), most)
+		default:
+			rate = rounded(math.Sqrt(held * failed))
 		}
 	}
-	if best == nil {
-		return result, nil
-	}
-	for rate, step := best.Load.Rate, 1+s.Precision; trial < s.Duration; rate, step = rounded(rate/step), step*(1+s.Precision) {
-		if rate < leastRate {
-			return result, nil
-		}
-		var err error
-		if best, err = s.try(result, rate, s.Duration); err != nil {
-			return result, err
-		}
-		if Holds(best) {
-			break
-		}
-	}
-	result.Rate, result.Report = best.Load.Rate, best
-	return result, nil
-}
-
-// next returns the rate of the next trial, or zero if there is no need of one.
-func (s *Search) next(best *bench.Report, failed, r float64) float64 {
-	if best == nil && failed <= leastRate {
-		return 0
-	} else if best == nil {
-		return max(rounded(failed/4), leastRate)
-	}
-	held := best.Load.Rate
-	rate := rounded(math.Sqrt(held * failed))
-	if math.IsInf(failed, 1) {
-		rate = min(rounded(max(2*held, r/2)), s.Most)
-	}
-	if rate <= held || rate >= failed || failed <= held*(1+s.Precision) {
-		return 0
-	}
-	return rate
+	return best, nil
 }
 
 func (s *Search) try(result *Result, rate float64, duration time.Duration) (*bench.Report, error) {
