@@ -48,6 +48,7 @@ func chaosCommand() *cobra.Command {
 	}
 	loadFlags(cmd, &config.Load)
 	cmd.Flags().IntVar(&config.Rounds, "rounds", 4, "rounds of faults in a run, about 2 s each")
+	cmd.Flags().DurationVar(&config.RTT, "rtt", 0, "add this round trip between any two nodes")
 	cmd.Flags().StringSliceVar(&config.Faults, "faults", nil, "only these, of "+strings.Join(chaos.FaultNames(), ", "))
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "keep every run's record, logs and disks here (default: only those of failures, in a temporary folder)")
 	cmd.Flags().IntVar(&runs, "runs", 1, "how many seeds, from --seed on")
@@ -126,6 +127,9 @@ func repeatCommand(c chaos.Config) string {
 	}
 	if c.Retention != 0 {
 		command += fmt.Sprint(" --retention ", c.Retention)
+	}
+	if c.RTT != 0 {
+		command += fmt.Sprint(" --rtt ", c.RTT)
 	}
 	if c.Faults != nil {
 		command += " --faults " + strings.Join(c.Faults, ",")

@@ -90,7 +90,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	return e
 }
 
-// run returns the first failure: the context's, the store's, or wire.Pruned if
+// run returns the first failure: the context's, the store's, or rpc.Pruned if
 // the log no longer reaches back to the store.
 func (e *engine) run() error {
 	e.loops.Go(e.followLog)

@@ -32,9 +32,10 @@ const RecordFile = "record.jsonl"
 type Config struct {
 	Load
 	Rounds   int
-	Faults   []string // of FaultNames; nil for all
-	Dir      string   // for the network and the record; it must not exist yet
-	Binary   string   // weft-lab; by default, this process's executable
+	RTT      time.Duration // added between any two nodes
+	Faults   []string      // of FaultNames; nil for all
+	Dir      string        // for the network and the record; it must not exist yet
+	Binary   string        // weft-lab; by default, this process's executable
 	Progress io.Writer
 }
 
@@ -83,7 +84,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		shape.Sequencers, shape.Gateways = 5, 3
 	}
 	s.Network, err = devnet.Launch(devnet.Config{
-		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape, Retention: config.Retention,
+		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape, Retention: config.Retention, RTT: config.RTT,
 		Env: []string{fault.Variable + "=" + board.listener.Addr().String(), "GOMAXPROCS=2"},
 	})
 	if err != nil {

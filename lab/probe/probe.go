@@ -206,7 +206,7 @@ func (p *Probe) question(ctx context.Context, s *subject, name string, ask quest
 	}
 }
 
-// askHost asks once. wire.Invalid is an answer: the questions are all valid.
+// askHost asks once. rpc.Invalid is an answer: the questions are all valid.
 func askHost[Request, Reply any](ctx context.Context, s *subject, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()

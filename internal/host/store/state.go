@@ -66,7 +66,7 @@ func (s *Store) rewind(key *entry.Key, newest version, at entry.Position) (value
 	return zero, s.corrupt(fmt.Errorf("key %x changed at %d, but its history does not say so", appendKey(nil, key), newest.position))
 }
 
-// Code returns code by its hash. What the store lacks is wire.NotReady.
+// Code returns code by its hash. What the store lacks is rpc.NotReady.
 func (s *Store) Code(hash common.Hash) ([]byte, error) {
 	if err := s.enter(); err != nil {
 		return nil, err

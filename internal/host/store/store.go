@@ -104,7 +104,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	return s, nil
 }
 
-// Close syncs the store and waits for its readers. Later calls are wire.NotReady.
+// Close syncs the store and waits for its readers. Later calls are rpc.NotReady.
 func (s *Store) Close() error {
 	var unsynced error
 	if s.Err() == nil {
@@ -208,7 +208,7 @@ func (s *Store) Checkpoint(dir string) error {
 }
 
 // Prune forgets the positions before the given one: from now on they are
-// wire.Pruned. Each call also starts an epoch, the unit in which old versions
+// rpc.Pruned. Each call also starts an epoch, the unit in which old versions
 // leave the disk, so call it about ten times in a retention period.
 func (s *Store) Prune(before entry.Position) error {
 	if err := s.enter(); err != nil {

@@ -12,8 +12,8 @@ import (
 //msgp:tuple Want WitnessRequest WitnessReply ReadRequest ReadReply AwaitRequest
 
 // Hosts answer these. One that lacks a position waits for it, about a second at
-// most, and then says wire.NotReady. What is older than its retention is wire.Pruned.
-// A key that the group does not host at the position in question is wire.Moved.
+// most, and then says rpc.NotReady. What is older than its retention is rpc.Pruned.
+// A key that the group does not host at the position in question is rpc.Moved.
 var (
 	// Witness returns a recent version of each key: unless told otherwise, the newest finished.
 	Witness = rpc.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)

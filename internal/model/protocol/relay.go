@@ -11,7 +11,7 @@ import (
 
 // Relays, and the relay inside each sequencer, answer these. A request with a
 // Seq is answered only from a log at least that long: the relay waits a moment,
-// then says wire.NotReady. What is older than its retention is wire.Pruned.
+// then says rpc.NotReady. What is older than its retention is rpc.Pruned.
 var (
 	// Follow returns a group's next entries.
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)

@@ -8,7 +8,7 @@ import (
 
 var (
 	// ChangeNodes is answered by the leader, once the change is in the log. A
-	// refusal is wire.Invalid. A change that is in effect already succeeds.
+	// refusal is rpc.Invalid. A change that is in effect already succeeds.
 	ChangeNodes = rpc.Define[ChangeRequest, Roster](15, "ChangeNodes", operator)
 	// Upgrade is answered by the leader, once the log follows the rules. A refusal is rpc.Invalid.
 	Upgrade = rpc.Define[UpgradeRequest, Head](16, "Upgrade", operator)

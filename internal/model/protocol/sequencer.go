@@ -14,7 +14,7 @@ import (
 
 //msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission LeaseReply Head Proposal Checkpoint
 
-// Only the leader answers these; the others say wire.NotLeader.
+// Only the leader answers these; the others say rpc.NotLeader.
 var (
 	// Submit answers once the request is saved and applied. After any error but
 	// NotLeader it may yet be applied. Sending it again is always safe.

@@ -8,7 +8,7 @@ import (
 var (
 	// TakeSnapshot freezes a copy of the node's data, which stays for as long as it is read.
 	TakeSnapshot = rpc.Define[None, Snapshot](120, "TakeSnapshot", sequencer, relay, host, operator)
-	// ReadSnapshot returns part of a file. A snapshot that is gone is wire.Pruned.
+	// ReadSnapshot returns part of a file. A snapshot that is gone is rpc.Pruned.
 	ReadSnapshot = rpc.Define[ChunkRequest, Chunk](121, "ReadSnapshot", sequencer, relay, host, operator)
 	// DropSnapshot frees a snapshot's disk early.
 	DropSnapshot = rpc.Define[SnapshotID, None](122, "DropSnapshot", sequencer, relay, host, operator)

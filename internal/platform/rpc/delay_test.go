@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 )
@@ -27,13 +28,15 @@ func TestDelayedBytesArriveWholeAndNeverEarly(t *testing.T) {
 		sent, got := make([]byte, size), make([]byte, size)
 		rand.Read(sent)
 		began := time.Now()
-		go func() { near.Write(nil); near.Write(sent) }()
+		var writer sync.WaitGroup
+		writer.Go(func() { near.Write(nil); near.Write(sent) })
 		if _, err := io.ReadFull(near, got); err != nil || !bytes.Equal(got, sent) {
 			t.Fatalf("%d bytes came back changed: %v", size, err)
 		}
 		if took := time.Since(began); took < 2*delay {
 			t.Errorf("%d bytes came back after %v", size, took)
 		}
+		writer.Wait() // a socket takes one write at a time
 	}
 }
 

@@ -116,7 +116,7 @@ func Decode(b []byte, body msgp.Unmarshaler) error {
 // Define declares a method that only the given roles may call.
 func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, name string, callers ...cluster.Role) *Method[Request, Reply] {
 	if id == pingMethod || id == logMethod || id == helloTag || methodNames[id] != "" {
-		panic(fmt.Sprintf("wire: method id %d of %s is taken", id, name))
+		panic(fmt.Sprintf("rpc: method id %d of %s is taken", id, name))
 	}
 	methodNames[id] = name
 	Bodies = append(Bodies, func() Body { return Q(new(Request)) }, func() Body { return R(new(Reply)) })

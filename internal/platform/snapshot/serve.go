@@ -38,7 +38,7 @@ type source struct {
 }
 
 // Serve offers snapshots until the context ends. checkpoint makes one in a folder
-// that does not exist yet, or says wire.NotReady.
+// that does not exist yet, or says rpc.NotReady.
 func Serve(ctx context.Context, env *node.Env, checkpoint func(dir string) error) {
 	s := &source{env: env, checkpoint: checkpoint, readAt: map[string]time.Time{}}
 	names, _ := env.FS.List(folder(env, "")) // there may be no folder yet

@@ -14,8 +14,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// A View is the archive at one moment. What has been pruned is wire.Pruned, and
-// what lies beyond its head is wire.NotReady.
+// A View is the archive at one moment. What has been pruned is rpc.Pruned, and
+// what lies beyond its head is rpc.NotReady.
 type View struct {
 	layout
 	Head protocol.Head

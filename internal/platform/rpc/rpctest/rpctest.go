@@ -1,4 +1,4 @@
-// Package rpctest starts wire servers on loopback, for tests.
+// Package rpctest starts servers on loopback, for tests.
 package rpctest
 
 import (
