@@ -7,6 +7,8 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 
 - [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.
 - [Changing nodes, and telling logs apart](nodes.md)
+- [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
+- [The log's time](time.md), when clocks are wrong.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
 
 ## Execution and state
@@ -27,6 +29,7 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group.
 - [Serving JSON-RPC](json-rpc.md)
 - [Where the console's figures come from](console.md)
+- [Health means progress](health.md)
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 
 ## Cost and scale

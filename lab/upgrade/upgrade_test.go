@@ -27,7 +27,15 @@ import (
 	"weft.dev/weft/lab/checker"
 )
 
+const patience = 2 * time.Minute
+
 var present, next = compat.Rules.Newest, compat.Rules.Newest + 1
+
+// What the old release says when it meets the new rules itself, and what it is told by a node that follows them.
+var (
+	unknownRules = fmt.Sprintf("unknown version %d of the log's rules", next)
+	tooOld       = fmt.Sprintf("the log follows version %d of its rules", next)
+)
 
 // nextRelease is the edits that make the next release from this one. Under its rules the participant with
 // the lowest number leads an entry. That changes most batches, so sequencers that disagreed on it would fork at once.
@@ -75,15 +83,20 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 		r.expectStatus("follows rules " + fmt.Sprint(next))
 
 		// From now on the old release does no work, and leaves its folder as the new one needs it.
+		for _, command := range [][]string{{"status"}, {"node", "list"}, {"verify"}} {
+			if output, err := r.try(r.old, command...); err == nil || !strings.Contains(output, tooOld) {
+				t.Errorf("the old weft %s said %q", command, output)
+			}
+		}
 		latecomers := []string{"sequencer-1", "relay-0", "gateway-1", "host-1-0"}
 		for _, name := range latecomers {
 			r.run(r.old, name)
 		}
 		for _, name := range latecomers {
-			r.expectInLog(name, fmt.Sprintf("version %d of the log's rules", next), fmt.Sprintf("the log follows version %d of its rules", next))
+			r.expectInLog(name, unknownRules, tooOld)
 			r.run(r.new, name)
 		}
-		r.must(r.WaitReady(r.ctx, launch.All))
+		r.awaitReady(launch.All)
 		r.advance()
 	})
 	r.must(err)
@@ -164,7 +177,7 @@ func (r *rehearsal) build() {
 func (r *rehearsal) onCrash(p launch.Process) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if tail := p.LogTail(20); !strings.Contains(p.LogTail(1), fmt.Sprintf("unknown version %d of the log's rules", next)) {
+	if tail := p.LogTail(20); !strings.Contains(p.LogTail(1), unknownRules) {
 		r.crashes = append(r.crashes, p.Name+": "+tail)
 	}
 }
@@ -189,14 +202,21 @@ func (r *rehearsal) run(binary, name string) {
 func (r *rehearsal) restart(binary string, names ...string) {
 	for _, name := range names {
 		r.run(binary, name)
-		r.must(r.WaitReady(r.ctx, name))
+		r.awaitReady(name)
 		r.advance()
 	}
 }
 
+func (r *rehearsal) awaitReady(target string) {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	r.must(r.WaitReady(ctx, target))
+}
+
 func (r *rehearsal) await(what string, holds func() bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.t.Fatalf("never happened: %s. Problems: %+v", what, health.NewMonitor(r.operator).Look().Problems)
 		}
@@ -230,8 +250,8 @@ func (r *rehearsal) letLead(binary string) {
 	r.advance()
 }
 
-func (r *rehearsal) try(binary, command string) (string, error) {
-	output, err := exec.CommandContext(r.ctx, binary, command, "--dir", r.dir).CombinedOutput()
+func (r *rehearsal) try(binary string, command ...string) (string, error) {
+	output, err := exec.CommandContext(r.ctx, binary, append(command, "--dir", r.dir)...).CombinedOutput()
 	return string(output), err
 }
 

@@ -125,6 +125,17 @@ func TestStateTests(t *testing.T) {
 	}
 }
 
+func TestASenderWithCodeIsRefusedAsOnEthereum(t *testing.T) {
+	key, _ := crypto.GenerateKey()
+	for _, to := range []*common.Address{nil, {1}, new(crypto.PubkeyToAddress(key.PublicKey))} {
+		raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{To: to, Gas: 100_000, Value: big.NewInt(1)}).MarshalBinary()
+		tx, err := evm.Check(raw, chainID)
+		must(t, err)
+		_, err = compare(t.Context(), types.GenesisAlloc{tx.From: {Code: []byte{0}, Balance: big.NewInt(1)}}, tx)
+		must(t, err)
+	}
+}
+
 func withCappedGas(t *testing.T, raw, secret []byte) []byte {
 	var tx types.Transaction
 	must(t, tx.UnmarshalBinary(raw))
@@ -139,16 +150,6 @@ func withCappedGas(t *testing.T, raw, secret []byte) []byte {
 
 // compare runs a transaction on Weft's cores and on the oracle.
 func compare(ctx context.Context, pre types.GenesisAlloc, tx *evm.Tx) (*entry.Entry, error) {
-	n := newNetwork(pre)
-	e, err := n.submit(ctx, tx)
-	if err != nil {
-		return nil, err
-	}
-	outcome, err := n.execute(e)
-	if err != nil {
-		return nil, err
-	}
-
 	oracle := verify.New(chainID)
 	oracle.Load(pre)
 	signed := new(types.Transaction)
@@ -159,9 +160,21 @@ func compare(ctx context.Context, pre types.GenesisAlloc, tx *evm.Tx) (*entry.En
 	if err != nil {
 		return nil, err
 	}
-	want, err := oracle.Apply(*msg, verify.Block{Number: env.Block, Time: env.Time})
+	want, refusal := oracle.Apply(*msg, verify.Block{Number: env.Block, Time: env.Time})
+
+	n := newNetwork(pre)
+	e, err := n.submit(ctx, tx)
+	switch {
+	case errors.Is(err, core.ErrSenderNoEOA) && errors.Is(refusal, core.ErrSenderNoEOA):
+		return new(entry.Entry), nil
+	case err != nil:
+		return nil, err
+	case refusal != nil:
+		return nil, fmt.Errorf("the oracle refused it: %w", refusal)
+	}
+	outcome, err := n.execute(e)
 	if err != nil {
-		return nil, fmt.Errorf("the oracle refused it: %w", err)
+		return nil, err
 	}
 	if got := verify.ReceiptOf(msg, outcome); got != want || outcome.Verdict == entry.Void {
 		return nil, fmt.Errorf("verdict %d: %v; want %v", outcome.Verdict, got, want)
@@ -252,6 +265,9 @@ func (n *network) submit(ctx context.Context, tx *evm.Tx) (*entry.Entry, error) 
 		}
 	}
 	batch, replies := order.New(n.file).Apply(&protocol.Proposal{WallMs: int64(env.Time) * 1000, Requests: []*protocol.SubmitRequest{request}})
+	if replies[0].Admissions[0].Next == protocol.ContractNonce {
+		return nil, core.ErrSenderNoEOA
+	}
 	if len(batch.Entries) != 1 {
 		return nil, fmt.Errorf("not placed: %+v", replies[0].Admissions[0])
 	}

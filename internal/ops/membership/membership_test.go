@@ -16,7 +16,10 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/bench"
 )
 
@@ -166,6 +169,7 @@ func TestReplaceEverythingUnderLoad(t *testing.T) {
 		o.replace("sequencer-2", "sequencer-5")
 		o.replace("relay-0", "relay-1")
 		o.replace("gateway-1", "gateway-2")
+		o.expectShutOut("gateway-1", cluster.Gateway)
 		o.replace("host-0-0", "host-0-2")
 		o.replace("host-0-1", "host-0-1")
 		o.must(o.Add(o.ctx, []cluster.Node{{Name: "host-2-0", Role: cluster.Host, Group: 2}, {Name: "host-2-1", Role: cluster.Host, Group: 2}}, "", true))
@@ -181,6 +185,23 @@ func TestReplaceEverythingUnderLoad(t *testing.T) {
 	for !strings.Contains(o.logOf("host-0-0"), "was removed") {
 		o.must(o.ctx.Err())
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// expectShutOut waits until every node refuses the certificate of one that was removed.
+func (o *operator) expectShutOut(name string, role cluster.Role) {
+	identity, err := certs.Load(certs.Beside(o.path), name, role)
+	o.must(err)
+	removed := peers.New(o.File, name, identity)
+	defer removed.Close()
+	for _, m := range removed.Members() {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			if _, err := protocol.Health.Call(o.ctx, m.Peer, &protocol.None{}); rpc.CodeOf(err) == rpc.NotMember {
+				break
+			} else if o.ctx.Err() != nil {
+				o.t.Fatalf("%s answers the removed %s with %v", m.Name, name, err)
+			}
+		}
 	}
 }
 

@@ -52,6 +52,12 @@ func (s *survey) report() *Report {
 	for _, sighting := range s.activity.Latest {
 		r.Latest = append(r.Latest, Sighting(sighting))
 	}
+	for _, member := range s.members {
+		if err := s.failures[member.Name]; rpc.CodeOf(err) == rpc.Incompatible {
+			r.add(true, "This report is incomplete, because it comes from another release than %s runs: %v", member.Name, err)
+			break
+		}
+	}
 	r.findProblems()
 	s.judgeProgress(r)
 	r.Versions = s.versions()

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // electionTime outlasts an ordinary change of leader.
@@ -21,8 +22,8 @@ func AwaitLeader(ctx context.Context, n *peers.Network, out io.Writer) error {
 	for said := ""; ; {
 		try, cancel := context.WithTimeout(ctx, electionTime)
 		_, err := n.Latest(try)
-		if cancel(); err == nil {
-			return nil
+		if cancel(); err == nil || rpc.CodeOf(err) == rpc.Incompatible {
+			return err
 		}
 		why := sequencerStates(n)
 		if ctx.Err() != nil {

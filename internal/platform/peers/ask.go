@@ -128,7 +128,10 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 		q.mu.Unlock()
 		return
 	}
-	q.open &^= 1 << i
+	if q.open &^= 1 << i; q.members[i].endsTool(err) {
+		q.finish(nil, err)
+		return
+	}
 	switch rpc.CodeOf(err) {
 	case 0:
 		q.members[i].failing.Store(false)

@@ -36,7 +36,9 @@ func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:
-			ambiguous = true
+			if ambiguous = true; sequencers[i].endsTool(err) {
+				return nil, ambiguous, err
+			}
 		}
 		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
 		select {

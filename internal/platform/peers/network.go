@@ -25,6 +25,7 @@ const demotion = time.Second
 type Member struct {
 	cluster.Node
 	Peer         *rpc.Peer
+	forTool      bool         // the caller is an operator's tool, and no node
 	sought       atomic.Bool  // it is being asked whether it leads
 	demotedUntil atomic.Int64 // on the clock of now
 	failing      atomic.Bool  // its last answer was an error
@@ -39,6 +40,10 @@ func now() int64 { return int64(time.Since(started)) }
 func (m *Member) Demoted() bool { return now() < m.demotedUntil.Load() }
 
 func (m *Member) demote() { m.demotedUntil.Store(now() + int64(demotion)) }
+
+// endsTool reports whether an error tells a tool that it is the wrong release. A node keeps asking
+// instead, as its calls may have run, and says that it is not ready until it is replaced.
+func (m *Member) endsTool(err error) bool { return m.forTool && rpc.CodeOf(err) == rpc.Incompatible }
 
 // A Network is one node's view of the others. Lists of members come in this
 // node's order of preference and must not be changed.
@@ -85,7 +90,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	for _, node := range nodes {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
-			m = &Member{Node: node, Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
+			m = &Member{Node: node, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
 			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
 		}
 		d.all, d.byName[node.Name] = append(d.all, m), m
