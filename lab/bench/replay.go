@@ -180,7 +180,7 @@ func (r *replay) addTransaction(d *workload.Drawn, got *record) {
 	r.last, r.block, got.part = got.Position, block, d.Part
 	r.inRound++
 	r.pipeline.Add(verify.Step{
-		Message: d.Message(), Block: block, Guesses: r.guesser.Before(&d.Tx, got.OK, block.Time),
+		Message: d.Message(), Block: block, Guesses: r.guesser.Before(&d.Tx, got.OK, block.Time), Series: r.guesser.Series(d),
 		Done: func(want *verify.Result) { r.compare(d, want, got) },
 	})
 }

@@ -113,6 +113,15 @@ func (g *Guesser) Before(tx *Tx, commits bool, time uint64) []verify.Guess {
 	return g.guesses[first:]
 }
 
+// Series says which earlier transactions one probably depends on, as a verify.Step does. On real bytecode those are
+// its own part's: a protocol's transactions contend with each other, and seldom with another protocol's.
+func (g *Guesser) Series(d *Drawn) int {
+	if g.plan.protocols == nil || d.Attack || g.plan.protocols.Uncontended(d.Part) {
+		return 0
+	}
+	return 1 + int(d.Part)
+}
+
 type reserves struct {
 	of   [2]uint256.Int
 	time uint32

@@ -267,6 +267,39 @@ func TestProtocolsSucceedWhenSendersOvertakeEachOther(t *testing.T) {
 	})
 }
 
+func TestProtocolsReplayOnManyCoresAsOnOneWhateverTheSeries(t *testing.T) {
+	needBytecode(t)
+	config := eightSeconds(small("market"))
+	plan, serial := setUp(t, config)
+	all := drawAll(plan)
+	var want []verify.Receipt
+	for _, d := range all {
+		receipt, _ := serial.Apply(d.Message(), blockAt(d.At))
+		want = append(want, receipt)
+	}
+	for name, seriesOf := range map[string]func(*Drawn) int{
+		"by protocol": plan.Guesser(serial).Series,
+		"at random":   func(d *Drawn) int { return d.Index % 3 },
+		"one for all": func(*Drawn) int { return 1 },
+	} {
+		pipeline, repeated := runSetup(t, plan).Pipeline(4), 0
+		for i, d := range all {
+			pipeline.Add(verify.Step{Message: d.Message(), Block: blockAt(d.At), Series: seriesOf(d), Done: func(got *verify.Result) {
+				if got.Err != nil || got.Receipt != want[i] {
+					t.Errorf("%s: transaction %d gave %v, %v, and not %v", name, i, got.Receipt, got.Err, want[i])
+				}
+				if got.RanTwice {
+					repeated++
+				}
+			}})
+		}
+		pipeline.Close()
+		if name == "one for all" && repeated > len(all)/10 {
+			t.Errorf("%s: %d of %d ran twice", name, repeated, len(all))
+		}
+	}
+}
+
 func TestTheSetupHasTheSizeAskedFor(t *testing.T) {
 	needBytecode(t)
 	config := small("market")

@@ -144,3 +144,26 @@ func BenchmarkProtocols(b *testing.B) {
 func BenchmarkDrawAndSignProtocols(b *testing.B) {
 	forEachProtocol(b, func(b *testing.B, config Config) { drawAndSign(b, fullSize(config)) })
 }
+
+// BenchmarkReplay is the rate at which bench can check market on eight cores.
+func BenchmarkReplay(b *testing.B) {
+	needBytecode(b)
+	config := fullSize(small("market"))
+	config.Rate, config.OldSlots = 25_000, 1_000_000
+	plan, oracle := setUp(b, config)
+	stream, guesser, pipeline, repeated := plan.Stream(), plan.Guesser(oracle), oracle.Pipeline(8), 0.0
+	defer pipeline.Close()
+	for b.Loop() {
+		d := stream.Next()
+		pipeline.Add(verify.Step{Message: d.Message(), Block: blockAt(d.At), Series: guesser.Series(d), Done: func(r *verify.Result) {
+			if r.RanTwice {
+				repeated++
+			}
+		}})
+		if d.Index%8192 == 0 {
+			pipeline.Drain()
+		}
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
+	b.ReportMetric(100*repeated/float64(b.N), "%twice")
+}

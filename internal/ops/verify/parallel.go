@@ -2,6 +2,7 @@ package verify
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -14,6 +15,7 @@ type Step struct {
 	Block   Block
 	Call    bool    // as Oracle.Call, and not Oracle.Apply
 	Guesses []Guess // slots that the steps just before it have probably changed
+	Series  int     // if not zero, it probably depends on the earlier steps that have this number
 
 	// Done gets the result, in the order of the steps, during some later Add or Drain. It must not keep it.
 	Done func(*Result)
@@ -46,50 +48,66 @@ const (
 // turn comes, those inputs are compared with the true state. If all are equal, so is the result, and its changes
 // are stored; if not, it runs again on the true state.
 type Pipeline struct {
-	oracle          *Oracle
-	ring            [maxInPipeline]attempt
-	added, finished int
-	waiting         chan *attempt
-	helpers         sync.WaitGroup
+	oracle   *Oracle
+	ring     [maxInPipeline]attempt
+	added    int64
+	finished atomic.Int64
+	series   map[int]*series
+	waiting  chan *attempt
+	helpers  sync.WaitGroup
 }
 
 // Pipeline starts a pipeline. Until that is closed, use only the oracle's Slot, which sees the finished steps.
 func (o *Oracle) Pipeline(cores int) *Pipeline {
 	o.flush()
-	p := &Pipeline{oracle: o, waiting: make(chan *attempt, maxInPipeline)}
+	p := &Pipeline{oracle: o, waiting: make(chan *attempt, maxInPipeline), series: map[int]*series{}}
 	for i := range p.ring {
 		p.ring[i] = attempt{world: o.world, ran: make(chan struct{}, 1)}
 	}
 	for range max(cores-1, 1) { // one is the caller's, which must never wait for a helper to yield
-		p.helpers.Go(func() {
-			m := newMachine(o.evm.ChainConfig(), o.hashes)
-			for a := range p.waiting {
-				a.run(m, true)
-				a.ran <- struct{}{}
-			}
-		})
+		p.help(p.waiting)
 	}
 	return p
 }
 
+func (p *Pipeline) help(waiting <-chan *attempt) {
+	m := newMachine(p.oracle.evm.ChainConfig(), p.oracle.hashes)
+	p.helpers.Go(func() {
+		for a := range waiting {
+			if a.run(m, true); a.series != nil {
+				a.series.note(a)
+			}
+			a.ran <- struct{}{}
+		}
+	})
+}
+
 // Add queues the next step.
 func (p *Pipeline) Add(step Step) {
-	if p.added-p.finished == maxInPipeline {
+	if p.added-p.finished.Load() == maxInPipeline {
 		p.finish(finishedAtOnce)
 	}
 	a := &p.ring[p.added%maxInPipeline]
-	a.Step = step
+	a.Step, a.number, a.series = step, p.added, nil
 	p.added++
-	p.waiting <- a
-	for p.finished < p.added && len(p.ring[p.finished%maxInPipeline].ran) > 0 {
+	if step.Series == 0 {
+		p.waiting <- a
+	} else {
+		a.series = p.seriesOf(step.Series)
+		a.series.waiting <- a
+	}
+	for p.finished.Load() < p.added && len(p.ring[p.finished.Load()%maxInPipeline].ran) > 0 {
 		p.finish(1)
 	}
 }
 
 // Drain finishes every step.
 func (p *Pipeline) Drain() {
-	for p.finished < p.added {
-		p.finish(min(p.added-p.finished, finishedAtOnce))
+	for p.finished.Load() < p.added {
+		p.finish(min(p.added-p.finished.Load(), finishedAtOnce))
+	}
+	for _, s := range p.series {
+		s.forget()
 	}
 }
 
@@ -97,16 +115,19 @@ func (p *Pipeline) Drain() {
 func (p *Pipeline) Close() {
 	p.Drain()
 	close(p.waiting)
+	for _, s := range p.series {
+		close(s.waiting)
+	}
 	p.helpers.Wait()
 	p.oracle.db.open(p.oracle.world)
 }
 
-func (p *Pipeline) finish(n int) {
+func (p *Pipeline) finish(n int64) {
 	for i := n - 1; i >= 0; i-- {
-		<-p.ring[(p.finished+i)%maxInPipeline].ran
+		<-p.ring[(p.finished.Load()+i)%maxInPipeline].ran
 	}
 	for range n {
-		a := &p.ring[p.finished%maxInPipeline]
+		a := &p.ring[p.finished.Load()%maxInPipeline]
 		if !a.readTheTruth() {
 			a.run(p.oracle.machine, false)
 			p.oracle.db.open(a.world)
@@ -114,7 +135,7 @@ func (p *Pipeline) finish(n int) {
 		p.oracle.trace.add(a)
 		a.store(&a.wrote)
 		a.Done(&a.result)
-		p.finished++
+		p.finished.Add(1)
 	}
 }
 
@@ -123,8 +144,10 @@ func (p *Pipeline) finish(n int) {
 type attempt struct {
 	*world
 	Step
-	early bool // before its turn
-	ran   chan struct{}
+	number int64
+	series *series // nil if it has none
+	early  bool    // before its turn
+	ran    chan struct{}
 
 	read, wrote values
 	result      Result
@@ -145,7 +168,7 @@ func (a *attempt) run(m *machine, early bool) {
 }
 
 func (a *attempt) Account(address common.Address) (*types.StateAccount, error) {
-	account := a.accounts.get(address)
+	account := a.account(address)
 	if a.early && !a.Call && address == a.Message.From && account.nonce < a.Message.Nonce {
 		account.nonce = a.Message.Nonce
 		if !account.exists() {
@@ -154,6 +177,15 @@ func (a *attempt) Account(address common.Address) (*types.StateAccount, error) {
 	}
 	a.read.accounts = append(a.read.accounts, accountValue{address: address, account: account})
 	return account.forStateDB(), nil
+}
+
+func (a *attempt) account(address common.Address) account {
+	if a.early && a.series != nil {
+		if guess, found := a.series.account(address); found {
+			return guess
+		}
+	}
+	return a.accounts.get(address)
 }
 
 func (a *attempt) Storage(address common.Address, slot common.Hash) (common.Hash, error) {
@@ -169,6 +201,11 @@ func (a *attempt) slot(key slotKey) common.Hash {
 			if g := &a.Guesses[i]; g.Address == key.address && g.Slot == key.slot {
 				return g.Value
 			}
+		}
+	}
+	if a.early && a.series != nil {
+		if guess, found := a.series.slot(key); found {
+			return guess
 		}
 	}
 	return a.slots.get(key)

@@ -127,6 +127,9 @@ func Lay(config Config, keys Keys) (*Load, error) {
 	return w.load, nil
 }
 
+// Uncontended says whether a part is market's transfers, few of which touch the same keys.
+func (l *Load) Uncontended(part uint8) bool { return int(part) == len(protocols) }
+
 // Start begins the load. next returns what is due at the next arrival, which is at that time from the start.
 // That is one transaction on average: a bot sends many at once, and then none for as many arrivals.
 // The slice is reused.
