@@ -12,7 +12,9 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 func openBackup(clusterFile, dir string) (*backup.Backup, error) {
@@ -26,10 +28,10 @@ func backupCommand() *cobra.Command {
 	var schedule backup.Schedule
 	cmd := &cobra.Command{
 		Use:   "backup --cluster FILE --to FOLDER [--every DURATION]",
-		Short: "Archive the log and take snapshots of the groups",
-		Long: "Archive the log and take snapshots of the groups.\n\n" +
-			"A group can be restored only if the archive reaches to within the network's retention of its loss.\n" +
-			"So leave this running with --every, or run it again more often than the retention.",
+		Short: "Take snapshots of the groups, and copy history",
+		Long: "Take snapshots of the groups, and copy history's segments unless they are in S3.\n\n" +
+			"A group is restored from its snapshot and the segments since. If this has not been running\n" +
+			"with --every, run it once more before a restore, to fetch the newest segments.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			b, err := openBackup(clusterFile, dir)
@@ -56,7 +58,7 @@ func backupCommand() *cobra.Command {
 	clusterFlag(cmd, &clusterFile)
 	requiredFlag(cmd, &dir, "to", "the backup's folder")
 	cmd.Flags().UintSliceVar(&groups, "group", nil, "the groups to take snapshots of (default all, and those that are added later)")
-	cmd.Flags().Var((*duration)(&schedule.Every), "every", "keep archiving the log, and take snapshots this often")
+	cmd.Flags().Var((*duration)(&schedule.Every), "every", "keep copying history, and take snapshots this often")
 	return cmd
 }
 
@@ -77,6 +79,10 @@ func restoreCommand() *cobra.Command {
 			}
 			if self.Role != cluster.Host {
 				return fmt.Errorf("%s is a %s, and only hosts are restored", name, self.Role)
+			}
+			if identity, err := certs.Load(certs.Beside(clusterFile), name, cluster.Host); err == nil { // it is seldom needed
+				b.Network = peers.New(b.Cluster, name, identity)
+				defer b.Network.Close()
 			}
 			position, err := b.Restore(cmd.Context(), self.Group, vfs.Default, dir)
 			if err == nil {

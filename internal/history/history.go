@@ -79,6 +79,9 @@ type running struct {
 
 // Run is a history node. It outlasts any failure of its store.
 func Run(ctx context.Context, env *node.Env) error {
+	if err := env.AwaitLog(ctx); err != nil { // the store is labelled with the log's name
+		return err
+	}
 	h := &historian{env: env, shared: env.Cluster.History.Store != "", round: min(sealInterval(env.Cluster)/2, longestRound)}
 	h.store = objects.Folder(env.FS, env.FS.PathJoin(env.Dir, OwnStore))
 	if h.shared {

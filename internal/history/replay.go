@@ -6,61 +6,22 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-const (
-	// windowBlocks of outcomes stay in memory. The sequencer names no writer that is over four seconds old.
-	windowBlocks    = 5 * int(entry.BlocksPerSecond)
-	cachedCodeBytes = 128 << 20
-	codeTimeout     = 15 * time.Second
-)
+// windowBlocks of outcomes stay in memory. The sequencer names no writer that is over four seconds old.
+const windowBlocks = 5 * int(entry.BlocksPerSecond)
 
 // errInputLost means that an entry depends on one in a gap of history.
 var errInputLost = errors.New("an input is lost")
-
-// A Runner runs entries again from their inputs, one at a time.
-type Runner struct {
-	executor *execute.Executor
-	code     func(context.Context, common.Hash) ([]byte, error)
-}
-
-// NewRunner returns a runner that takes code from a function, such as a catalog's Code.
-func NewRunner(chainID uint64, code func(context.Context, common.Hash) ([]byte, error)) *Runner {
-	return &Runner{execute.New(chainID), code}
-}
-
-// Run returns the whole outcome, as the entry's participants computed it.
-func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error) {
-	var message *evm.Message
-	if tx, err := evm.Decode(w.Entry.Raw, w.Entry.Sender); err == nil {
-		message = &tx.Message
-	}
-	var failure error
-	outcome := r.executor.Run(w, message, func(hash common.Hash) ([]byte, bool) {
-		code, err := r.code(ctx, hash)
-		failure = errors.Join(failure, err)
-		return code, err == nil
-	})
-	if outcome == nil {
-		return nil, fmt.Errorf("running position %d: %w", w.Entry.Position, failure)
-	}
-	return outcome, nil
-}
 
 // A replayer turns the log's blocks into records. An entry's inputs come from its witnesses and its
 // settlement or, failing that, from the outcomes of the entries before it. So it needs no host.
@@ -72,7 +33,7 @@ type replayer struct {
 	sealAll func(context.Context) error
 
 	runners []*Runner
-	cached  *lru.SizeConstrainedCache[common.Hash, []byte]
+	library *Library
 	window  []*results // the last is the present block's
 }
 
@@ -85,8 +46,9 @@ type results struct {
 // replay returns a block's records, and the code that it brought or created.
 func (r *replayer) replay(ctx context.Context, b *block, workers int) ([]*segment.Record, [][]byte, error) {
 	for len(r.runners) < workers {
-		r.runners = append(r.runners, NewRunner(r.env.Cluster.ChainID, r.code))
+		r.runners = append(r.runners, NewRunner(r.env.Cluster.ChainID, r.library))
 	}
+	r.library.add(b.code)
 	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
 	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
 	records := make([]*segment.Record, len(b.entries))
@@ -211,23 +173,4 @@ func (r *replayer) compare(o *entry.Outcome, note *entry.Settlement) {
 		r.env.Log.Error("an outcome differs from its settlement", "position", o.Position,
 			"verdict", o.Verdict, "gas", o.GasUsed, "settledVerdict", note.Verdict, "settledGas", note.GasUsed)
 	}
-}
-
-// code looks in history, which has what contracts have created, and then asks the relays, which have all that has been witnessed.
-func (r *replayer) code(ctx context.Context, hash common.Hash) ([]byte, error) {
-	if code, ok := r.cached.Get(hash); ok {
-		return code, nil
-	}
-	code, err := r.catalog.Code(ctx, hash)
-	if err != nil {
-		ctx, cancel := context.WithTimeout(ctx, codeTimeout)
-		defer cancel()
-		reply, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, 10*peers.Patience)
-		if err != nil {
-			return nil, err
-		}
-		code = reply.Code
-	}
-	r.cached.Add(hash, code)
-	return code, nil
 }

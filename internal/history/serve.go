@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -30,6 +31,9 @@ func (h *historian) serve() {
 	})
 	handle(h, protocol.Find, func(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
 		attempts, err := h.catalog.Attempts(ctx, request.Hash, request.Through)
+		for _, e := range attempts {
+			h.env.FollowRules(e.Rules)
+		}
 		return &protocol.EntriesReply{Entries: attempts}, err
 	})
 	handle(h, protocol.Locate, func(ctx context.Context, request *protocol.FindRequest) (*protocol.LocateReply, error) {
@@ -37,14 +41,14 @@ func (h *historian) serve() {
 		return &protocol.LocateReply{Found: number != 0, Block: number}, err
 	})
 	handle(h, protocol.Await, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
-		r, err := h.catalog.Record(ctx, request.Position)
+		r, err := h.record(ctx, request.Position)
 		if err != nil {
 			return nil, err
 		}
 		return r.Receipt(), nil
 	})
 	handle(h, protocol.Inputs, func(ctx context.Context, request *protocol.AwaitRequest) (*protocol.InputsReply, error) {
-		r, err := h.catalog.Record(ctx, request.Position)
+		r, err := h.record(ctx, request.Position)
 		if err != nil {
 			return nil, err
 		}
@@ -92,10 +96,18 @@ func inTurn[Request, Reply any](turns *semaphore.Weighted, answer handler[Reques
 	}
 }
 
+func (h *historian) record(ctx context.Context, p entry.Position) (*segment.Record, error) {
+	r, err := h.catalog.Record(ctx, p)
+	if err == nil {
+		h.env.FollowRules(r.Entry.Rules)
+	}
+	return r, err
+}
+
 func (h *historian) entries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
 	reply, size := &protocol.EntriesReply{}, 0
 	for _, p := range request.Positions {
-		r, err := h.catalog.Record(ctx, p)
+		r, err := h.record(ctx, p)
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +122,7 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
 	number := request.Number
 	if request.At != 0 {
-		r, err := h.catalog.Record(ctx, request.At)
+		r, err := h.record(ctx, request.At)
 		if err != nil {
 			return nil, err
 		}
@@ -130,6 +142,7 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 			return nil, err
 		}
 		for _, r := range records {
+			h.env.FollowRules(r.Entry.Rules)
 			s := protocol.Summarize(r.Entry, request.Raw)
 			if size += len(s.Raw); size > limits.ListBytes {
 				return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)

@@ -6,8 +6,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/history/catalog"
@@ -39,7 +37,7 @@ type writer struct {
 // write seals the log from the catalog's end on, until it fails.
 func write(ctx context.Context, env *node.Env, c *catalog.Catalog, m *metrics) error {
 	w := &writer{
-		replayer: replayer{env: env, catalog: c, metrics: m, cached: lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes)},
+		replayer: replayer{env: env, catalog: c, metrics: m, library: NewLibrary(c, env.Network)},
 		draft:    segment.NewBuilder(), last: c.End().LastBlock, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
 	}

@@ -199,9 +199,6 @@ func (c *Catalog) End() segment.Ref { return c.current.Load().end() }
 // Gaps returns the blocks before the end that are in no segment, but for those that the operator has dropped.
 func (c *Catalog) Gaps() []Gap { return c.current.Load().gaps }
 
-// From returns the first block that history is meant to have.
-func (c *Catalog) From() uint64 { return c.from }
-
 // Segments returns those that end after a block, in order. The caller must not change them.
 func (c *Catalog) Segments(afterBlock uint64) []segment.Ref {
 	return c.current.Load().after(afterBlock)

@@ -57,7 +57,7 @@ func (p *eventPage) add(r *segment.Record) {
 
 // step moves the page on by at least one position.
 func (c *Catalog) step(ctx context.Context, s *contents, p *eventPage, last entry.Position) error {
-	positions, through, err := c.candidates(ctx, s, p.filter, p.Next, last)
+	positions, through, err := c.candidates(ctx, s, conditionsOf(p.filter), p.Next, last)
 	if err != nil {
 		return err
 	}
@@ -79,6 +79,20 @@ func (c *Catalog) step(ctx context.Context, s *contents, p *eventPage, last entr
 	return nil
 }
 
+// Share returns the next records of a group's entries after a position, and the position that they cover.
+func (c *Catalog) Share(ctx context.Context, g entry.Group, after entry.Position) (records []*segment.Record, through entry.Position, err error) {
+	positions, err := persist(ctx, c, func(s *contents) (positions []uint64, err error) {
+		if through, err = s.reach(after+1, entry.Forever); err == nil {
+			positions, through, err = c.candidates(ctx, s, [][]segment.Term{{segment.Participant(g)}}, after+1, through)
+		}
+		return positions, err
+	})
+	if err == nil {
+		records, err = c.Records(ctx, positions)
+	}
+	return records, through, err
+}
+
 // reach returns how far towards last the segments go from first without a gap.
 func (s *contents) reach(first, last entry.Position) (entry.Position, error) {
 	start, err := s.withPosition(first)
@@ -94,12 +108,11 @@ func (s *contents) reach(first, last entry.Position) (entry.Position, error) {
 	return min(last, s.end().Last), nil
 }
 
-// candidates returns the positions from first to through, which is at most last, where a log may match.
+// candidates returns the positions from first to through, which is at most last, that may meet all the conditions.
 //
-// Each of the filter's conditions gives a step of positions. The one that gets furthest is the most
+// Each condition gives a step of positions. The one that gets furthest is the most
 // selective here, and sets the pace; the others weed out its positions as far as they got.
-func (c *Catalog) candidates(ctx context.Context, s *contents, filter *protocol.Filter, first, last entry.Position) ([]uint64, entry.Position, error) {
-	conditions := conditionsOf(filter)
+func (c *Catalog) candidates(ctx context.Context, s *contents, conditions [][]segment.Term, first, last entry.Position) ([]uint64, entry.Position, error) {
 	if len(conditions) == 0 {
 		last = min(last, first+stepPositions)
 		return consecutive(uint64(first), uint64(last)), last, nil

@@ -165,5 +165,8 @@ func Code(hash common.Hash) Term { return term(2, binary.BigEndian.Uint64(hash[:
 // Logger leads to the positions at which a contract logged.
 func Logger(address common.Address) Term { return term(3, xxhash.Sum64(address[:])) }
 
+// Participant leads to the positions of a group's entries.
+func Participant(g entry.Group) Term { return term(4, uint64(g)<<16) }
+
 // Topic leads to the positions of logs with this as their i-th topic.
-func Topic(i int, topic common.Hash) Term { return term(4+i, xxhash.Sum64(topic[:])) }
+func Topic(i int, topic common.Hash) Term { return term(5+i, xxhash.Sum64(topic[:])) }

@@ -159,6 +159,9 @@ func (b *Builder) postRecord(r *Record) {
 	if !r.Entry.IsStep() {
 		b.post(Transaction(r.Entry.Hash), position)
 	}
+	for _, g := range r.Entry.Groups {
+		b.post(Participant(g), position)
+	}
 	if r.Verdict == entry.Void {
 		b.post(InBlock(entry.Voided(r.Entry.Position).Hash), r.Entry.Block)
 	}

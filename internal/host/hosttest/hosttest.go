@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -70,8 +71,17 @@ func New(t *testing.T, groups, retentionSeconds int) *Rig {
 
 // NewWithEmpty is New with some more groups, which host nothing until it is moved there.
 func NewWithEmpty(t *testing.T, groups, empty, retentionSeconds int) *Rig {
+	return start(t, groups, empty, 0, retentionSeconds)
+}
+
+// NewWithHistory is NewWithEmpty with a history node.
+func NewWithHistory(t *testing.T, groups, empty, retentionSeconds int) *Rig {
+	return start(t, groups, empty, 1, retentionSeconds)
+}
+
+func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int) *Rig {
 	t.Parallel()
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3})
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})
 	c.File.Groups, c.File.RetentionSeconds = groups, retentionSeconds
 	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, counted: make([][]entry.Position, groups)}
 	for n := byte(0); len(r.Counters) < groups; n++ {
@@ -81,6 +91,9 @@ func NewWithEmpty(t *testing.T, groups, empty, retentionSeconds int) *Rig {
 		}
 	}
 	for _, env := range c.StartAll(cluster.Sequencer, sequencer.Run) {
+		r.envs[env.Self.Name] = env
+	}
+	for _, env := range c.StartAll(cluster.History, history.Run) {
 		r.envs[env.Self.Name] = env
 	}
 	pipelines := make(chan *submit.Pipeline)

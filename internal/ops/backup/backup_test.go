@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -34,7 +35,7 @@ func newBackup(t *testing.T, r *hosttest.Rig) *backup.Backup {
 }
 
 // keep runs a backup until the test ends, and waits for its first snapshots.
-func keep(t *testing.T, r *hosttest.Rig, b *backup.Backup, series string, every time.Duration) {
+func keep(t *testing.T, r *hosttest.Rig, b *backup.Backup, every time.Duration) {
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- b.Keep(ctx, r.Operator, backup.Schedule{Groups: once.Groups, Every: every}) }()
@@ -45,7 +46,7 @@ func keep(t *testing.T, r *hosttest.Rig, b *backup.Backup, series string, every 
 		}
 	})
 	r.Until("there are snapshots", func() bool {
-		names, _ := b.FS.List(b.Dir + "/" + series)
+		names, _ := b.FS.List(b.Dir)
 		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-1-") })
 	})
 }
@@ -88,12 +89,12 @@ func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup, g entry.Group) {
 func TestAGroupComesBackWithNothingLost(t *testing.T) {
 	for name, every := range map[string]time.Duration{"from an old snapshot": time.Hour, "while snapshots go on": time.Second} {
 		t.Run(name, func(t *testing.T) {
-			r := hosttest.New(t, 2, retentionSeconds)
+			r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 			b := newBackup(t, r)
 			r.Run(100)
 			r.Pruned(0, 0)
-			keep(t, r, b, "series-1", every)
-			r.Pruned(0, r.Last()+100) // so only the archive has what followed the first snapshot
+			keep(t, r, b, every)
+			r.Pruned(0, r.Last()+100) // so only history has what followed the first snapshot
 			loseGroup(r, 0)
 			restore(t, r, b, 0)
 		})
@@ -115,16 +116,16 @@ func TestAGroupComesBackAcrossMoves(t *testing.T) {
 		"to a group with no snapshot": {[]move{{0, 2}}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := hosttest.NewWithEmpty(t, 2, 1, retentionSeconds)
+			r := hosttest.NewWithHistory(t, 2, 1, retentionSeconds)
 			b := newBackup(t, r)
 			r.Run(100)
-			keep(t, r, b, "series-1", time.Hour)
+			keep(t, r, b, time.Hour)
 			before := r.Last()
 			for _, m := range c.moves {
 				r.Move(m.counter, m.to)
 				r.Run(100)
 			}
-			r.Outlast() // so only the archive has the moves
+			r.Outlast() // so only history has the moves
 			r.Pruned(c.lost, before)
 			loseGroup(r, c.lost)
 			restore(t, r, b, c.lost)
@@ -140,7 +141,7 @@ func TestAGroupComesBackAcrossMoves(t *testing.T) {
 }
 
 func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
-	r := hosttest.NewWithEmpty(t, 2, 1, 600)
+	r := hosttest.NewWithHistory(t, 2, 1, 600)
 	r.Move(0, 2)
 	old := r.Dial(certs.Operator)
 	old.SetNodes(slices.DeleteFunc(slices.Clone(r.File.Nodes), func(n cluster.Node) bool { return n.Group == 2 }))
@@ -148,27 +149,24 @@ func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
 	if err := b.Keep(t.Context(), old, backup.Schedule{}); err != nil {
 		t.Fatal(err)
 	}
-	names, _ := b.FS.List(b.Dir + "/series-1")
+	names, _ := b.FS.List(b.Dir)
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-2-") }) {
 		t.Errorf("the backup has only %v", names)
 	}
 }
 
-func TestAGapStartsANewSeries(t *testing.T) {
-	r := hosttest.New(t, 2, retentionSeconds)
+func TestABackupThatStoppedLongAgoCatchesUpAfterTheLoss(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)
 	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
 		t.Fatal(err)
 	}
 	r.Pruned(0, r.Last()+100)
-	r.Outlast()
-	keep(t, r, b, "series-2", time.Second)
-	r.Until("the old series is gone", func() bool {
-		_, err := b.FS.Stat(b.Dir + "/series-1")
-		return err != nil
-	})
 	loseGroup(r, 0)
+	if err := b.Keep(t.Context(), r.Operator, once); err == nil || !strings.Contains(err.Error(), "group 0") {
+		t.Errorf("a backup without group 0 gave %v", err)
+	}
 	restore(t, r, b, 0)
 }
 
@@ -183,7 +181,7 @@ func damageChunks(r *hosttest.Rig, name string) {
 		defer file.Close()
 		data := make([]byte, request.Bytes)
 		_, err = file.ReadAt(data, request.Offset)
-		if strings.HasSuffix(request.Name, ".blob") || strings.HasSuffix(request.Name, ".sst") && env.Self.Role == cluster.Host {
+		if strings.HasSuffix(request.Name, ".blob") || strings.HasSuffix(request.Name, ".sst") {
 			data[0] ^= 1
 		}
 		return &protocol.Chunk{Data: data, Sum: xxhash.Sum64(data)}, err
@@ -191,21 +189,30 @@ func damageChunks(r *hosttest.Rig, name string) {
 }
 
 func TestDamageThatASourceHasNotNoticedStaysOut(t *testing.T) {
-	r := hosttest.New(t, 2, 600)
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(100)
 	damageChunks(r, replicas[0])
 	damageChunks(r, replicas[1])
 	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err != nil {
 		t.Errorf("with one whole replica: %v", err)
 	}
-	damageChunks(r, "sequencer-0")
-	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err == nil || !strings.Contains(err.Error(), "copying a relay's archive") {
-		t.Errorf("with only a damaged archive: %v", err)
+	damageChunks(r, replicas[2])
+	if err := newBackup(t, r).Keep(t.Context(), r.Operator, once); err == nil || !strings.Contains(err.Error(), "group 0") {
+		t.Errorf("with only damaged replicas: %v", err)
+	}
+	protocol.ListSegments.Handle(r.Env("history-0").Server, func(context.Context, *protocol.SegmentsRequest) (*protocol.SegmentsReply, error) {
+		return &protocol.SegmentsReply{Segments: []protocol.SnapshotFile{{Name: segment.Ref{FirstBlock: 1, LastBlock: 1}.Name(), Bytes: 1}}}, nil
+	})
+	protocol.ReadSegment.Handle(r.Env("history-0").Server, func(context.Context, *protocol.ChunkRequest) (*protocol.Chunk, error) {
+		return &protocol.Chunk{Data: []byte{1}}, nil
+	})
+	if err := newBackup(t, r).Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{1}}); !errors.Is(err, segment.ErrDamaged) {
+		t.Errorf("with only a damaged segment: %v", err)
 	}
 }
 
 func TestRestoreRefusesToDoHarm(t *testing.T) {
-	r := hosttest.New(t, 2, 600)
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
 	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{0}}); err != nil {

@@ -1,14 +1,11 @@
-// Package backup keeps what brings a group back after all its disks are lost: a
-// snapshot of its state, and an archive of the log from before then until now.
-// The log alone decides every outcome, so replaying it needs no running node.
+// Package backup keeps what brings a group back after all its disks are lost: a snapshot of its
+// state, and history's segments, which have the entries since then with all their inputs.
 //
-// A backup's folder holds numbered series. Within one the log has no gap:
+//	group-7-81234   group 7's store as of position 81234
+//	history         a copy of the segments, unless the network keeps them in S3
+//	work            whatever is still changing
 //
-//	series-1/group-7-81234   group 7's store as of position 81234
-//	series-1/log-5120        the archive up to batch 5120
-//	series-1/work            whatever is still changing
-//
-// A numbered folder appears whole and never changes, so Restore can run beside Keep.
+// A snapshot or a segment appears whole and never changes, so Restore can run beside Keep.
 package backup
 
 import (
@@ -23,11 +20,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/snapshot"
-)
-
-const (
-	seriesPrefix = "series-"
-	logPrefix    = "log-"
 )
 
 func groupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }

@@ -5,30 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
-	// publishEvery is how far the restorable log trails the network's. Relays keep the rest.
-	publishEvery = 5 * time.Second
-	// logMargin is how much log stays from before a snapshot: its next entries have inputs there.
-	logMargin = time.Minute
+	// copyEvery is how far the backup's segments trail history's. Relays keep the rest.
+	copyEvery = 5 * time.Second
+	showEvery = 5 * time.Second
 	patience  = 30 * time.Second
-	retryWait = time.Second
 )
-
-var errGap = errors.New("the relays have pruned batches that the archive lacks")
 
 // A Backup is a folder, and the network that it is of.
 type Backup struct {
@@ -36,10 +32,23 @@ type Backup struct {
 	Dir     string
 	Cluster *cluster.File
 	Log     *slog.Logger
+	// Network, if any, lets Restore ask the relays for code that came in blocks which history has dropped.
+	Network *peers.Network
 }
 
-// beganEmpty reports whether a group was added after the genesis. Until its first snapshot, the log alone restores it.
+// beganEmpty reports whether a group was added after the genesis. Until its first snapshot, history alone restores it.
 func (b *Backup) beganEmpty(g entry.Group) bool { return int(g) >= b.Cluster.Groups }
+
+// copiesHistory is false for a bucket, which is safer than the backup's folder and may be far larger.
+func (b *Backup) copiesHistory() bool { return !strings.HasPrefix(b.Cluster.History.Store, "s3://") }
+
+// segments returns the store that Restore reads.
+func (b *Backup) segments() (objects.Store, error) {
+	if b.copiesHistory() {
+		return objects.Folder(b.FS, b.FS.PathJoin(b.Dir, "history")), nil
+	}
+	return objects.Open(b.Cluster.HistoryStore())
+}
 
 // A Schedule says what Keep does.
 type Schedule struct {
@@ -48,19 +57,19 @@ type Schedule struct {
 	Every time.Duration
 }
 
-// A keeper adds to one series.
 type keeper struct {
 	*Backup
 	Schedule
-	net    *peers.Network
-	root   folder
-	series folder
-	work   folder
-	log    *logstore.Archive
+	net        *peers.Network
+	root, work folder
+	results    map[entry.Group]uint64 // how many each snapshot of this run has
 }
 
-// Keep archives the log and takes snapshots. It goes on from what the folder has.
+// Keep takes snapshots and copies history. It goes on from what the folder has, however old that is.
 func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule) error {
+	if len(net.History()) == 0 {
+		return errors.New("a backup needs the network's history, and it has no history node")
+	}
 	root := folder{b.FS, b.Dir}
 	if err := root.make(); err != nil {
 		return err
@@ -70,113 +79,68 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		return fmt.Errorf("is another backup using %s? %w", b.Dir, err)
 	}
 	defer lock.Close()
+	k := &keeper{Backup: b, Schedule: schedule, net: net, root: root, work: root.in("work"), results: map[entry.Group]uint64{}}
 	if err := b.checkNetwork(true); err != nil {
 		return err
 	}
-	n, _, err := root.newest(seriesPrefix)
-	if err != nil {
+	if err := k.work.make(); err != nil {
 		return err
 	}
-	for n = max(n, 1); ; n++ {
-		series := root.numbered(seriesPrefix, n)
-		k := &keeper{Backup: b, Schedule: schedule, net: net, root: root, series: series, work: series.in("work")}
-		if err := k.run(ctx); !errors.Is(err, errGap) {
-			return err
-		}
-		b.Log.Warn("the backup starts a new series, and keeps the old until that is whole", "why", errGap)
+	if !b.copiesHistory() {
+		return k.rounds(ctx)
 	}
-}
-
-func (k *keeper) run(ctx context.Context) (err error) {
-	if err := errors.Join(k.series.make(), k.work.make()); err != nil {
+	store, _ := b.segments() // a folder always opens
+	copied := catalog.New(store, b.Cluster)
+	if err := errors.Join(store.Create(ctx), copied.Refresh(ctx, true)); err != nil {
 		return err
 	}
-	// A relay's archive has what Tail can't give: all code, and what stopped groups still need.
-	log := k.work.in("log")
-	if !log.exists() {
-		fetched := k.work.in("new-log")
-		if err := k.fetch(ctx, k.net.Relays(), fetched, func() error { return k.inspectLog(fetched) }); err != nil {
-			return fmt.Errorf("copying a relay's archive: %w", err)
-		}
-		if err := fetched.moveTo(log); err != nil {
-			return err
-		}
+	if k.Every == 0 {
+		return errors.Join(k.rounds(ctx), k.copyHistory(ctx, copied))
 	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	if k.log, err = k.openLog(log, k.Every+logMargin, fail); err != nil {
-		return err
-	}
-	defer k.log.Close()
-
-	var tailer sync.WaitGroup
-	tailing, stopTailing := context.WithCancel(ctx)
-	tailer.Go(func() {
-		if err := k.tail(tailing); tailing.Err() == nil {
-			fail(err)
+	var copier sync.WaitGroup
+	defer copier.Wait()
+	copier.Go(func() {
+		for ctx.Err() == nil {
+			if err := k.copyHistory(ctx, copied); err != nil && ctx.Err() == nil {
+				k.Log.Error("the copy of history is falling behind", "error", err)
+			}
+			sleep(ctx, min(copyEvery, k.Cluster.Retention()/4))
 		}
 	})
-	err = k.rounds(ctx)
-	stopTailing()
-	tailer.Wait()
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	if ctx.Err() == nil || errors.Is(err, context.Canceled) || errors.Is(err, errGap) {
-		err = errors.Join(err, k.publish())
-	}
-	return err
+	return k.rounds(ctx)
 }
 
-func (b *Backup) openLog(f folder, retention time.Duration, damaged func(error)) (*logstore.Archive, error) {
-	return logstore.Open(logstore.Options{FS: f.fs, Dir: f.path, Retention: retention, Nonces: b.Cluster.GenesisNonces(), Log: b.Log, Damaged: damaged})
-}
-
-// tail keeps the archive up to date until it fails.
-func (k *keeper) tail(ctx context.Context) error {
-	every := min(publishEvery, k.Cluster.Retention()/4)
-	for published := time.Now(); ; {
-		reply, err := peers.Ask(ctx, k.net.Relays(), protocol.Tail, &protocol.TailRequest{After: k.log.Head().Seq}, retryWait)
-		if rpc.CodeOf(err) == rpc.Pruned {
-			return errGap
-		}
-		if err != nil {
-			return err
-		}
-		if err := k.log.Write(reply.Batches); err != nil {
-			return err
-		}
-		if time.Since(published) > every {
-			if err := k.publish(); err != nil {
-				return err
+// copyHistory takes from each history node what the copy lacks. It fails if none would give that.
+func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error {
+	nodes, shown := k.net.History(), time.Now()
+	var failures []error
+	for _, m := range nodes {
+		err := copied.Copy(ctx, m.Peer, func(next segment.Ref) {
+			if time.Since(shown) > showEvery {
+				k.Log.Info("copying history", "from", m.Name, "block", next.FirstBlock)
+				shown = time.Now()
 			}
-			published = time.Now()
+		})
+		if errors.Is(err, catalog.ErrSource) {
+			failures = append(failures, err)
+		} else if err != nil {
+			return err
 		}
-		if k.log.Head().Seq >= reply.End {
-			time.Sleep(every / 50) // batches are cheaper together
+	}
+	if len(failures) == len(nodes) {
+		return errors.Join(failures...)
+	}
+	for {
+		if more, err := copied.Merge(ctx); err != nil || !more {
+			return err
 		}
 	}
-}
-
-// publish makes the archive so far durable and restorable.
-func (k *keeper) publish() error {
-	next, published := k.work.in("next-log"), k.series.numbered(logPrefix, k.log.Head().Seq)
-	if published.exists() {
-		return nil
-	}
-	if err := errors.Join(next.remove(), k.log.Checkpoint(next.path)); err != nil {
-		return err
-	}
-	if err := next.moveTo(published); err != nil {
-		return err
-	}
-	return k.series.keepNewest(logPrefix, 2)
 }
 
 // rounds takes snapshots on schedule. A group that fails is tried again in the next round.
 func (k *keeper) rounds(ctx context.Context) error {
-	for {
-		next := time.After(k.Every)
+	for ctx.Err() == nil {
+		next := time.Now().Add(k.Every)
 		groups, err := k.groups(ctx)
 		var failures []error
 		if err != nil {
@@ -191,23 +155,15 @@ func (k *keeper) rounds(ctx context.Context) error {
 				failures = append(failures, fmt.Errorf("group %d: %w", g, err))
 			}
 		}
-		if err := k.reachHead(ctx); err != nil {
-			failures = append(failures, err)
-		} else if err := k.tidy(groups); err != nil {
-			return err
-		}
 		if k.Every == 0 {
 			return errors.Join(failures...)
 		}
 		if len(failures) > 0 {
-			next = time.After(min(k.Every, patience))
+			next = time.Now().Add(min(k.Every, patience))
 		}
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		sleep(ctx, time.Until(next))
 	}
+	return ctx.Err()
 }
 
 // groups returns those to take snapshots of. With an error, they are the ones known so far.
@@ -223,49 +179,9 @@ func (k *keeper) groups(ctx context.Context) (groups []entry.Group, err error) {
 	return groups, err
 }
 
-// reachHead waits until the archive has all that is saved now.
-func (k *keeper) reachHead(ctx context.Context) error {
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	head, err := k.net.Latest(asking)
-	for err == nil && k.log.Head().Seq < head.Seq {
-		time.Sleep(10 * time.Millisecond)
-		err = ctx.Err()
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
-	return err
-}
-
-// tidy drops the log that no snapshot needs, and older series that this one replaces.
-func (k *keeper) tidy(groups []entry.Group) error {
-	older, err := k.root.numbers(seriesPrefix)
-	if err != nil {
-		return err
-	}
-	from, replaced := make([]entry.Position, k.net.Groups()), true
-	for g := range entry.Group(len(from)) {
-		p, ok, err := k.series.newest(groupPrefix(g))
-		if err != nil {
-			return err
-		}
-		if from[g] = entry.Position(p); ok {
-			continue
-		}
-		if !k.beganEmpty(g) || !slices.Contains(groups, g) || !k.continues(g, 0) {
-			from[g] = entry.Forever
-		}
-		for _, n := range older[1:] {
-			_, had, err := k.root.numbered(seriesPrefix, n).newest(groupPrefix(g))
-			replaced = replaced && !had && err == nil
-		}
-	}
-	for k.log.Due(1 << 62) {
-		if err := k.log.Prune(from); err != nil {
-			k.Log.Warn("the backup keeps more of the log for now", "why", err)
-			break
-		}
-	}
-	if _, published, err := k.series.newest(logPrefix); !replaced || !published {
-		return err
-	}
-	return k.root.keepNewest(seriesPrefix, 1)
 }

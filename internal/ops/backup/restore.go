@@ -4,29 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
-	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/relay/logstore"
 )
 
-// stepEntries are replayed together, so that they share recomputed inputs.
-const stepEntries = 4096
-
 // Restore gives the folder of a stopped host its group's state as of the end of
-// the archived log, which it returns. The host takes it from there, and the other
+// the history that the backup has, which it returns. The host takes it from there, and the other
 // replicas copy it. The backup is only read.
 func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir string) (entry.Position, error) {
 	if err := b.checkNetwork(false); err != nil {
@@ -43,17 +39,17 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	defer lock.Close()
 	work := target.in("restoring")
 	defer work.remove()
-	state, log := work.in("state"), work.in("log")
-	if err := errors.Join(work.make(), b.takeOut(g, state, log)); err != nil {
+	state := work.in("state")
+	if err := errors.Join(work.make(), b.takeOut(g, state)); err != nil {
 		return 0, err
 	}
-	position, err := b.replay(ctx, g, state, log)
+	position, err := b.replay(ctx, g, state)
 	if err != nil {
 		return 0, err
 	}
 	present := target.in(host.StateFolder)
 	if present.exists() {
-		if p, err := inspect(ctx, present); errors.Is(err, compat.ErrUnknown) {
+		if p, _, err := inspect(ctx, present); errors.Is(err, compat.ErrUnknown) {
 			return 0, err
 		} else if err == nil && p > position {
 			return 0, fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", dir, p, position)
@@ -69,33 +65,17 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	return position, state.moveTo(present)
 }
 
-// takeOut copies the group's newest snapshot and the log that goes with it.
-func (b *Backup) takeOut(g entry.Group, state, log folder) error {
+// takeOut copies the group's newest snapshot.
+func (b *Backup) takeOut(g entry.Group, state folder) error {
 	root := folder{b.FS, b.Dir}
-	all, err := root.numbers(seriesPrefix)
-	if err != nil {
+	position, had, err := root.newest(groupPrefix(g))
+	switch {
+	case err != nil:
 		return err
-	}
-	var logs []folder
-	for _, n := range all {
-		series := root.numbered(seriesPrefix, n)
-		position, hasState, err := series.newest(groupPrefix(g))
-		if err != nil {
-			return err
-		}
-		if _, hasLog, _ := series.newest(logPrefix); !hasLog {
-			continue
-		}
-		if logs = append(logs, series); !hasState {
-			continue
-		}
+	case had:
 		b.Log.Info("copying the snapshot", "group", g, "position", position)
-		if err := series.numbered(groupPrefix(g), position).copyTo(state); err != nil {
-			return err
-		}
-		return takeOutLog(g, series, log)
-	}
-	if !b.beganEmpty(g) || len(logs) == 0 {
+		return root.numbered(groupPrefix(g), position).copyTo(state)
+	case !b.beganEmpty(g):
 		return fmt.Errorf("%s has no snapshot of group %d", b.Dir, g)
 	}
 	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
@@ -106,125 +86,66 @@ func (b *Backup) takeOut(g entry.Group, state, log folder) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close(), takeOutLog(g, logs[0], log))
+	return errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
 }
 
-func takeOutLog(g entry.Group, series, log folder) error {
-	// A running backup replaces the log every few seconds. Links hold its files for the slow copy.
-	held := series.in(fmt.Sprintf("held-for-group-%d", g))
-	defer held.remove()
-	seq, _, _ := series.newest(logPrefix)
-	if published := series.numbered(logPrefix, seq); published.copyTo(held) != nil {
-		return published.copyTo(log) // the backup may be read-only
-	}
-	return held.copyTo(log)
-}
-
-// A replayer runs a group's entries with nothing but the log, as a host does when every other is silent.
-type replayer struct {
-	group    entry.Group
-	store    *store.Store
-	log      *logstore.View
-	executor *execute.Executor
-	code     map[common.Hash][]byte
-}
-
-func (b *Backup) replay(ctx context.Context, g entry.Group, state, log folder) (position entry.Position, err error) {
-	if position, err = inspect(ctx, state); err != nil {
+// replay brings a store to the end of history, and returns its position.
+func (b *Backup) replay(ctx context.Context, g entry.Group, state folder) (position entry.Position, err error) {
+	if position, _, err = inspect(ctx, state); err != nil {
 		return 0, err
 	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	a, err := b.openLog(log, 0, fail)
+	objects, err := b.segments()
 	if err != nil {
 		return 0, err
 	}
-	defer a.Close()
-	s, err := store.Open(state.fs, state.path, store.Options{
-		Log:   b.Log,
-		Group: g,
-	})
+	sealed := catalog.New(objects, b.Cluster)
+	if err := sealed.Refresh(ctx, true); err != nil {
+		return 0, err
+	}
+	s, err := store.Open(state.fs, state.path, store.Options{Log: b.Log, Group: g})
 	if err != nil {
 		return 0, err
 	}
-	r := &replayer{group: g, store: s, executor: execute.New(b.Cluster.ChainID), code: map[common.Hash][]byte{}}
-	for _, account := range b.Cluster.Genesis {
-		r.code[crypto.Keccak256Hash(account.Code)] = account.Code
+	defer func() { err = errors.Join(err, s.Close()) }()
+	runners, code := make([]*history.Runner, runtime.GOMAXPROCS(0)), history.NewLibrary(sealed, b.Network)
+	for i := range runners {
+		runners[i] = history.NewRunner(b.Cluster.ChainID, code)
 	}
-	err = a.Read(func(v *logstore.View) (err error) {
-		r.log = v
-		for shown := time.Now(); err == nil && position < v.Head.Position && ctx.Err() == nil; {
-			if position, err = r.step(position); time.Since(shown) > publishEvery {
-				b.Log.Info("replaying the log", "position", position, "of", v.Head.Position)
-				shown = time.Now()
-			}
-		}
-		return err
-	})
-	return position, errors.Join(err, context.Cause(ctx), s.Close())
-}
-
-// step runs and stores the next entries, and returns the position that they reach.
-func (r *replayer) step(after entry.Position) (entry.Position, error) {
-	graph := schedule.New(r.group, after)
-	for graph.Backlog() < stepEntries && graph.Watermark() < r.log.Head.Position {
-		entries, watermark, err := r.log.Follow(r.group, graph.Watermark())
+	for end, shown := sealed.End().Last, time.Now(); position < end; {
+		records, through, err := sealed.Share(ctx, g, position)
 		if err != nil {
 			return 0, err
 		}
-		for _, e := range entries {
-			graph.Add(e, nil)
+		results, err := run(ctx, runners, g, records)
+		if err == nil {
+			err = s.Apply(results, through)
 		}
-		graph.Advance(watermark)
+		if err != nil {
+			return 0, err
+		}
+		if position = through; time.Since(shown) > showEvery {
+			b.Log.Info("replaying history", "position", position, "of", end)
+			shown = time.Now()
+		}
 	}
-	if err := r.settle(graph); err != nil {
-		return 0, err
-	}
-	tasks, through := graph.Prefix()
-	if through != graph.Watermark() {
-		return 0, fmt.Errorf("the entry at position %d lacks an input", through+1)
-	}
-	results := make([]protocol.Result, len(tasks))
-	for i, t := range tasks {
-		results[i] = protocol.ResultOf(t.Entry, t.Outcome, r.group)
-	}
-	return through, r.store.Apply(results, through)
+	return position, nil
 }
 
-// settle works until the graph neither needs nor offers anything.
-func (r *replayer) settle(graph *schedule.Graph) error {
-	for {
-		needs, ready := graph.Needs(), graph.Ready(nil)
-		if len(needs)+len(ready) == 0 {
-			return nil
-		}
-		for _, need := range needs {
-			if !graph.Lacks(need) {
-				continue
+// run returns what a group stores of some records. Each has its own inputs, so they run on all cores.
+func run(ctx context.Context, runners []*history.Runner, g entry.Group, records []*segment.Record) ([]protocol.Result, error) {
+	results := make([]protocol.Result, len(records))
+	group, ctx := errgroup.WithContext(ctx)
+	for first, runner := range runners {
+		group.Go(func() error {
+			for i := first; i < len(records); i += len(runners) {
+				outcome, err := runner.Run(ctx, records[i].Work())
+				if err != nil {
+					return err
+				}
+				results[i] = protocol.ResultOf(records[i].Entry, outcome, g)
 			}
-			e, err := r.log.Entry(need.Position)
-			if err != nil {
-				return fmt.Errorf("recomputing an input: %w", err)
-			}
-			graph.Recompute(e, nil, nil)
-		}
-		for _, t := range ready {
-			var message *evm.Message
-			if tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender); err == nil {
-				message = &tx.Message
-			}
-			outcome := r.executor.Run(&t.Work, message, r.library)
-			if outcome == nil {
-				return fmt.Errorf("the archive lacks code for position %d", t.Entry.Position)
-			}
-			graph.Finish(t, outcome)
-		}
+			return ctx.Err()
+		})
 	}
-}
-
-func (r *replayer) library(hash common.Hash) ([]byte, bool) {
-	if code, ok := r.code[hash]; ok {
-		return code, true
-	}
-	return r.log.Code(hash)
+	return results, group.Wait()
 }

@@ -1,0 +1,97 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+const (
+	cachedCodeBytes = 256 << 20
+	codeTimeout     = 15 * time.Second
+)
+
+// A Library finds code in history, which has what contracts have created, and else
+// at the relays, which have all that has been witnessed. It is safe for concurrent use.
+type Library struct {
+	sealed  *catalog.Catalog
+	network *peers.Network
+	cached  *lru.SizeConstrainedCache[common.Hash, []byte]
+}
+
+// NewLibrary returns a library. The network may be nil.
+func NewLibrary(sealed *catalog.Catalog, network *peers.Network) *Library {
+	return &Library{sealed, network, lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes)}
+}
+
+// add saves looking for code that is about to be needed.
+func (l *Library) add(code [][]byte) {
+	for _, c := range code {
+		l.cached.Add(crypto.Keccak256Hash(c), c)
+	}
+}
+
+func (l *Library) code(ctx context.Context, hash common.Hash) ([]byte, error) {
+	if code, ok := l.cached.Get(hash); ok {
+		return code, nil
+	}
+	code, err := l.sealed.Code(ctx, hash)
+	if err != nil && l.network != nil {
+		ctx, cancel := context.WithTimeout(ctx, codeTimeout)
+		defer cancel()
+		if reply, failure := peers.Ask(ctx, l.network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, 10*peers.Patience); failure == nil {
+			code, err = reply.Code, nil
+		} else {
+			err = fmt.Errorf("%w, and no relay gives it: %v", err, failure)
+		}
+	}
+	if err == nil {
+		l.cached.Add(hash, code)
+	}
+	return code, err
+}
+
+// A Runner runs entries again from their inputs, one at a time.
+type Runner struct {
+	executor *execute.Executor
+	library  *Library
+}
+
+// NewRunner returns a runner.
+func NewRunner(chainID uint64, library *Library) *Runner {
+	return &Runner{execute.New(chainID), library}
+}
+
+// Run returns the whole outcome, as the entry's participants computed it.
+func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error) {
+	if err := compat.Rules.Check(w.Entry.Rules); err != nil {
+		return nil, err
+	}
+	var message *evm.Message
+	if tx, err := evm.Decode(w.Entry.Raw, w.Entry.Sender); err == nil {
+		message = &tx.Message
+	}
+	var failure error
+	outcome := r.executor.Run(w, message, func(hash common.Hash) ([]byte, bool) {
+		code, err := r.library.code(ctx, hash)
+		failure = errors.Join(failure, err)
+		return code, err == nil
+	})
+	if outcome == nil {
+		return nil, fmt.Errorf("running position %d: %w", w.Entry.Position, failure)
+	}
+	return outcome, nil
+}
