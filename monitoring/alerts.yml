@@ -177,3 +177,30 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Team {{ $labels.team }} has used over nine tenths of its quota of state.
+
+      - alert: WeftHistoryStoreAway
+        expr: weft_history_store_up == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} can't use history's store. Old receipts may get errors, and nothing is pruned meanwhile."
+
+      - alert: WeftHistoryBehind
+        expr: min(weft_relay_unsealed_blocks) > 3000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.
+
+      - alert: WeftTransactionsRefused
+        expr: weft_relay_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no more room for the log that waits for history. If it leads, new transactions are refused."
+
+      - alert: WeftHistoryIncomplete
+        expr: weft_history_missing_blocks > 0 or weft_history_damaged_objects > 0 or weft_history_contradictions_total > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The history of {{ $labels.node }} has a gap or damage, or differs from what hosts computed. \"weft status\" and its log say more."

@@ -81,3 +81,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, node: sequencer-0, gateway: gateway-0}
             exp_annotations: {summary: "gateway-0 says that it is ready, but nothing from it reaches the log."}
+
+  - name: history's store goes away, and the log waits for it
+    interval: 1m
+    input_series:
+      - {series: 'weft_history_store_up{node="history-0"}', values: 1 0x10}
+      - {series: 'weft_relay_unsealed_blocks{node="sequencer-0"}', values: 0+600x11}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeftHistoryStoreAway
+        exp_alerts:
+          - exp_labels: {severity: page, node: history-0}
+            exp_annotations: {summary: "history-0 can't use history's store. Old receipts may get errors, and nothing is pruned meanwhile."}
+      - {eval_time: 3m, alertname: WeftHistoryBehind, exp_alerts: []}
+      - eval_time: 8m
+        alertname: WeftHistoryBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.'}

@@ -45,6 +45,9 @@ const (
 	relistEvery = 10 * time.Minute
 	// A node whose writer has failed lets another try for this many rounds.
 	restRounds = 4
+	// A scrub reads a megabyte at each step, and rests between passes.
+	scrubStep = 100 * time.Millisecond
+	scrubRest = 10 * time.Minute
 )
 
 // sealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
@@ -94,10 +97,13 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.metrics = newMetrics(h)
 	h.serve()
 
-	var merger sync.WaitGroup
-	defer merger.Wait()
+	var upkeep sync.WaitGroup
+	defer upkeep.Wait()
 	defer h.stopWriting()
-	merger.Go(func() { h.mergeIndexes(ctx) })
+	upkeep.Go(func() { h.mergeIndexes(ctx) })
+	if !h.shared { // a shared store looks after its own disks, and there is no other copy to mend it from
+		upkeep.Go(func() { h.scrub(ctx) })
+	}
 	for {
 		h.report(h.step(ctx))
 		if !pause(ctx, h.round) {
@@ -274,6 +280,14 @@ func (h *historian) mergeIndexes(ctx context.Context) {
 				h.env.Log.Warn("can't merge indexes", "error", err)
 			}
 			more = more && err == nil
+		}
+	}
+}
+
+func (h *historian) scrub(ctx context.Context) {
+	for pause(ctx, scrubRest) {
+		if err := h.catalog.Scrub(ctx, func() bool { return pause(ctx, scrubStep) }); err != nil {
+			h.env.Log.Warn("can't scrub the store", "error", err)
 		}
 	}
 }

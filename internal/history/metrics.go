@@ -6,6 +6,7 @@ import (
 
 type metrics struct {
 	storeUp, writing                             prometheus.Gauge
+	receipts                                     prometheus.Counter
 	entries, sealedBytes, copied, contradictions prometheus.Counter
 }
 
@@ -35,6 +36,7 @@ func newMetrics(h *historian) *metrics {
 	return &metrics{
 		storeUp:        gauge("store_up", "Whether the store answers, and holds this network's history."),
 		writing:        gauge("writing", "Whether this node is the one that seals."),
+		receipts:       counter("receipts_total", "Outcomes that it has given to gateways."),
 		entries:        counter("entries_total", "Entries that this node has run for sealing."),
 		sealedBytes:    counter("sealed_bytes_total", "The size of the segments that this node has sealed."),
 		copied:         counter("copied_segments_total", "Segments that it has copied from other nodes."),

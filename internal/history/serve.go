@@ -45,6 +45,7 @@ func (h *historian) serve() {
 		if err != nil {
 			return nil, err
 		}
+		h.metrics.receipts.Inc()
 		return r.Receipt(), nil
 	})
 	handle(h, protocol.Inputs, func(ctx context.Context, request *protocol.AwaitRequest) (*protocol.InputsReply, error) {

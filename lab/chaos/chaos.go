@@ -83,8 +83,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if config.Seed%7 == 0 {
 		shape.Sequencers, shape.Gateways = 5, 3
 	}
+	var store string
+	shape.History, store = historyOf(config.Seed)
 	s.Network, err = devnet.Launch(devnet.Config{
-		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape, Retention: config.Retention, RTT: config.RTT,
+		Dir: dir, Binary: config.Binary, OnCrash: s.onCrash, Shape: shape, Retention: config.Retention, HistoryStore: store, RTT: config.RTT,
 		Env: []string{fault.Variable + "=" + board.listener.Addr().String(), "GOMAXPROCS=2"},
 	})
 	if err != nil {

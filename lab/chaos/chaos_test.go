@@ -46,6 +46,27 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestEveryReceiptOutlastsTheFaultsOfHistory(t *testing.T) {
+	binary, err := devnet.BuildLab(t.Context(), t.TempDir())
+	must(t, err)
+	for _, config := range []Config{
+		{Load: Load{Seed: 8}, Rounds: 1, Faults: []string{"kill-writer"}}, // three nodes with a store each
+		{Load: Load{Seed: 5}, Rounds: 2, Faults: []string{"store-away"}},  // two that share one
+	} {
+		t.Run(config.Faults[0], func(t *testing.T) {
+			t.Parallel()
+			config.Rate, config.Retention = 100, 4*time.Second
+			config.Binary, config.Dir, config.Progress = binary, filepath.Join(t.TempDir(), "run"), t.Output()
+			result, err := Run(t.Context(), config)
+			must(t, err)
+			must(t, result.Err())
+			if result.Counts.OldReceipts == 0 {
+				t.Errorf("the run was too tame: %v", result.Counts)
+			}
+		})
+	}
+}
+
 // TestARecordAlone records while a fault comes from outside, and then falsifies the record in one way after another.
 func TestARecordAlone(t *testing.T) {
 	dir := t.TempDir()
@@ -81,6 +102,11 @@ func TestARecordAlone(t *testing.T) {
 			again := *last(r, "eth_getTransactionReceipt", "position")
 			again.Start, again.End, again.Result = checker.Now(), checker.Now(), json.RawMessage("null")
 			r.Calls = append(r.Calls, &again)
+		}},
+		{"a receipt vanishes after the retention", []checker.Promise{checker.P1}, func(r *checker.Record) {
+			again := *last(r, "eth_getTransactionReceipt", "position")
+			again.Start, again.End, again.Result = checker.Now().Add(time.Hour), checker.Now().Add(time.Hour), json.RawMessage("null")
+			r.Calls, r.Retention = append(r.Calls, &again), time.Minute
 		}},
 		{"a receipt that nobody has seen is pruned early", []checker.Promise{checker.P1}, func(r *checker.Record) {
 			send, ask := *last(r, "eth_sendRawTransactionSync", "position"), *last(r, "eth_getTransactionReceipt", "position")

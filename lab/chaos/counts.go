@@ -19,17 +19,19 @@ import (
 // Counts show that a run reached the rare paths. They are a little low: a node
 // is asked for its own just before it is ended.
 type Counts struct {
-	Voids, Leases, Adopted, Recomputed, LeaderChanges int
+	Voids, Leases, Adopted, Recomputed, LeaderChanges, OldReceipts int
 }
 
 // Add adds another run's.
 func (c *Counts) Add(other Counts) {
 	c.Voids, c.Leases, c.Adopted = c.Voids+other.Voids, c.Leases+other.Leases, c.Adopted+other.Adopted
 	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
+	c.OldReceipts += other.OldReceipts
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d voids, %d leases, %d orphans adopted, %d recomputed, %d leader changes", c.Voids, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges)
+	return fmt.Sprintf("%d voids, %d leases, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
+		c.Voids, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
 }
 
 type counter struct {
@@ -74,7 +76,7 @@ func (c *counter) collect(file *cluster.File, names []string) {
 	var scrapes sync.WaitGroup
 	defer scrapes.Wait()
 	for _, n := range file.Nodes {
-		if !slices.Contains(names, n.Name) || n.Role != cluster.Host && n.Role != cluster.Gateway {
+		if !slices.Contains(names, n.Name) || n.Role == cluster.Sequencer || n.Role == cluster.Relay {
 			continue
 		}
 		scrapes.Go(func() {
@@ -84,6 +86,7 @@ func (c *counter) collect(file *cluster.File, names []string) {
 			c.Add(Counts{
 				Voids: m["weft_gateway_voids_total"], Leases: m["weft_gateway_leases_total"],
 				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
+				OldReceipts: m["weft_history_receipts_total"],
 			})
 		})
 	}

@@ -17,7 +17,7 @@ import (
 // It is a script, or else up to one mishap for each role, with trouble on the links and clocks.
 //
 // That keeps to the failure model: a disk forgets only while one other copy of its data is whole
-// for a group, and two for the sequencers.
+// for a group or for history, and two for the sequencers.
 
 // A mishap befalls some nodes, and is over when it returns.
 type mishap struct {
@@ -79,7 +79,7 @@ func (s *stage) disturb(r *rand.Rand, mishapNames, troubleNames []string) {
 			start(func(r *rand.Rand) { troubles[name](s, r) })
 		}
 	}
-	roles := []cluster.Role{cluster.Sequencer, cluster.Host, cluster.Gateway, cluster.Relay}
+	roles := []cluster.Role{cluster.Sequencer, cluster.Host, cluster.Gateway, cluster.Relay, cluster.History}
 	sure := r.IntN(2)
 	for i, role := range roles {
 		if len(mishapNames) > 0 && len(s.role(role)) > 0 && (r.IntN(2) == 0 || i == sure) {
@@ -104,6 +104,8 @@ func (s *stage) victims(r *rand.Rand, role cluster.Role, forgets bool) []string 
 		most = (most - 1) / 2
 	case role == cluster.Host && forgets:
 		most--
+	case role == cluster.History && forgets:
+		most = 1
 	}
 	return names[:1+r.IntN(most)]
 }

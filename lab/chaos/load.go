@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/checker"
@@ -167,9 +166,6 @@ func (l *load) run(ctx context.Context, faults func() []checker.Fault) (*checker
 	l.clients.Go(l.offer)
 	l.startProbes()
 	l.startReaders()
-	if l.record.Retention > 0 {
-		l.clients.Go(l.collect)
-	}
 
 	l.record.Faults = faults()
 	l.stop()
@@ -224,13 +220,6 @@ func (l *load) offer() {
 	}
 }
 
-// collect keeps asking about the transactions that have no receipt, before the network can forget them.
-func (l *load) collect() {
-	for pipe.Sleep(l.active, time.Second) {
-		_ = l.fetchReceipts(l.active, l.hashes(unknown, saved)) // it fails only when the load ends
-	}
-}
-
 // proveProgress has each gateway run something new in every group.
 func (l *load) proveProgress() {
 	// A client that will not insist may have been about to send.
@@ -257,9 +246,6 @@ func (l *load) sweep(ctx context.Context) error {
 	var block, position hexutil.Uint64
 	if err := errors.Join(l.CallContext(ctx, &position, "weft_position"), l.fetchReceipts(ctx, l.hashes(unknown, saved)), l.CallContext(ctx, &block, "eth_blockNumber")); err != nil {
 		return err
-	}
-	if kept := hexutil.Uint64(l.record.Retention / (2 * entry.BlockInterval)); kept > 0 && block > kept {
-		l.firstBlock = max(l.firstBlock, block-kept)
 	}
 	if err := errors.Join(l.fetchBlocks(ctx, uint64(block)), l.fetchDigests(ctx, position)); err != nil {
 		return err

@@ -173,6 +173,7 @@ func (l *load) startReaders() {
 	})
 	l.every(106, 30, func(*rand.Rand) { l.read(l.ctx, "weft_position") })
 	l.every(107, 5, func(*rand.Rand) { l.read(l.ctx, "eth_getBlockByNumber", "latest", false) })
+	l.every(120, 100, l.readPast)
 	l.clients.Go(func() { l.poll(nil) })
 	for _, k := range l.knots[:min(len(l.knots), 8)] {
 		l.clients.Go(func() { l.poll([]common.Address{k}) })

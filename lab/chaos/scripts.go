@@ -23,6 +23,8 @@ var scripts = map[string]func(*stage, *rand.Rand){
 	"move":          (*stage).move,
 	"replace":       (*stage).replace,
 	"restore":       (*stage).restore,
+	"kill-writer":   (*stage).killWriter,
+	"store-away":    (*stage).takeStoreAway,
 	"stale-host":    (*stage).staleHost,
 	"gateway-void":  func(s *stage, r *rand.Rand) { s.ambush(r, "a void", "weft_gateway_voids_total") },
 	"gateway-lease": func(s *stage, r *rand.Rand) { s.ambush(r, "a lease", "weft_gateway_leases_total") },

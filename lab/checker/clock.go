@@ -43,7 +43,7 @@ func lastBefore(s []sighting, t Time) uint64 {
 // floor is the highest position that any client had heard of before t.
 func (c *clock) floor(t Time) uint64 { return lastBefore(c.positions, t) }
 
-// forgettable is the highest position that the network may have pruned by t.
+// forgettable is the highest position whose state the network may have pruned by t.
 func (c *checker) forgettable(t Time) uint64 {
 	if c.Retention == 0 {
 		return 0

@@ -36,7 +36,7 @@ type Record struct {
 	Groups  int    `json:"groups"`
 	// Placements are the log's, if contracts were moved.
 	Placements []entry.Placement `json:"placements,omitempty"`
-	// Retention is how long the network must remember, or zero if that outlasts the record.
+	// Retention is how long the network must keep old state, or zero if that outlasts the record.
 	Retention time.Duration `json:"retentionNs,omitempty"`
 	// Funded is what the record's accounts had been given before it began.
 	Funded types.GenesisAlloc `json:"funded"`

@@ -177,7 +177,7 @@ func (c *checker) checkReceipts() {
 			}
 		}
 		for _, miss := range t.misses {
-			c.expectOf(miss, P1, c.clock.floor(miss.Start) < position || position <= c.forgettable(miss.End), "no receipt, though its position %d had been reached", position)
+			c.expectOf(miss, P1, c.clock.floor(miss.Start) < position, "no receipt, though its position %d had been reached", position)
 		}
 		floor := c.clock.floor(t.first)
 		c.expectOf(first, P1, t.receipt.TransactionHash == t.hash && position > floor && position <= c.clock.ceiling(first.End),
@@ -230,9 +230,7 @@ func (c *checker) checkSends() {
 			c.expect(P4, !duplicate || strings.Contains(send.Error, "try again later"), "%v: a duplicate of %v got %q", send, t, send.Error)
 		}
 		for _, miss := range t.misses {
-			if miss.Pruned() && t.receipt == nil { // with a receipt, checkReceipts knows the position
-				c.expectOf(miss, P1, c.clock.floor(t.first) < c.forgettable(miss.End), "%v is said to be pruned within the retention", t)
-			}
+			c.expectOf(miss, P1, !miss.Pruned(), "%v is said to be pruned", t)
 		}
 		c.expect(P4, accepted || t.receipt == nil, "%v ran, though it had only been refused: %q", t, t.sends[0].Error)
 		if saved && c.Healed != 0 {

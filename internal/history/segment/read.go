@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"sort"
 	"sync"
@@ -43,7 +44,7 @@ type File struct {
 
 // Open reads the footer of an object that has the given size.
 func Open(ctx context.Context, source Source, size int64) (*File, error) {
-	if size < int64(trailerBytes) {
+	if size < trailerBytes {
 		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
 	}
 	f, n := &File{source: source}, min(size, tailBytes)
@@ -54,7 +55,7 @@ func Open(ctx context.Context, source Source, size int64) (*File, error) {
 	tail, trailer := tail[:len(tail)-trailerBytes], tail[len(tail)-trailerBytes:]
 	length, unknown := int(binary.BigEndian.Uint32(trailer)), compat.Segment.Check(compat.Version(binary.BigEndian.Uint32(trailer[4:])))
 	switch offset := size - int64(trailerBytes+length); {
-	case string(trailer[8:]) != magic || offset < 0:
+	case binary.BigEndian.Uint32(trailer[8:]) != crc32.ChecksumIEEE(trailer[:8]) || offset < 0:
 		return nil, fmt.Errorf("%w: it has no trailer", ErrDamaged)
 	case unknown != nil:
 		return nil, unknown

@@ -5,7 +5,7 @@
 //
 //	page, page, …   each compressed with zstd and checksummed, so that one is read without the rest
 //	footer          each table's pages, with the key that they start at
-//	trailer         the footer's length, the format's number and a magic number
+//	trailer         the footer's length, the format's number, and the CRC-32 of those
 //
 // A record stands alone: it has the entry's inputs as well as its receipt, so that the entry can be
 // run again, to trace it or to restore a group, without any state and without any other entry.

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"math"
 	"slices"
@@ -24,8 +25,7 @@ const (
 	// A page of the index has at least this many postings. It has more in a large index, whose footer would otherwise be huge.
 	leastPagePostings = 512
 
-	magic        = "weft"
-	trailerBytes = 4 + 4 + len(magic)
+	trailerBytes = 3 * 4
 )
 
 var encoder = sync.OnceValue(func() *zstd.Encoder {
@@ -87,7 +87,8 @@ func (w *fileWriter) index(count uint64, next func() (Posting, bool)) {
 func (w *fileWriter) close() error {
 	plain, _ := w.footer.MarshalMsg(nil) // it holds only numbers
 	p := w.page(0, 0, plain)
-	w.write(append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(p.Bytes)), uint32(compat.Segment.Newest)), magic...))
+	trailer := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(p.Bytes)), uint32(compat.Segment.Newest))
+	w.write(binary.BigEndian.AppendUint32(trailer, crc32.ChecksumIEEE(trailer)))
 	return w.err
 }
 

@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"weft.dev/weft/internal/history/segment"
+)
+
+const scrubBytes = 1 << 20
+
+// Scrub reads every segment and compares it with its checksum, so that damage is found while another node
+// still has a good copy. It calls rest after each megabyte, and stops if that returns false.
+func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
+	for _, ref := range c.Segments(0) {
+		sum, object := xxhash.New(), &source{c, ref, ref.Name()}
+		for offset := int64(0); offset < ref.Bytes; offset += scrubBytes {
+			data, err := object.Read(ctx, offset, int(min(scrubBytes, ref.Bytes-offset)))
+			if err != nil || !rest() {
+				return c.blame(ref, err)
+			}
+			_, _ = sum.Write(data) // a hash takes everything
+		}
+		if sum.Sum64() != ref.ID {
+			_ = c.blame(ref, segment.ErrDamaged) // Damaged tells of it
+		}
+	}
+	return nil
+}
