@@ -22,6 +22,7 @@ func loadFlags(cmd *cobra.Command, load *chaos.Load) {
 	cmd.Flags().Uint64Var(&load.Seed, "seed", 1, "decides the transactions and the faults")
 	cmd.Flags().StringVar(&load.Workload, "workload", "", fmt.Sprintf("one of weft bench's (default: %s in turn)", strings.Join(chaos.Workloads, ", ")))
 	cmd.Flags().Float64Var(&load.Rate, "rate", 200, "the workload's transactions a second; probes add about 50")
+	cmd.Flags().BoolVar(&load.Hostile, "hostile", true, "add a client that goes to every limit and beyond, and demand that the others are still served")
 	cmd.Flags().DurationVar(&load.Retention, "retention", 0, "the network's, if that is to be shorter than the run; at least 10s")
 }
 

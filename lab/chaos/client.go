@@ -113,10 +113,15 @@ func (c *client) call(ctx context.Context, gateway int, wait time.Duration, meth
 	} else if call.Result = a.result; a.err != nil {
 		call.Error = a.err.Error()
 	}
+	c.keep(call)
+	return call
+}
+
+// keep adds a call that has just ended to the record.
+func (c *client) keep(call *checker.Call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call.End, c.calls = checker.Now(), append(c.calls, call)
-	return call
 }
 
 // read asks any gateway, once.

@@ -48,6 +48,8 @@ type Load struct {
 	Rate     float64
 	// Retention is the network's, if it is shorter than the run.
 	Retention time.Duration
+	// Hostile adds a client that goes to every limit and beyond. The network must have the default limits.
+	Hostile bool
 }
 
 // A load is the clients of one run.
@@ -58,6 +60,7 @@ type load struct {
 	signer     types.Signer
 	knots      []common.Address // by group
 	firstBlock hexutil.Uint64
+	attacker   *attacker // nil unless the load is hostile
 
 	accounts atomic.Uint64 // made so far, for probes
 	inFlight atomic.Int64
@@ -86,7 +89,10 @@ func newLoad(ctx context.Context, config Load, urls []string) (*load, error) {
 	l := &load{client: c, plan: plan, record: checker.Record{Retention: config.Retention}}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := l.setUp(ctx); err != nil {
+	if err = l.setUp(ctx); err == nil && config.Hostile {
+		l.attacker, err = newAttacker(ctx, l, urls)
+	}
+	if err != nil {
 		c.close()
 		return nil, fmt.Errorf("setup: %w", err)
 	}
@@ -167,7 +173,14 @@ func (l *load) run(ctx context.Context, faults func() []checker.Fault) (*checker
 	l.startProbes()
 	l.startReaders()
 
-	l.record.Faults = faults()
+	var abused error
+	if l.attacker == nil {
+		l.record.Faults = faults()
+	} else {
+		l.attacker.start()
+		l.record.Faults = faults()
+		abused = l.attacker.finish()
+	}
 	l.stop()
 	if ctx.Err() != nil {
 		l.clients.Wait()
@@ -182,7 +195,7 @@ func (l *load) run(ctx context.Context, faults func() []checker.Fault) (*checker
 		err = l.sweep(ctx)
 	}
 	l.record.Calls = l.calls
-	return &l.record, err
+	return &l.record, errors.Join(abused, err)
 }
 
 // spawn starts one more client, unless too many are waiting already.

@@ -1,0 +1,116 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/lab/hostile"
+)
+
+// greedy signs the user's next transaction with all the gas that it may have.
+func (u *user) greedy(to *common.Address, data []byte) hexutil.Bytes {
+	u.nonce++
+	return u.signed(&types.DynamicFeeTx{Nonce: u.nonce - 1, To: to, Data: data, Gas: limits.TxGas})
+}
+
+func (u *user) succeed(to *common.Address, data []byte) (receipt gjson.Result) {
+	u.Helper()
+	receipt = u.call("eth_sendRawTransactionSync", u.greedy(to, data))
+	u.equal("status", receipt.Get("status"), "0x1")
+	return receipt
+}
+
+func (u *user) create(code []byte) *common.Address {
+	u.Helper()
+	return new(common.HexToAddress(u.succeed(nil, code).Get("contractAddress").Str))
+}
+
+func TestATransactionThatLooksAtTooMuchCodeIsRefused(t *testing.T) {
+	u := newUser(t)
+	inspector := u.create(hostile.Inspector(vm.EXTCODEHASH, false))
+	var contracts []byte
+	for len(contracts) < 32*limits.Codes {
+		contracts = slices.Concat(contracts, hostile.Spawned(u.address, u.nonce, 256))
+		u.succeed(nil, hostile.Spawn(256, 140))
+	}
+	u.succeed(inspector, contracts[32:]) // its own code is one more
+	call := object{"to": inspector, "data": hexutil.Bytes(contracts)}
+	u.fails(jsonrpc.Failed, "code limit exceeded", "eth_estimateGas", call)
+	u.fails(jsonrpc.LimitExceeded, "code limit exceeded", "debug_traceCall", call, "latest", object{"tracer": "callTracer"})
+	u.fails(5, "code limit exceeded", "eth_sendRawTransactionSync", u.greedy(inspector, contracts))
+	u.nonce--
+	u.succeed(&common.Address{1}, nil)
+}
+
+func TestTracesStopAtTheirBound(t *testing.T) {
+	u := newUser(t)
+	wide := object{"data": hexutil.Bytes(hostile.Call(common.Address{1}, 500, 1<<20))}
+	deep := object{"to": u.create(hostile.Recursor()), "data": make(hexutil.Bytes, 8<<10)}
+	long := object{"data": hexutil.Bytes(hostile.Call(common.Address{1}, 50_000, 0))}
+	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", wide, "latest", object{"tracer": "callTracer"})
+	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", wide, "latest", object{"tracer": "flatCallTracer"})
+	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", deep, "latest", object{"tracer": "callTracer"})
+	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", long, "latest")
+	u.equal("the top call", u.call("debug_traceCall", wide, "latest", object{"tracer": "callTracer", "tracerConfig": object{"onlyTopCall": true}}).Get("type"), "CREATE")
+	u.equal("the start", u.call("debug_traceCall", long, "latest", object{"limit": 1000}).Get("structLogs.0.op"), "PUSH2")
+
+	receipt := u.succeed(nil, wide["data"].(hexutil.Bytes))
+	traces := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, object{"tracer": "callTracer"})
+	u.equal("traces of the block that failed", traces.Get(`#(error%"trace too large*")#.txHash`), `["`+receipt.Get("transactionHash").Str+`"]`)
+}
+
+func TestLargeLogsComeInPages(t *testing.T) {
+	u := newUser(t)
+	// go-ethereum's client takes no WebSocket message as large as a full reply.
+	u.reads, _ = rpc.Dial(network().URLs()[1])
+	filter := u.call("eth_newFilter", object{}).Str
+	const count = limits.EventBytes>>20 + 6
+	var hashes, blocks []string
+	for range count {
+		receipt := u.succeed(nil, hostile.Log(1, 1<<20))
+		hashes, blocks = append(hashes, receipt.Get("transactionHash").Str), append(blocks, receipt.Get("blockNumber").Str)
+	}
+	u.fails(jsonrpc.LimitExceeded, "ask for a shorter range", "eth_getLogs", object{"fromBlock": blocks[0]})
+	var polled []string
+	for polls := 1; len(polled) < count; polls++ {
+		page := u.call("eth_getFilterChanges", filter).Get("#.transactionHash").Array()
+		if len(page) == 0 || len(page) == count {
+			t.Fatalf("poll %d gave %d events", polls, len(page))
+		}
+		for _, hash := range page {
+			polled = append(polled, hash.Str)
+		}
+	}
+	u.equal("the filter's events", polled, hashes)
+}
+
+func TestOneClientCannotTakeEveryFilter(t *testing.T) {
+	greedy := hostile.Dial(network().URLs()[1])
+	var ids []string
+	defer func() {
+		for _, id := range ids {
+			greedy.Call(t.Context(), "eth_uninstallFilter", id)
+		}
+	}()
+	for range (cluster.Limits{}).WithDefaults().Subscriptions {
+		if reply, err := greedy.Call(t.Context(), "eth_newBlockFilter"); err != nil {
+			t.Fatal(err)
+		} else if reply.Get("error.code").Int() == jsonrpc.LimitExceeded {
+			newUser(t).call("eth_newBlockFilter")
+			return
+		} else {
+			ids = append(ids, reply.Get("result").Str)
+		}
+	}
+	t.Error("it got them all")
+}
