@@ -12,7 +12,8 @@ import (
 
 const (
 	// A run is cut short after this many guesses, twice as many each round, so that
-	// a wrong guess at the length of an array does not fetch thousands of keys.
+	// a wrong guess at the length of an array does not fetch thousands of keys. After a round
+	// without a wrong guess it is four times as many, which soon covers all that gas can buy.
 	firstGuesses = 64
 	// A call that chases pointers gains one key a round. After this many rounds it
 	// fetches as it goes instead of starting again each time.
@@ -29,6 +30,7 @@ type View struct {
 	sender uint32 // tells senders apart, near enough
 	hot    map[entry.Key]hotWitness
 	known  map[entry.Key]entry.Witness
+	bolder int // rounds that were cut short though every guess was right
 
 	// Of the round in progress:
 	guesses  []guess // in the order of their first use
@@ -117,7 +119,7 @@ func (v *View) startRound() {
 }
 
 func (v *View) startRun(round int, data []byte) {
-	v.allowed, v.unseen, v.call = firstGuesses<<min(round, 10), v.unseen[:0], [4]byte{}
+	v.allowed, v.unseen, v.call = firstGuesses<<min(round+v.bolder, 10), v.unseen[:0], [4]byte{}
 	copy(v.call[:], data)
 }
 
@@ -181,11 +183,15 @@ func (v *View) confirm(ctx context.Context) (right bool, err error) {
 		if err != nil {
 			return false, err
 		}
+		guessedWell := true
 		for i, g := range v.guesses {
 			if answers[i].Found {
 				v.learn(g, answers[i].Witness)
 			}
-			right = right && answers[i].Found && answers[i].Value == g.value
+			guessedWell = guessedWell && answers[i].Found && answers[i].Value == g.value
+		}
+		if right = right && guessedWell; guessedWell && v.allowed < 0 {
+			v.bolder++
 		}
 		if len(v.wantCode) > 0 {
 			return false, nil // a guess may have led there: see where the truth leads
