@@ -132,6 +132,9 @@ func repeatCommand(c chaos.Config) string {
 	if c.RTT != 0 {
 		command += fmt.Sprint(" --rtt ", c.RTT)
 	}
+	if !c.Hostile {
+		command += " --hostile=false"
+	}
 	if c.Faults != nil {
 		command += " --faults " + strings.Join(c.Faults, ",")
 	}

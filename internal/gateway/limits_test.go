@@ -114,3 +114,22 @@ func TestOneClientCannotTakeEveryFilter(t *testing.T) {
 	}
 	t.Error("it got them all")
 }
+
+func TestAFilterKeepsTheEventsThatItsReplyHasNoRoomFor(t *testing.T) {
+	u := newUser(t)
+	u.reads, _ = rpc.Dial(network().URLs()[1])
+	const filters, events = 4, 10 // together more than one request may get back
+	polls := make([]rpc.BatchElem, filters)
+	for i := range polls {
+		polls[i] = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{u.call("eth_newFilter", object{}).Str}, Result: new([]struct{})}
+	}
+	for range events {
+		u.succeed(nil, hostile.Log(1, 1<<20))
+	}
+	if err := u.reads.BatchCall(polls); err != nil || !slices.ContainsFunc(polls, func(p rpc.BatchElem) bool { return p.Error != nil }) {
+		t.Fatalf("all had room: %v", err)
+	}
+	for _, poll := range polls {
+		u.equal("a filter's events", len(*poll.Result.(*[]struct{}))+len(u.call(poll.Method, poll.Args...).Array()), events)
+	}
+}

@@ -33,6 +33,7 @@ func TestSeeds(t *testing.T) {
 		{Load: Load{Seed: 2}, Rounds: 1, Faults: []string{"forget"}},
 		{Load: Load{Seed: 3}, Rounds: 1, Faults: []string{"blackout"}},
 		{Load: Load{Seed: 4}, Rounds: 1, Faults: []string{"lone-entry"}},
+		{Load: Load{Seed: 5, Hostile: true}, Rounds: 1},
 	} {
 		t.Run(fmt.Sprint(config.Seed, config.Faults), func(t *testing.T) {
 			config.Rate, config.Binary, config.Dir, config.Progress = 100, binary, filepath.Join(t.TempDir(), "run"), t.Output()

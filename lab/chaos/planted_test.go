@@ -85,7 +85,38 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+// plantedLimits are bugs for the hostile client to find, with words of the failure that it must report.
+var plantedLimits = []struct {
+	name, failure string
+	edit          edit
+}{
+	{"a client may take all", "kept a bystander from being served", edit{"gateway/share/share.go", "max(p.held[client], n) > p.free", "n > p.free"}},
+	{"the EVM allows one more code", "with more code", edit{"evm/codelimit.go", "len(c.different) > limits.Codes", "len(c.different) > limits.Codes+1"}},
+}
+
+func TestPlantedLimits(t *testing.T) {
+	if os.Getenv("WEFT_PLANTED") == "" {
+		t.Skip("it takes minutes: set WEFT_PLANTED=1")
+	}
+	for _, bug := range plantedLimits {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			result, err := Run(t.Context(), Config{
+				Load: Load{Seed: 1, Rate: 50, Hostile: true}, Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, []edit{bug.edit}), Progress: io.Discard,
+			})
+			must(t, err)
+			if result.Failure == nil || !strings.Contains(result.Failure.Error(), bug.failure) {
+				t.Fatalf("the run's error: %v", result.Err())
+			}
+		})
+	}
+}
+
 func TestEveryPlantedBugStillApplies(t *testing.T) {
+	for _, bug := range plantedLimits {
+		edited(t, t.TempDir(), []edit{bug.edit})
+	}
 	for _, bug := range planted {
 		edited(t, t.TempDir(), bug.edits)
 	}

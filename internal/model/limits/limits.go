@@ -43,8 +43,9 @@ const (
 	PieceBytes = 1 << 20
 	// CodePieceBytes is smaller, because other clients' transactions queue behind each piece of code.
 	CodePieceBytes = 256 << 10
-	// SubmitBytes bounds a request to the sequencer. It has room for the largest single item.
-	SubmitBytes = 8 << 20
+	// SubmitBytes bounds a request to the sequencer. It has room for the largest single item, and
+	// little more: the leader's heartbeats wait behind each record on its way to a follower.
+	SubmitBytes = 5 << 20
 
 	// PageBytes is where a page of entries, batches, results or events ends. Its last item may pass that.
 	PageBytes = 2 << 20
