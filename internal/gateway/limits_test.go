@@ -61,6 +61,7 @@ func TestTracesStopAtTheirBound(t *testing.T) {
 	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", wide, "latest", object{"tracer": "flatCallTracer"})
 	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", deep, "latest", object{"tracer": "callTracer"})
 	u.fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", long, "latest")
+	u.fails(jsonrpc.Failed, "max initcode size", "debug_traceCall", object{"data": make(hexutil.Bytes, 50_000)}, "latest", object{"tracer": "flatCallTracer"})
 	u.equal("the top call", u.call("debug_traceCall", wide, "latest", object{"tracer": "callTracer", "tracerConfig": object{"onlyTopCall": true}}).Get("type"), "CREATE")
 	u.equal("the start", u.call("debug_traceCall", long, "latest", object{"limit": 1000}).Get("structLogs.0.op"), "PUSH2")
 

@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	outOfGas    ending = "out of gas"
-	tooMuchCode ending = "code limit exceeded"
+	outOfGas        ending = "out of gas"
+	tooMuchCode     ending = "code limit exceeded"
+	tooMuchInitCode ending = "max initcode size"
 )
 
 // An abuse takes one limit to its edge, or beyond. Its error says that the network's answer was wrong.
@@ -51,7 +52,7 @@ var abuses = []abuse{
 		return a.run(ctx, &workload.Tx{To: &nobody, Gas: limits.TxGas + 1}, "gas limit too high")
 	}},
 	{"the largest init code", program(make([]byte, params.MaxInitCodeSize), succeeds, succeeds)},
-	{"larger init code", program(make([]byte, params.MaxInitCodeSize+1), "max initcode size", "max initcode size")},
+	{"larger init code", program(make([]byte, params.MaxInitCodeSize+1), tooMuchInitCode, tooMuchInitCode)},
 	{"the largest contract", program(hostile.Fill(params.MaxCodeSize), succeeds, succeeds)},
 	{"a larger contract", program(hostile.Fill(params.MaxCodeSize+1), fails, "max code size")},
 
@@ -144,7 +145,7 @@ func (a *attacker) run(ctx context.Context, tx *workload.Tx, want ...ending) err
 func (a *attacker) runAndCall(ctx context.Context, r *rand.Rand, to *common.Address, data []byte, asTransaction, asCall ending) error {
 	var both errgroup.Group
 	both.Go(func() error { return a.run(ctx, &workload.Tx{To: to, Data: data}, asTransaction) })
-	both.Go(func() error { return a.simulate(ctx, r, to, data, limits.TxGas, asCall) })
+	both.Go(func() error { return a.simulate(ctx, r, to, data, asCall) })
 	return both.Wait()
 }
 
@@ -164,7 +165,7 @@ func inspect(codes int, want ending) action {
 			asTransaction = append(asTransaction, fails)
 		}
 		to, data := pick(r, []*common.Address{&a.byHash, &a.bySize}), a.contracts[:32*(codes-1)]
-		return errors.Join(a.run(ctx, &workload.Tx{To: to, Data: data}, asTransaction...), a.simulate(ctx, r, to, data, limits.TxGas, want))
+		return errors.Join(a.run(ctx, &workload.Tx{To: to, Data: data}, asTransaction...), a.simulate(ctx, r, to, data, want))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/hostile"
@@ -212,11 +213,15 @@ func (a *attacker) askOnce(ctx context.Context, request []byte) (ending, error) 
 }
 
 // simulate makes a call, and has it traced by one of the tracers.
-func (a *attacker) simulate(ctx context.Context, r *rand.Rand, to *common.Address, data hexutil.Bytes, gas hexutil.Uint64, want ...ending) error {
-	call := map[string]any{"to": to, "data": data, "gas": gas}
+func (a *attacker) simulate(ctx context.Context, r *rand.Rand, to *common.Address, data hexutil.Bytes, want ending) error {
+	call := map[string]any{"to": to, "data": data, "gas": hexutil.Uint64(limits.TxGas)}
 	tracer := map[string]any{"tracer": pick(r, []string{"", "callTracer", "flatCallTracer", "4byteTracer"})}
+	traced := []ending{succeeds, "trace too large"}
+	if want == tooMuchCode || want == tooMuchInitCode { // these have no calls to show
+		traced = []ending{want}
+	}
 	return errors.Join(
-		a.ask(ctx, hostile.Request("eth_call", call, "latest"), want...),
-		a.ask(ctx, hostile.Request("debug_traceCall", call, "latest", tracer), succeeds, "trace too large", tooMuchCode),
+		a.ask(ctx, hostile.Request("eth_call", call, "latest"), want),
+		a.ask(ctx, hostile.Request("debug_traceCall", call, "latest", tracer), traced...),
 	)
 }

@@ -178,6 +178,8 @@ func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error)
 	switch {
 	case err != nil:
 		return nil, err
+	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
+		return nil, result.Err
 	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", result.Err)
 	case r.config.Tracer == prestateTracer && 2*r.codeBytes > limits.TraceBytes:
