@@ -139,7 +139,10 @@ func (s *sequencer) serveClients() {
 	})
 	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
-	serveRead(s, protocol.Nonces, (*order.Machine).Nonces)
+	serveRead(s, protocol.Nonces, func(m *order.Machine, request *protocol.NoncesRequest) *protocol.NoncesReply {
+		s.table.Prefetch(order.NonceKeys(request.Senders))
+		return m.Nonces(request)
+	})
 }
 
 // submit calls reply once the request is saved and applied.

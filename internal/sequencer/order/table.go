@@ -53,6 +53,17 @@ func TableKeys(p *protocol.Proposal) iter.Seq[common.Hash] {
 	}
 }
 
+// NonceKeys lists the keys that hold the senders' nonces.
+func NonceKeys(senders []common.Address) iter.Seq[common.Hash] {
+	return func(yield func(common.Hash) bool) {
+		for _, sender := range senders {
+			if !yield(nonceKey(sender)) {
+				return
+			}
+		}
+	}
+}
+
 // nonces maps each sender to its first nonce that is not settled.
 type nonces struct{ Table }
 
