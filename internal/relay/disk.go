@@ -106,23 +106,28 @@ func (r *Relay) write(ctx context.Context) error {
 	}
 }
 
-// maintain flushes and prunes the archive.
-func (r *Relay) maintain(ctx context.Context) error {
-	flush, prune := time.NewTicker(flushInterval), time.NewTicker(pruneInterval)
-	defer flush.Stop()
-	defer prune.Stop()
-	for {
+// keepFlushed flushes the archive now and then, and when it is asked to. It does not
+// wait for pruning, because a sequencer keeps its Raft log in memory until it is done.
+func (r *Relay) keepFlushed(ctx context.Context) error {
+	for ticks := time.Tick(flushInterval); ; {
 		select {
-		case <-flush.C:
-			if err := r.flush(ctx); err != nil {
-				return err
-			}
-		case <-prune.C:
-			prune.Reset(r.prune(ctx))
+		case <-ticks:
+		case <-r.flushDue:
 		case <-ctx.Done():
 			return nil
 		}
+		if err := r.flush(ctx); err != nil {
+			return err
+		}
 	}
+}
+
+// maintain prunes the archive.
+func (r *Relay) maintain(ctx context.Context) error {
+	for wait := pruneInterval; ctx.Err() == nil; wait = r.prune(ctx) {
+		pause(ctx, wait)
+	}
+	return nil
 }
 
 func (r *Relay) flush(ctx context.Context) error {

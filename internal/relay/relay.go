@@ -13,12 +13,14 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -32,6 +34,7 @@ type Relay struct {
 	standalone bool
 	recent     *recent
 	durable    atomic.Uint64
+	flushDue   chan struct{}
 	full       atomic.Pointer[string]
 
 	disk    sync.RWMutex      // held for reading while the archive is in use
@@ -61,6 +64,22 @@ func (r *Relay) Append(b *entry.Batch) { r.recent.append(b) }
 // Durable returns the Seq up to which the log would survive a crash. It goes back if the disk is damaged.
 func (r *Relay) Durable() uint64 { return r.durable.Load() }
 
+// Has reports whether the relay has every batch up to a Seq, if only in memory.
+func (r *Relay) Has(seq uint64) bool { return r.recent.end().Seq >= seq }
+
+// AwaitDurable returns once Durable has reached a Seq, or the context has ended.
+func (r *Relay) AwaitDurable(ctx context.Context, seq uint64) error {
+	for r.Durable() < seq && ctx.Err() == nil {
+		if r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Seq >= seq }, true) == nil {
+			offer(r.flushDue, struct{}{})
+		}
+		for start := time.Now(); r.Durable() < seq && ctx.Err() == nil && time.Since(start) < flushInterval; {
+			pause(ctx, retryPause)
+		}
+	}
+	return ctx.Err()
+}
+
 // Wait returns when the relay has stopped: with nil if that is because its context ended.
 func (r *Relay) Wait() error {
 	<-r.stopped
@@ -69,6 +88,7 @@ func (r *Relay) Wait() error {
 
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
 	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
+	r.flushDue = make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
 	r.recent.setSeal(safeSeal(make([]seal, len(env.Network.History())), false))
 	damage, err := r.open()
@@ -121,7 +141,7 @@ func (r *Relay) use(ctx context.Context, damage <-chan error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context) error{r.write, r.maintain, r.tail} {
+	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail} {
 		workers.Go(func() { stop(work(ctx)) })
 	}
 	select {

@@ -19,8 +19,6 @@ import (
 	"weft.dev/weft/internal/sequencer/table"
 )
 
-const durablePause = 50 * time.Millisecond
-
 // A compaction says when the Raft log is replaced by a snapshot.
 type compaction struct {
 	after      time.Duration
@@ -209,6 +207,14 @@ func proposalOf(record consensus.Record, r *round) (*protocol.Proposal, error) {
 }
 
 func (a *applier) maybeSnapshot(after consensus.Record) {
+	if a.saving.Load() && a.bytes >= a.afterBytes && !a.relay.Has(a.machine.Head().Seq) {
+		// No snapshot can be saved until the relay has fetched its gap, which may take minutes. The records stay
+		// on the disk, but must not pile up in memory. A follower that needs them has to wait for the next snapshot.
+		after.Data = nil
+		if a.s.offer(func() { a.s.raft.Compact(after, a.keepBytes) }) == nil {
+			a.bytes = 0
+		}
+	}
 	if a.saving.Load() || a.bytes < a.afterBytes && time.Since(a.snapshotAt) < a.after {
 		return
 	}
@@ -235,12 +241,8 @@ func (a *applier) saveSnapshots() error {
 		} else if err != nil {
 			return err
 		}
-		for a.relay.Durable() < next.seq {
-			select {
-			case <-time.After(durablePause):
-			case <-s.ctx.Done():
-				return nil
-			}
+		if a.relay.AwaitDurable(s.ctx, next.seq) != nil {
+			return nil
 		}
 		data, after := next.encode(files), next.after
 		if err := s.log.SaveSnapshot(&pb.Snapshot{Metadata: after.Metadata(), Data: data}); err != nil {

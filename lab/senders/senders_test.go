@@ -36,7 +36,7 @@ const (
 
 // BenchmarkSendersUsedOnce has a sequencer's process order one transaction of each of b.N
 // senders, as fast as it can. Then another joins under load and takes its place, and is asked
-// for every sender's nonce. The benchmark plays the gateway and the host, so nothing is executed.
+// for every sender's nonce. The benchmark plays the gateway and the host, so nothing is executed, and there is no history.
 //
 //	go test ./lab/senders -bench . -benchtime 100000000x -timeout 2h -v
 func BenchmarkSendersUsedOnce(b *testing.B) {
@@ -46,6 +46,10 @@ func BenchmarkSendersUsedOnce(b *testing.B) {
 	n, err := devnet.Start(ctx, devnet.Config{Dir: dir, Binary: binary, Retention: time.Minute, Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	must(b, err)
 	defer n.Stop()
+	editor, err := membership.Open(ctx, devnet.ClusterFile(dir), os.Stdout)
+	must(b, err)
+	defer editor.Close()
+	must(b, editor.Remove(ctx, "history-0", true))
 	for _, name := range []string{"gateway-0", "host-0-0"} {
 		_, err := n.Do(ctx, launch.Kill, name)
 		must(b, err)
@@ -68,9 +72,6 @@ func BenchmarkSendersUsedOnce(b *testing.B) {
 	must(b, l.run(ctx, rate.Inf, func() bool { return l.next.Load() >= senders }))
 	b.ReportMetric(float64(l.next.Load())/time.Since(began).Seconds(), "tx/s")
 
-	editor, err := membership.Open(ctx, devnet.ClusterFile(dir), os.Stdout)
-	must(b, err)
-	defer editor.Close()
 	var joined atomic.Bool
 	var loading errgroup.Group
 	loading.Go(func() error { return l.run(ctx, joinRate, joined.Load) })

@@ -33,6 +33,10 @@ var mostGarbageBytes = map[cluster.Role]float64{
 	cluster.Gateway:   768 << 20,
 }
 
+// memoryGoalBytes is what a role tries to keep Go's memory within, by collecting more often as it gets near.
+// With its relay's cache, which is not Go's, a sequencer then stays within 2 GiB. Setting GOMEMLIMIT replaces it.
+var memoryGoalBytes = map[cluster.Role]float64{cluster.Sequencer: 1500 << 20}
+
 // paceCollector lets garbage grow with the rate at which it is made. No fixed
 // GOGC suits both a busy node with a small heap, which would collect every few
 // milliseconds, and a thousand idle hosts. Setting GOGC turns this off.
@@ -42,7 +46,10 @@ func paceCollector(role cluster.Role) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var garbage, allocated float64
-	last := time.Now()
+	last, goal := time.Now(), memoryGoalBytes[role]
+	if os.Getenv("GOMEMLIMIT") != "" {
+		goal = 0
+	}
 	afterEachCollection(func() {
 		metrics.Read(samples)
 		total, live := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
@@ -54,6 +61,9 @@ func paceCollector(role cluster.Role) {
 		live = max(live, leastHeapBytes)
 		least := max(live/2, min(live, mostGarbageBytes[role]))
 		debug.SetGCPercent(int(100 * max(garbage, least) / live))
+		if goal > 0 { // it gives way to what is live, so that the node never does nothing but collect
+			debug.SetMemoryLimit(int64(max(goal, 1.25*live)))
+		}
 	})
 }
 
