@@ -23,13 +23,13 @@ for architecture in $architectures; do
   command -v "${compilers[$architecture]}" >/dev/null || fail "${compilers[$architecture]} is missing: see the top of this script"
 done
 
-out=dist/$version
+out=dist/$version package=weft.dev/weft/internal/platform/release commit=$(git rev-parse --short=12 HEAD)
 rm -rf "$out"
 mkdir -p "$out"
 for architecture in $architectures; do
   CGO_ENABLED=1 GOOS=linux GOARCH=$architecture CC=${compilers[$architecture]} \
     go build -trimpath -tags netgo,osusergo -o "$out/weft-$version-linux-$architecture" \
-    -ldflags "-s -linkmode external -extldflags -static -X weft.dev/weft/internal/platform/release.version=$version" ./cmd/weft
+    -ldflags "-s -linkmode external -extldflags -static -X $package.version=$version -X $package.releaseCommit=$commit" ./cmd/weft
 done
 # The libraries under the LGPL may be passed on in a static binary only with the means to link it again.
 git archive --prefix "weft-$version/" -o "$out/weft-$version-source.tar.gz" HEAD

@@ -224,9 +224,7 @@ func (b *benchFlags) completeAfterSetup() error {
 func (b *benchFlags) completeFrom(file *cluster.File) error {
 	b.Nodes = file.Nodes
 	if len(b.RPC) == 0 {
-		for _, gateway := range file.WithRole(cluster.Gateway) {
-			b.RPC = append(b.RPC, "http://"+gateway.RPC)
-		}
+		b.RPC = file.URLs()
 	}
 	if b.Load.Workload != "fill" {
 		return nil

@@ -137,8 +137,7 @@ func (t *team) check(expected Use) *protocol.Refusal {
 		return t.refusal(false, "has a quota of 0 gas a second")
 	case q.GasPerSecond != cluster.Unlimited && t.gasDebt >= burstSeconds*q.GasPerSecond:
 		// Any transaction may go while there is some room, so one larger than the burst is not shut out for ever.
-		waitMs := 1 + int64(1000*(float64(t.gasDebt)/float64(q.GasPerSecond)-burstSeconds))
-		return t.refusal(true, "is over its quota of %d gas a second: try again in %d ms", q.GasPerSecond, waitMs)
+		return t.refusal(true, "is over its quota of %d gas a second: try again in %d s", q.GasPerSecond, 1+t.gasDebt/q.GasPerSecond-burstSeconds)
 	}
 	return nil
 }

@@ -90,17 +90,34 @@ func (s *survey) largest() (sizes []ContractSize) {
 	return sizes[:min(len(sizes), listed)]
 }
 
-// fullDisks names the nodes whose disks are nearly full, and for a host what could be moved.
+// fullDisks names each machine that has a disk nearly full, and the largest contract that could be moved off it.
 func (s *survey) fullDisks() (problems []Problem) {
+	var machines []string
+	worst := map[string]*peers.Member{}
+	largestOn := func(m *peers.Member) (size protocol.ContractSize) {
+		if sizes := s.replies[m.Name].Largest; len(sizes) > 0 {
+			size = sizes[0]
+		}
+		return size
+	}
 	for _, member := range s.members {
-		reply := s.replies[member.Name]
-		if reply == nil || !reply.DiskWarning {
+		if reply := s.replies[member.Name]; reply == nil || !reply.DiskWarning {
 			continue
 		}
-		text := fmt.Sprintf("The disk of %s is %d%% full, with %s left", member.Name, reply.DiskPercent(), humanize.IBytes(reply.FreeBytes))
-		if len(reply.Largest) > 0 {
-			size := reply.Largest[0]
-			text += fmt.Sprintf(": the largest contract of group %d is %s, with %s", member.Group, size.Address, humanize.IBytes(size.Bytes))
+		other := worst[member.Machine()]
+		if other == nil {
+			machines = append(machines, member.Machine())
+		}
+		if other == nil || largestOn(member).Bytes > largestOn(other).Bytes {
+			worst[member.Machine()] = member
+		}
+	}
+	for _, machine := range machines {
+		member := worst[machine]
+		reply := s.replies[member.Name]
+		text := fmt.Sprintf("The disk of %s on %s is %d%% full, with %s left", member.Name, machine, reply.DiskPercent(), humanize.IBytes(reply.FreeBytes))
+		if size := largestOn(member); size.Bytes > 0 {
+			text += fmt.Sprintf(": its largest contract is %s, with %s", size.Address, humanize.IBytes(size.Bytes))
 		}
 		problems = append(problems, Problem{Text: text})
 	}

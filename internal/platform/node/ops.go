@@ -110,5 +110,5 @@ func (s scraped) Collect(metrics chan<- prometheus.Metric) { s(metrics) }
 // disk measures the file system of the node's folder. Both are 0 if it can't be measured.
 func (e *Env) disk() (size, free uint64) {
 	usage, _ := e.FS.GetDiskUsage(e.Dir)
-	return usage.TotalBytes, usage.AvailBytes
+	return usage.UsedBytes + usage.AvailBytes, usage.AvailBytes // as df has it: what is reserved for root does not count
 }

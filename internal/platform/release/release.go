@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// version is set by scripts/release.sh, through the linker.
-var version string
+// These are set by scripts/release.sh, through the linker.
+var version, releaseCommit string
 
 // Version returns the release's name, such as "v0.2.0". Any other build is named after its commit.
 var Version = sync.OnceValue(func() string {
@@ -23,8 +23,8 @@ var Version = sync.OnceValue(func() string {
 // Commit returns the commit that the binary was built from, with "+modified" if the tree differed from it, or nothing.
 func Commit() string {
 	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return ""
+	if releaseCommit != "" || !ok {
+		return releaseCommit
 	}
 	var commit, modified string
 	for _, s := range info.Settings {
