@@ -39,7 +39,7 @@ func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.
 		r := x.machine.Run(evm.EnvOf(&e.Place), msg, s)
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
-			o.Verdict, o.GasUsed, o.Logs = entry.Committed, r.GasUsed, r.Logs
+			o.Verdict, o.GasUsed, o.Logs, o.StateBytes = entry.Committed, r.GasUsed, r.Logs, r.StateBytes()
 			if r.Err != nil {
 				o.Verdict, o.Output = entry.Reverted, r.Output
 			}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -125,13 +125,13 @@ func TestKeys(t *testing.T) {
 	}
 }
 
-func TestUseOf(t *testing.T) {
-	code, one := make([]byte, 1000), common.Hash{1}
-	o := &entry.Outcome{Verdict: entry.Committed, GasUsed: 7, Code: [][]byte{code}, Changes: []entry.Change{
+func TestExpect(t *testing.T) {
+	one := common.Hash{1}
+	r := &evm.Result{GasUsed: 7, Code: [][]byte{make([]byte, 1000)}, Accesses: []evm.Access{
 		{After: one}, {After: one}, {Before: one}, {Before: one, After: common.Hash{2}}, {},
-		{Key: entry.Key{Kind: entry.Code}, After: crypto.Keccak256Hash(code)},
+		{Key: entry.Key{Kind: entry.Code}, After: one},
 	}}
-	if got, want := UseOf(o), (Use{Gas: 7, StateBytes: 1200, Deploys: true}); got != want {
+	if got, want := Expect(r), (Use{Gas: 7, StateBytes: 1200, Deploys: true}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

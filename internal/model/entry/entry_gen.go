@@ -740,8 +740,8 @@ func (z *Move) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
@@ -754,6 +754,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Output)
+	o = msgp.AppendInt64(o, z.StateBytes)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0002 := range z.Changes {
 		o, err = z.Changes[za0002].MarshalMsg(o)
@@ -780,8 +781,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -828,6 +829,11 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Output, bts, err = msgp.ReadBytesBytes(bts, z.Output)
 	if err != nil {
 		err = msgp.WrapError(err, "Output")
+		return
+	}
+	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateBytes")
 		return
 	}
 	var zb0005 uint32
@@ -891,7 +897,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Output) + msgp.ArrayHeaderSize
+	s += msgp.BytesPrefixSize + len(z.Output) + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Changes {
 		s += z.Changes[za0002].Msgsize()
 	}

@@ -63,7 +63,7 @@ type ReadReply struct {
 	Values []common.Hash
 }
 
-// A Part is what a caller wants of an outcome, besides its verdict, gas and digest.
+// A Part is what a caller wants of an outcome, besides its verdict, gas, state bytes and digest.
 type Part uint8
 
 const (
@@ -74,7 +74,7 @@ const (
 
 // Of returns that part of an outcome.
 func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
-	o := &entry.Outcome{Position: whole.Position, Verdict: whole.Verdict, GasUsed: whole.GasUsed, Digest: whole.Digest}
+	o := &entry.Outcome{Position: whole.Position, Verdict: whole.Verdict, GasUsed: whole.GasUsed, StateBytes: whole.StateBytes, Digest: whole.Digest}
 	switch p {
 	case StatePart:
 		o.Changes, o.Code = whole.Changes, whole.Code

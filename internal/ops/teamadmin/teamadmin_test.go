@@ -1,8 +1,13 @@
 package teamadmin_test
 
 import (
+	"context"
+	"io"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -11,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/health"
 )
 
 func TestARevokedKeyStopsWorkingEverywhere(t *testing.T) {
@@ -76,4 +82,43 @@ func TestAQuotaRefusesForGoodButNeverADuplicate(t *testing.T) {
 	}
 	// The refusal was final: its nonce is free for another transaction.
 	n.runs(stranger, sign(sender, 2, &deployed.ContractAddress, store(common.Hash{3}, 1)))
+}
+
+// Transactions that write one slot depend on each other, so their outcomes come from hosts and not from the gateway.
+func TestATeamIsChargedWhatRanWhoeverRanIt(t *testing.T) {
+	n := start(t)
+	key := n.addTeam(protocol.TeamChange{Name: "a"})
+	clients := []*rpc.Client{n.dial("ws", 0, key), n.dial("ws", 1, key)}
+	contract := n.runs(n.dial("http", 0, ""), sign(newSender(), 0, nil, setter)).ContractAddress
+	const senders = 200
+	var gas atomic.Int64
+	var sends sync.WaitGroup
+	for i := range senders {
+		raw := sign(newSender(), 0, &contract, store(common.Hash{1}, byte(i+1)))
+		sends.Go(func() {
+			if receipt, err := send(clients[i%2], raw); err != nil {
+				t.Error(err)
+			} else {
+				gas.Add(int64(receipt.GasUsed))
+			}
+		})
+	}
+	sends.Wait()
+	n.eventually("every transaction is charged", func() bool { return n.total("a").Transactions >= senders })
+	if got, want := n.total("a"), (protocol.Usage{Transactions: senders, Gas: gas.Load(), StateBytes: 100 * (senders + 1)}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestWithoutAQuorumTheOperatorIsToldWhy(t *testing.T) {
+	n := start(t)
+	n.Stop("sequencer-0")
+	n.Stop("sequencer-1")
+	n.Start("sequencer-1", roles.Run)
+	n.eventually("the restarted sequencer's reason is given", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := health.AwaitLeader(ctx, n.operator, io.Discard)
+		return err != nil && strings.Contains(err.Error(), "sequencer-0 does not answer\n  sequencer-1 says: waiting to hear from [sequencer-0]")
+	})
 }
