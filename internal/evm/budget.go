@@ -14,19 +14,23 @@ type overBudget struct{}
 // A meter watches the interpreter opcode by opcode. It stops the run before the work
 // that would pass the budget, and notes what the run reads of its block.
 type meter struct {
+	on     bool
+	hooks  *tracing.Hooks
+	budget uint64
 	// floor is the least gas that all frames together may have left.
 	floor uint64
 	// waiting has, for each frame, the gas that its callers hold.
 	waiting []uint64
-	left    uint64 // in the running frame, once its opcode has been paid for
+	left    uint64 // in the running frame once its opcode has been paid for, or in compiled frames before the first
 
 	readNumber, readTime bool
 }
 
-func newMeter(gas, budget uint64) *meter { return &meter{floor: gas - min(gas, budget)} }
-
-func (m *meter) hooks() *tracing.Hooks {
-	return &tracing.Hooks{OnEnter: m.onEnter, OnOpcode: m.onOpcode, OnExit: m.onExit}
+func (m *meter) reset(gas, budget uint64, wanted bool) {
+	if m.hooks == nil {
+		m.hooks = &tracing.Hooks{OnEnter: m.onEnter, OnOpcode: m.onOpcode, OnExit: m.onExit}
+	}
+	*m = meter{on: wanted && budget > 0, hooks: m.hooks, budget: budget, floor: gas - min(gas, budget), waiting: m.waiting[:0]}
 }
 
 func (m *meter) check(gas uint64) {
@@ -36,7 +40,7 @@ func (m *meter) check(gas uint64) {
 }
 
 func (m *meter) onEnter(depth int, kind byte, _, to common.Address, input []byte, gas uint64, _ *big.Int) {
-	op, waiting := vm.OpCode(kind), uint64(0)
+	op, waiting := vm.OpCode(kind), m.left
 	if depth > 0 {
 		// A call's cost includes the gas that it passes on. A creation's does not.
 		if waiting = m.waiting[depth-1] + m.left; op == vm.CREATE || op == vm.CREATE2 {

@@ -105,6 +105,7 @@ func (tw twins) compareWithGoEthereum(env Env, msg *Message, before *memory, got
 		}) {
 		tw.Fatalf("got %+v; go-ethereum gave %+v, %v", got, want, err)
 	}
+	db.Finalise(osaka) // which erases the contracts that destroyed themselves
 	after := overlay{before, map[entry.Key]common.Hash{}}
 	for k, value := range before.values {
 		after.values[k] = value

@@ -98,7 +98,7 @@ func (g *generator) push(constant any) { g.Push(constant); g.op(1) }
 
 func (g *generator) immutable() {
 	word := randomWord(g.immutables).Bytes32()
-	word[0] = 0
+	word[0] = pick(g.Rand, 0, 0, word[0])
 	g.op(1, vm.PUSH32)
 	g.Append(word[:])
 }
@@ -300,6 +300,8 @@ func (g *generator) statements(depth, most int) {
 			g.loop(depth - 1)
 		case choice < 39:
 			g.computedJump()
+		case !g.readOnly && g.IntN(2) == 0:
+			g.create()
 		case g.wild:
 			g.rarity()
 		}
@@ -470,18 +472,33 @@ func (g *generator) invokeWith(f function, first func()) {
 	g.assign()
 }
 
+// create runs a short constructor, and then calls what it made.
+func (g *generator) create() {
+	p := program.New().Op(pick(g.Rand, vm.NUMBER, vm.TIMESTAMP, vm.GAS, vm.ORIGIN, vm.CALLER, vm.GASPRICE), vm.PUSH0, vm.SSTORE)
+	p.Push([]byte{byte(vm.PUSH0), byte(vm.SLOAD), byte(vm.PUSH0), byte(vm.PUSH0), byte(pick(g.Rand, vm.LOG1, vm.LOG1, vm.SELFDESTRUCT))})
+	p.Op(vm.PUSH0, vm.MSTORE).Push(5).Push(27).Op(pick(g.Rand, vm.RETURN, vm.RETURN, vm.RETURN, vm.REVERT, vm.STOP, vm.SELFDESTRUCT, vm.INVALID))
+	g.Push(common.RightPadBytes(p.Bytes(), 32)).Op(vm.PUSH0, vm.MSTORE)
+	op, before := pick(g.Rand, vm.CREATE, vm.CREATE2), len(g.variables)
+	if op == vm.CREATE2 {
+		g.leaf()
+	}
+	g.push(pick(g.Rand, 0, 32, 32, 32, 33, 100, params.MaxInitCodeSize+g.IntN(2)))
+	g.push(0)
+	g.push(pick(g.Rand, 0, 0, 1, 4))
+	g.op(before+1-len(g.variables), op)
+	g.op(1, vm.RETURNDATASIZE)
+	g.assign()
+	g.Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.DUP6, vm.GAS, vm.CALL, vm.POP)
+	g.assign()
+}
+
 func (g *generator) rarity() {
-	switch g.IntN(4) {
+	switch g.IntN(3) {
 	case 0:
 		g.address()
 		g.op(-1, vm.SELFDESTRUCT)
 	case 1:
 		g.Op(vm.OpCode(g.IntN(256)))
-	case 2:
-		g.op(2, vm.PUSH0, vm.PUSH0)
-		g.below(2)
-		g.op(-2, vm.CREATE)
-		g.assign()
 	default: // it calls itself while gas lasts
 		g.op(1, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.ADDRESS, vm.GAS, vm.PUSH1, 2, vm.SHR, vm.DELEGATECALL)
 		g.assign()

@@ -98,6 +98,7 @@ type Machine struct {
 	evm       *vm.EVM
 	world     world
 	ancestors ancestors
+	meter     meter
 
 	traces  *compiled.Cache
 	runner  *compiled.Runner
@@ -131,14 +132,28 @@ func NewMachine(chainID uint64) *Machine {
 func (m *Machine) Recycle(r *Result) { m.world.spare, r.Accesses = emptied(r.Accesses), nil }
 
 func (m *Machine) use(traces *compiled.Cache) {
-	m.traces, m.runner = traces, compiled.NewRunner(traces, &m.world, &m.evm.Context, m.chainID)
+	m.traces, m.runner = traces, compiled.NewRunner(traces, &m.world, m.create, &m.evm.Context, m.chainID)
 }
 
 func (m *Machine) begin(env Env, msg *Message, state State, hooks *tracing.Hooks) {
 	m.evm.Context.BlockNumber.SetUint64(env.Block)
 	m.evm.Context.Time, m.ancestors.wanted = env.Time, env.Ancestry
-	m.evm.Config.Tracer = hooks
+	m.meter.reset(msg.Gas, env.Budget, hooks == nil)
+	if m.evm.Config.Tracer = hooks; m.meter.on {
+		m.evm.Config.Tracer = m.meter.hooks
+	}
 	m.world.reset(msg, state, hooks)
+}
+
+// finish completes the result of a run that came to its end.
+func (m *Machine) finish(result *Result) *Result {
+	if m.meter.on && result.PeakGas > m.meter.budget {
+		return &Result{OverBudget: true}
+	}
+	result.ReadNumber = result.ReadNumber || m.meter.readNumber || !m.meter.on
+	result.ReadTime = result.ReadTime || m.meter.readTime || !m.meter.on
+	m.world.finish(result)
+	return result
 }
 
 // aborted is the result of a run that the world has unwound.
@@ -157,11 +172,6 @@ func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 // unless hooks is nil. After an aborted run the tracer's output means nothing.
 // A run with a tracer has no budget.
 func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
-	var meter *meter
-	if hooks == nil && env.Budget > 0 {
-		meter = newMeter(msg.Gas, env.Budget)
-		hooks = meter.hooks()
-	}
 	m.begin(env, msg, state, hooks)
 	defer func() {
 		switch r := recover(); r {
@@ -186,12 +196,7 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 	if hooks != nil && hooks.OnTxEnd != nil {
 		hooks.OnTxEnd(&types.Receipt{GasUsed: result.GasUsed}, invalid)
 	}
-	if meter != nil && result.PeakGas > env.Budget {
-		return &Result{OverBudget: true}
-	}
-	result.ReadNumber, result.ReadTime = meter == nil || meter.readNumber, meter == nil || meter.readTime
-	m.world.finish(result)
-	return result
+	return m.finish(result)
 }
 
 // apply returns an error only for a message that Check would have refused.

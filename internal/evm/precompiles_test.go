@@ -2,16 +2,16 @@ package evm
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto/kzg4844"
 )
-
-var blake2F = common.Address{19: 9}
 
 func blakeInput(rounds uint32) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, rounds), make([]byte, 209)...)
@@ -39,7 +39,7 @@ func TestGarbageIsCollectedDuringBlake2F(t *testing.T) {
 	if runtime.GOMAXPROCS(0) < 2 {
 		t.Skip("skipped: it needs two cores")
 	}
-	const rounds, want = 200_000_000, 10
+	const rounds, want = 100_000_000, 10
 	done := make(chan *Result, 1)
 	go func() {
 		done <- NewMachine(1).Run(Env{}, &Message{From: sender, To: &blake2F, Call: true, Gas: 2 * rounds, Data: blakeInput(rounds)}, newMemory())
@@ -50,5 +50,42 @@ func TestGarbageIsCollectedDuringBlake2F(t *testing.T) {
 	}
 	if r := <-done; r.Err != nil || collections < want {
 		t.Errorf("%d collections during the run, which gave %v", collections, r.Err)
+	}
+}
+
+func TestPointEvaluationIsGoEthereums(t *testing.T) {
+	t.Parallel()
+	r, accepted := rand.New(rand.NewPCG(1, 1)), 0
+	var zero, constant, varied kzg4844.Blob // the first two have points at infinity
+	for i := 31; i < len(varied); i += 32 {
+		constant[i], varied[i] = 7, byte(r.Uint32())
+	}
+	for _, blob := range []*kzg4844.Blob{&zero, &constant, &varied} {
+		commitment, _ := kzg4844.BlobToCommitment(blob)
+		for _, point := range []kzg4844.Point{{}, {1: 1, 31: 5}} {
+			proof, claim, _ := kzg4844.ComputeProof(blob, point)
+			for i := range 80 {
+				input := slices.Concat(make([]byte, 32), point[:], claim[:], commitment[:], proof[:])
+				if i > 2 { // the first bytes have flags, and take scalars out of range
+					input[pick(r, 32, 64, 96, 144, 32+r.IntN(160))] ^= 1 << r.IntN(8)
+				}
+				hash := kzg4844.CalcBlobHashV1(sha256.New(), (*kzg4844.Commitment)(input[96:]))
+				if copy(input, hash[:]); i == 1 {
+					input[r.IntN(32)]++
+				} else if i == 2 {
+					input = append(input, 0)[:pick(r, 191, 193)]
+				}
+				got, err := precompiles[pointEvaluation].Run(input)
+				want, wantErr := vm.PrecompiledContractsOsaka[pointEvaluation].Run(input)
+				if !bytes.Equal(got, want) || (err == nil) != (wantErr == nil) {
+					t.Fatalf("%x: got %x, %v; want %x, %v", input, got, err, want, wantErr)
+				} else if err == nil {
+					accepted++
+				}
+			}
+		}
+	}
+	if accepted < 6 {
+		t.Errorf("only %d proofs were accepted", accepted)
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/entry"
@@ -74,6 +76,8 @@ func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
 		case p == nil:
 		case p == abort{}:
 			result = m.aborted(env, msg)
+		case p == overBudget{}:
+			result = &Result{OverBudget: true}
 		case m.answers.asking:
 			panic(p) // it is the caller's own
 		default:
@@ -84,23 +88,41 @@ func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
 	if m.begin(env, msg, &m.answers, nil); !w.admit(msg) {
 		return nil
 	}
+	w.senderNonce++
 	w.Prepare(osaka, msg.From, common.Address{}, msg.To, nil, msg.AccessList)
 	exit := m.runner.Run(&compiled.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas, IntrinsicGas: intrinsic, Budget: budget})
 	if exit.Status == compiled.GaveUp {
 		return nil
 	}
-	peak := msg.Gas - exit.GasLeft
-	if exit.Status == compiled.OverBudget || max(peak, floor) > budget {
+	if exit.Status == compiled.OverBudget {
 		return &Result{OverBudget: true}
 	}
+	peak := msg.Gas - exit.GasLeft
 	used := peak - min(w.refund, peak/params.RefundQuotientEIP3529)
-	result = &Result{GasUsed: max(used, floor), PeakGas: max(peak, floor), Output: exit.Output}
-	result.ReadNumber, result.ReadTime = exit.ReadNumber || env.Budget == 0, exit.ReadTime || env.Budget == 0
+	result = &Result{GasUsed: max(used, floor), PeakGas: max(peak, floor), Output: exit.Output, ReadNumber: exit.ReadNumber, ReadTime: exit.ReadTime}
 	if exit.Status == compiled.Reverted {
 		result.Err = ErrExecutionReverted
 	}
-	w.finish(result)
-	return result
+	return m.finish(result)
+}
+
+// create runs a creation on the interpreter, in the middle of a compiled run.
+func (m *Machine) create(c *compiled.Creation) (created common.Address, reverted []byte, gasLeft uint64) {
+	m.evm.SetTxContext(vm.TxContext{Origin: m.world.sender, GasPrice: new(uint256.Int)})
+	m.meter.left = c.Waiting
+	gas, err := vm.NewGasBudget(c.Gas, 0), error(nil)
+	if c.Salt == nil {
+		reverted, created, gas, err = m.evm.Create(c.Creator, c.Code, gas, &c.Value)
+	} else {
+		reverted, created, gas, err = m.evm.Create2(c.Creator, c.Code, gas, &c.Value, c.Salt)
+	}
+	if err != nil {
+		created = common.Address{}
+	}
+	if err != ErrExecutionReverted {
+		reverted = nil
+	}
+	return created, reverted, gas.ExecutionGas
 }
 
 func (r *Result) equal(other *Result) bool {

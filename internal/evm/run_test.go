@@ -244,9 +244,7 @@ func TestTracesOnWorkloads(t *testing.T) {
 			}
 			state.apply(tw.shake(r, env, msg, state, 6))
 		}
-		if !strings.Contains(t.Name(), "factory") { // a run that creates is left to the interpreter
-			tw.wantHits(0.5)
-		}
+		tw.wantHits(0.5)
 	})
 }
 
@@ -266,9 +264,7 @@ func TestMachinesShareTraces(t *testing.T) {
 			}
 			state.apply(results[0])
 		}
-		if !strings.Contains(t.Name(), "factory") {
-			machines[0].wantHits(0.5)
-		}
+		machines[0].wantHits(0.5)
 	})
 }
 

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/params"
 
 	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/entry"
@@ -45,22 +48,80 @@ func BenchmarkTraces(b *testing.B) {
 				state.apply(machine.Trace(env, msg, &machine.answers, nil))
 				runs = append(runs, replay{env: env, msg: msg, given: slices.Clone(machine.answers.given)})
 			}
-			measure := func(unit string, run func(Env, *Message, State) *Result) {
-				start := time.Now()
-				for i := range runs {
-					r := &runs[i]
-					r.next = 0
-					machine.Recycle(run(r.env, r.msg, r))
-				}
-				b.ReportMetric(1e6*time.Since(start).Seconds()/float64(b.N), unit)
-			}
 			machine.use(traces)
-			measure("µs/cold", machine.Run)
+			b.ReportMetric(timeRuns(machine, runs, 1, machine.Run), "µs/cold")
 			b.ReportMetric(100*float64(traces.Hits.Load())/float64(b.N), "%hit")
-			measure("µs/warm", machine.Run)
-			measure("µs/interpreted", func(env Env, msg *Message, state State) *Result { return machine.Trace(env, msg, state, nil) })
+			b.ReportMetric(timeRuns(machine, runs, 5, machine.Run), "µs/warm")
+			b.ReportMetric(timeRuns(machine, runs, 5, func(env Env, msg *Message, state State) *Result {
+				return machine.Trace(env, msg, state, nil)
+			}), "µs/interpreted")
 			b.ReportMetric(float64(traces.Compiled.Load()), "traces")
 			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// timeRuns returns the microseconds of a run. For each thousand it takes the pass that other processes disturbed least.
+func timeRuns(m *Machine, runs []replay, passes int, run func(Env, *Message, State) *Result) float64 {
+	chunks := slices.Collect(slices.Chunk(runs, 1000))
+	best := slices.Repeat([]time.Duration{time.Hour}, len(chunks))
+	for range passes {
+		for i, chunk := range chunks {
+			start := time.Now()
+			for j := range chunk {
+				r := &chunk[j]
+				r.next = 0
+				m.Recycle(run(r.env, r.msg, r))
+			}
+			best[i] = min(best[i], time.Since(start))
+		}
+	}
+	var total time.Duration
+	for _, d := range best {
+		total += d
+	}
+	return 1e6 * total.Seconds() / float64(len(runs))
+}
+
+// BenchmarkHostileCode shows the time that a unit of gas can buy from code that no node has seen, and from the slowest opcodes.
+func BenchmarkHostileCode(bench *testing.B) {
+	fill := func(p *program.Program, piece func(*program.Program)) *program.Program {
+		for p.Size() < params.MaxCodeSize-100 {
+			piece(p)
+		}
+		return p
+	}
+	tall := func() *program.Program { return program.New().Op(slices.Repeat([]vm.OpCode{vm.MSIZE}, 490)...) }
+	branch := func(p *program.Program) {
+		to := p.Size() + 5
+		p.Op(vm.CALLDATASIZE, vm.PUSH2, vm.OpCode(to>>8), vm.OpCode(to), vm.JUMPI, vm.JUMPDEST)
+	}
+	ones := func() *program.Program { return program.New().Op(vm.PUSH0, vm.NOT, vm.CALLDATASIZE, vm.XOR, vm.DUP1) }
+	for name, p := range map[string]*program.Program{
+		"JUMPDEST":                 fill(program.New(), func(p *program.Program) { p.Op(vm.JUMPDEST) }),
+		"JUMPDEST on a tall stack": fill(tall(), func(p *program.Program) { p.Op(vm.JUMPDEST) }),
+		"branches":                 fill(program.New(), branch),
+		"branches on a tall stack": fill(tall(), branch),
+		"results on a tall stack":  fill(tall(), func(p *program.Program) { p.Op(vm.NOT) }),
+		"constants":                fill(program.New().Op(vm.PUSH0, vm.NOT), func(p *program.Program) { p.Op(vm.PC, vm.ADD) }),
+		"folded MULMOD":            fill(program.New().Op(vm.PUSH0, vm.NOT), func(p *program.Program) { p.Op(vm.PC, vm.DUP2, vm.DUP1, vm.MULMOD, vm.XOR) }),
+		"MULMOD":                   fill(ones(), func(p *program.Program) { p.Op(vm.DUP2, vm.DUP1, vm.DUP1, vm.MULMOD, vm.POP) }),
+		"KECCAK256":                fill(ones(), func(p *program.Program) { p.Op(vm.PUSH0, vm.PUSH0, vm.KECCAK256, vm.POP) }),
+	} {
+		bench.Run(name, func(bench *testing.B) {
+			machine, state, msg := NewMachine(1), newMemory(p), callWith(MaxTxGas, 1)
+			var fresh, interpreted time.Duration
+			var gas uint64
+			for bench.Loop() {
+				machine.use(compiled.NewCache())
+				start := time.Now()
+				gas += machine.Run(Env{}, msg, state).PeakGas
+				between := time.Now()
+				machine.Trace(Env{}, msg, state, nil)
+				fresh, interpreted = fresh+between.Sub(start), interpreted+time.Since(between)
+			}
+			bench.ReportMetric(float64(fresh)/float64(gas), "ns/gas")
+			bench.ReportMetric(float64(interpreted)/float64(gas), "ns/gas-interpreted")
 		})
 	}
 }

@@ -31,7 +31,7 @@ func (w *world) GetBalance(a common.Address) *uint256.Int {
 func (w *world) AddBalance(a common.Address, amount *uint256.Int, _ tracing.BalanceChangeReason) (before uint256.Int) {
 	if !amount.IsZero() {
 		before = *w.balance(a)
-		w.store(w.accounts.row(a).balance, new(uint256.Int).Add(&before, amount).Bytes32())
+		w.store(w.account(a).balance, new(uint256.Int).Add(&before, amount).Bytes32())
 	}
 	return before
 }
@@ -44,7 +44,7 @@ func (w *world) GetNonce(a common.Address) uint64 {
 	if w.hasLocalNonce(a) {
 		return w.senderNonce
 	}
-	return binary.BigEndian.Uint64(w.fetch(&w.accounts.row(a).nonce, a, entry.Nonce, common.Hash{}).After[24:])
+	return binary.BigEndian.Uint64(w.fetch(&w.account(a).nonce, a, entry.Nonce, common.Hash{}).After[24:])
 }
 
 func (w *world) SetNonce(a common.Address, nonce uint64, _ tracing.NonceChangeReason) {
@@ -52,20 +52,20 @@ func (w *world) SetNonce(a common.Address, nonce uint64, _ tracing.NonceChangeRe
 		w.senderNonce = nonce
 		return
 	}
-	row := w.accounts.row(a)
+	row := w.account(a)
 	w.fetch(&row.nonce, a, entry.Nonce, common.Hash{})
 	w.store(row.nonce, uint256.NewInt(nonce).Bytes32())
 }
 
 func (w *world) GetCodeHash(a common.Address) common.Hash {
-	if hash := w.codeHash(a, w.accounts.row(a)); hash != (common.Hash{}) {
+	if hash := w.codeHash(a, w.account(a)); hash != (common.Hash{}) {
 		return hash
 	}
 	return types.EmptyCodeHash
 }
 
 func (w *world) GetCode(a common.Address) []byte {
-	row := w.accounts.row(a)
+	row := w.account(a)
 	hash := w.codeHash(a, row)
 	if hash == (common.Hash{}) {
 		return nil
@@ -86,7 +86,7 @@ func (w *world) GetCodeSize(a common.Address) int { return len(w.GetCode(a)) }
 
 // SetCode is only called for a new contract, with code that is not empty.
 func (w *world) SetCode(a common.Address, code []byte, _ tracing.CodeChangeReason) []byte {
-	row := w.accounts.row(a)
+	row := w.account(a)
 	w.fetch(&row.code, a, entry.Code, common.Hash{})
 	w.store(row.code, crypto.Keccak256Hash(code))
 	row.bytecode = code
@@ -95,7 +95,7 @@ func (w *world) SetCode(a common.Address, code []byte, _ tracing.CodeChangeReaso
 
 // Empty looks at the keys that change least first, and stops as soon as it knows.
 func (w *world) Empty(a common.Address) bool {
-	return a != w.sender && w.codeHash(a, w.accounts.row(a)) == common.Hash{} && w.GetNonce(a) == 0 && w.balance(a).IsZero()
+	return a != w.sender && w.codeHash(a, w.account(a)) == common.Hash{} && w.GetNonce(a) == 0 && w.balance(a).IsZero()
 }
 
 // Exist changes nothing that a contract can see since EIP-161, and an honest answer would cost three reads.
@@ -107,12 +107,12 @@ func (w *world) GetState(a common.Address, key common.Hash) common.Hash {
 }
 
 func (w *world) GetStateAndCommittedState(a common.Address, key common.Hash) (current, committed common.Hash) {
-	access := w.fetch(&w.slots.row(slotKey{key, a}).value, a, entry.Storage, key)
+	access := w.fetch(&w.slot(&a, &key).value, a, entry.Storage, key)
 	return access.After, access.Before
 }
 
 func (w *world) SetState(a common.Address, key, value common.Hash) common.Hash {
-	row := w.slots.row(slotKey{key, a})
+	row := w.slot(&a, &key)
 	before := w.fetch(&row.value, a, entry.Storage, key).After
 	if value != before {
 		w.store(row.value, value)
@@ -121,11 +121,11 @@ func (w *world) SetState(a common.Address, key, value common.Hash) common.Hash {
 }
 
 func (w *world) GetTransientState(a common.Address, key common.Hash) common.Hash {
-	return w.slots.row(slotKey{key, a}).transient
+	return w.slot(&a, &key).transient
 }
 
 func (w *world) SetTransientState(a common.Address, key, value common.Hash) {
-	i := w.slots.find(slotKey{key, a})
+	i := w.findSlot(&a, &key)
 	row := &w.slots.rows[i]
 	w.journal = append(w.journal, undo{kind: undoTransient, index: i, value: row.transient})
 	row.transient = value
@@ -151,12 +151,12 @@ func (w *world) AddressInAccessList(a common.Address) bool {
 }
 
 func (w *world) SlotInAccessList(a common.Address, key common.Hash) (addressWarm, slotWarm bool) {
-	return w.AddressInAccessList(a), w.slots.row(slotKey{key, a}).warm
+	return w.AddressInAccessList(a), w.slot(&a, &key).warm
 }
 
 // AddSlotToAccessList leaves the address alone: it is a running contract's, so it is warm.
 func (w *world) AddSlotToAccessList(a common.Address, key common.Hash) {
-	w.warmSlot(w.slots.find(slotKey{key, a}))
+	w.warmSlot(w.findSlot(&a, &key))
 }
 
 func (w *world) AddLog(log *types.Log) {
@@ -180,7 +180,7 @@ func (w *world) GetRefund() uint64                       { return w.refund }
 // These three serve compiled traces.
 
 func (w *world) WarmSlot(a common.Address, key common.Hash) (current, original common.Hash, wasCold bool) {
-	i := w.slots.find(slotKey{key, a})
+	i := w.findSlot(&a, &key)
 	wasCold = w.warmSlot(i)
 	access := w.fetch(&w.slots.rows[i].value, a, entry.Storage, key)
 	return access.After, access.Before, wasCold

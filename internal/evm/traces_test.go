@@ -161,14 +161,15 @@ func TestAStateWithTheWrongCodeSpoilsNoOtherRun(t *testing.T) {
 
 func TestContractsShareTracesOnlyIfJustTheirImmutablesDiffer(t *testing.T) {
 	push32 := func(first, last byte) *program.Program {
-		return program.New().Op(vm.PUSH32).Append(common.Hash{0: first, 31: last}.Bytes())
+		return program.New().Op(vm.PUSH32).Append(common.Hash{0: first, 1: first, 2: first, 31: last}.Bytes())
 	}
 	for name, c := range map[string]struct {
 		code   func(byte) *program.Program
 		traces uint64
 	}{
 		"an immutable":  {func(n byte) *program.Program { return push32(0, n) }, 1},
-		"a literal":     {func(n byte) *program.Program { return push32(1, n) }, 2},
+		"a hash":        {func(n byte) *program.Program { return push32(1, n) }, 1},
+		"a literal":     {func(n byte) *program.Program { return push32(0xff, n) }, 2},
 		"within a push": {func(n byte) *program.Program { return program.New().Push(0x7f00).Push(n) }, 2},
 	} {
 		tw := newTwins(t)
@@ -189,11 +190,15 @@ func TestTracesInRareCases(t *testing.T) {
 		code *program.Program
 		msg  Message
 	}{
-		"the system address pays": {p().Op(vm.STOP), Message{From: params.SystemAddress, Call: true, Gas: 100_000, Value: uint256.Int{1}}},
-		"a full stack":            {fill(1024), Message{From: sender, Gas: 100_000}},
-		"a stack that overflows":  {fill(1025), Message{From: sender, Gas: 100_000}},
-		"the deepest call":        {p().Call(nil, a, 0, 0, 0, 0, 0), Message{From: sender, Call: true, Gas: 1 << 50}},
-		"all the gas there is":    {p().Op(vm.GAS, vm.PUSH0, vm.SSTORE), Message{From: sender, Call: true, Gas: 1<<64 - 1}},
+		"the system address pays":             {p().Op(vm.STOP), Message{From: params.SystemAddress, Call: true, Gas: 100_000, Value: uint256.Int{1}}},
+		"a full stack":                        {fill(1024), Message{From: sender, Gas: 100_000}},
+		"a stack that overflows":              {fill(1025), Message{From: sender, Gas: 100_000}},
+		"the deepest call":                    {p().Call(nil, a, 0, 0, 0, 0, 0), Message{From: sender, Call: true, Gas: 1 << 50}},
+		"the sender is the address to create": {p().Create2(nil, 0).Op(vm.PUSH0, vm.SSTORE), Message{From: crypto.CreateAddress2(a, [32]byte{}, crypto.Keccak256(nil)), Call: true, Gas: 1_000_000}},
+		"the deepest call from a constructor": {
+			p().Op(vm.CALLER, vm.ORIGIN, vm.EQ, vm.PUSH1, 20, vm.JUMPI).Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.ADDRESS, vm.GAS, vm.CALL).
+				Append(make([]byte, 6)).Op(vm.JUMPDEST).Create2(p().Call(nil, a, 0, 0, 0, 0, 0).Bytes(), 0), Message{From: sender, Call: true, Gas: 1 << 50}},
+		"all the gas there is": {p().Op(vm.GAS, vm.PUSH0, vm.SSTORE), Message{From: sender, Call: true, Gas: 1<<64 - 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state := newMemory(c.code)

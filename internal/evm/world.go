@@ -1,6 +1,7 @@
 package evm
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,6 +97,26 @@ func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.logs, w.refund, w.codes = emptied(w.logs), 0, codeCount{}
 }
 
+func (w *world) findAccount(a common.Address) int32 {
+	return w.accounts.find(a, binary.LittleEndian.Uint32(a[16:]))
+}
+
+func (w *world) findSlot(a *common.Address, key *common.Hash) int32 {
+	return w.slots.find(slotKey{*key, *a}, binary.LittleEndian.Uint32(a[16:])^binary.LittleEndian.Uint32(key[28:]))
+}
+
+// account is valid until the next one is added.
+func (w *world) account(a common.Address) *account {
+	i := w.findAccount(a)
+	return &w.accounts.rows[i]
+}
+
+// slot is valid until the next one is added.
+func (w *world) slot(a *common.Address, key *common.Hash) *slot {
+	i := w.findSlot(a, key)
+	return &w.slots.rows[i]
+}
+
 // fetch returns the access that r refers to, and asks State if there is none yet.
 func (w *world) fetch(r *ref, address common.Address, kind entry.Kind, slot common.Hash) *Access {
 	if *r == 0 {
@@ -121,7 +142,7 @@ func (w *world) store(r ref, value common.Hash) {
 }
 
 func (w *world) balance(a common.Address) *uint256.Int {
-	access := w.fetch(&w.accounts.row(a).balance, a, entry.Balance, common.Hash{})
+	access := w.fetch(&w.account(a).balance, a, entry.Balance, common.Hash{})
 	return new(uint256.Int).SetBytes32(access.After[:])
 }
 
@@ -139,7 +160,7 @@ func (w *world) hasLocalNonce(a common.Address) bool {
 	if a != w.sender {
 		return false
 	}
-	code := w.accounts.row(a).code
+	code := w.account(a).code
 	return code == 0 || w.accesses[code-1].After == common.Hash{}
 }
 
@@ -147,15 +168,15 @@ func (w *world) hasLocalNonce(a common.Address) bool {
 // It precedes every snapshot, so no revert undoes it.
 func (w *world) admit(msg *Message) bool {
 	if msg.Nonce == 0 && !msg.Call {
-		w.fetch(&w.accounts.row(w.sender).nonce, w.sender, entry.Nonce, common.Hash{}).After = common.Hash{31: 1}
+		w.fetch(&w.account(w.sender).nonce, w.sender, entry.Nonce, common.Hash{}).After = common.Hash{31: 1}
 	}
 	return msg.Value.IsZero() || !w.balance(msg.From).Lt(&msg.Value)
 }
 
-func (w *world) has(a common.Address, f flags) bool { return w.accounts.row(a).flags&f != 0 }
+func (w *world) has(a common.Address, f flags) bool { return w.account(a).flags&f != 0 }
 
 func (w *world) mark(a common.Address, f flags) {
-	i := w.accounts.find(a)
+	i := w.findAccount(a)
 	if row := &w.accounts.rows[i]; row.flags&f == 0 {
 		w.journal = append(w.journal, undo{kind: undoFlags, index: i, flags: row.flags})
 		row.flags |= f

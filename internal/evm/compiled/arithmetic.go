@@ -27,7 +27,12 @@ func compute(op vm.OpCode, z, a, b, c *uint256.Int) {
 	case vm.ADDMOD:
 		z.AddMod(a, b, c)
 	case vm.MULMOD:
-		z.MulMod(a, b, c)
+		// Most products fit in a word. MulMod would first compute a reciprocal of the modulus.
+		if a.BitLen()+b.BitLen() <= 256 {
+			z.Mod(z.Mul(a, b), c)
+		} else {
+			z.MulMod(a, b, c)
+		}
 	case vm.EXP:
 		z.Exp(a, b)
 	case vm.SIGNEXTEND:

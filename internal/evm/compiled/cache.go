@@ -1,6 +1,7 @@
 package compiled
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -22,12 +23,11 @@ const (
 // Estimates of memory.
 const (
 	shapeBytes       = 512
-	codeBytes        = 160
-	pageBytes        = 48 * pageWords // with its index
+	hashBytes        = 96
 	traceBytes       = 256
 	joinBytes        = 96
-	constantBytes    = 128
-	instructionBytes = 8
+	constantBytes    = 160 // so many that a shape's constants all have an operand
+	instructionBytes = 12
 	valueBytes       = 8
 )
 
@@ -40,7 +40,6 @@ const (
 	traceWork    = 12
 	joinWork     = 4
 	constantWork = 4
-	pageWork     = 64
 	wordsPerWork = 8  // of the stack, to copy or scan
 	bytesPerWork = 16 // of bytecode, to hash and take apart
 )
@@ -62,11 +61,11 @@ type Cache struct {
 }
 
 type generation struct {
-	codes  map[common.Hash]*Code
-	shapes map[string]*shape
+	byHash map[common.Hash]*shape
+	byCode map[string]*shape
 }
 
-func newGeneration() generation { return generation{map[common.Hash]*Code{}, map[string]*shape{}} }
+func newGeneration() generation { return generation{map[common.Hash]*shape{}, map[string]*shape{}} }
 
 // NewCache returns an empty cache.
 func NewCache() *Cache { return &Cache{young: newGeneration()} }
@@ -85,45 +84,43 @@ func (c *Cache) Fault(err error) {
 }
 
 // find returns nil if the code has yet to be added.
-func (c *Cache) find(hash common.Hash) *Code {
+func (c *Cache) find(hash common.Hash) *shape {
 	c.mu.RLock()
-	young, old := c.young.codes[hash], (*Code)(nil)
+	young, old := c.young.byHash[hash], (*shape)(nil)
 	if young == nil {
-		old = c.old.codes[hash]
+		old = c.old.byHash[hash]
 	}
 	c.mu.RUnlock()
 	if old != nil {
-		return c.keep(hash, *old)
+		return c.keep(hash, old)
 	}
 	return young
 }
 
 // add returns nil for bytecode that belies its hash. Traces are shared,
 // so one run's World must not be trusted about what a hash stands for.
-func (c *Cache) add(hash common.Hash, bytecode []byte) *Code {
+func (c *Cache) add(hash common.Hash, bytecode []byte) *shape {
 	if crypto.Keccak256Hash(bytecode) != hash {
 		return nil
 	}
-	return c.keep(hash, *takeApart(bytecode))
+	return c.keep(hash, newShape(bytecode))
 }
 
-// keep puts code in the young generation, with the shape that the cache has for it if there is one.
-func (c *Cache) keep(hash common.Hash, code Code) *Code {
+// keep files a shape in the young generation, or an equal one that the cache already has, and returns it.
+func (c *Cache) keep(hash common.Hash, s *shape) *shape {
 	c.mu.Lock()
-	bytes := codeBytes + 32*cap(code.immutables)
-	if young := c.young.shapes[code.shape.code]; young != nil {
-		code.shape = young
+	bytes := hashBytes
+	if young := c.young.byCode[s.code]; young != nil {
+		s = young
 	} else {
-		if old := c.old.shapes[code.shape.code]; old != nil {
-			code.shape = old
-		}
-		c.young.shapes[code.shape.code] = code.shape
-		bytes += code.shape.size()
+		s = cmp.Or(c.old.byCode[s.code], s)
+		c.young.byCode[s.code] = s
+		bytes += s.size()
 	}
-	c.young.codes[hash] = &code
+	c.young.byHash[hash] = s
 	c.mu.Unlock()
 	c.grow(bytes)
-	return &code
+	return s
 }
 
 func (c *Cache) grow(bytes int) {

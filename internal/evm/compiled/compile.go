@@ -1,7 +1,6 @@
 package compiled
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -21,7 +20,7 @@ type place uint8
 const (
 	inRegister place = iota // number n
 	small                   // the constant n
-	large                   // the constant shape.large[n]
+	large                   // the constant shape.constants[n]
 )
 
 func (v value) isConstant() bool { return v.place != inRegister }
@@ -38,8 +37,8 @@ type compiler struct {
 	position
 	shape *shape
 	code  []instruction
-	gas   uint64            // not yet paid
-	uses  [pageWords]uint16 // how many words of the stack each register holds
+	gas   uint64                // not yet paid
+	uses  [registerCount]uint16 // how many words of the stack each register holds
 	exits *exits
 	key   []byte
 	// work is what the trace has cost to make, in opcodes, and bytes is the memory that it keeps.
@@ -55,17 +54,13 @@ func (c *compiler) compile(s *shape, from position) *trace {
 	for _, v := range c.stack {
 		c.retain(v)
 	}
-	if s.page == nil || len(s.inPage)+len(c.stack)+maxOpcodes > pageWords { // an opcode makes one constant at most
-		s.page, s.inPage = new(page), map[value]operand{}
-		c.work, c.bytes = c.work+pageWork, c.bytes+pageBytes
-	}
 	for n := 1; c.step(); n++ {
 		if n == maxOpcodes {
 			c.leave(instruction{op: opContinue}, exit{from: c.here()})
 			break
 		}
 	}
-	t := &trace{code: slices.Clone(c.code), constants: s.page, gas: int64(c.gas), exits: c.exits}
+	t := &trace{code: slices.Clone(c.code), constants: s.constants, exits: c.exits}
 	if t.exits != nil {
 		t.exits.sides[0].link, t.exits.sides[1].link = &t.next[0], &t.next[1]
 	}
@@ -118,11 +113,9 @@ func (c *compiler) step() bool {
 
 func (c *compiler) pushArgument(size int) {
 	at := c.pc
-	if c.pc += size; size == 32 {
-		if i, found := slices.BinarySearch(c.shape.immutables, uint32(at)); found {
-			c.push(c.result(instruction{op: opImmutable, a: operand(i)}, 248))
-			return
-		}
+	if c.pc += size; size == 32 && isImmutable(c.shape.code[at:]) {
+		c.push(c.result(instruction{op: opImmutable, n: uint32(at)}, 256))
+		return
 	}
 	var padded [32]byte
 	copy(padded[32-size:], c.shape.code[at:])
@@ -139,14 +132,20 @@ func (c *compiler) operate(op vm.OpCode, info *opcode) {
 		c.push(c.arithmetic(op, operands[:info.takes]))
 		return
 	}
-	if info.kind == external && c.gas > 0 {
-		c.code, c.gas = append(c.code, instruction{op: opPay, a: operand(c.gas), b: operand(c.gas >> 16)}), 0
+	in := c.instruction(op, operands[:info.takes]...)
+	if info.kind != simple {
+		in = c.paying(in)
 	}
-	if in := c.instruction(op, operands[:info.takes]...); info.leaves > 0 {
+	if info.leaves > 0 {
 		c.push(c.result(in, info.bits))
 	} else {
 		c.code = append(c.code, in)
 	}
+}
+
+func (c *compiler) paying(in instruction) instruction {
+	in.n, c.gas = uint32(c.gas), 0
+	return in
 }
 
 // instruction puts the operands where op expects them, and returns the instruction to emit next.
@@ -213,32 +212,6 @@ func (c *compiler) branch(target, condition value) bool {
 	return false
 }
 
-// test returns the instruction that branches on a register. It takes the place of the
-// comparisons that have just been emitted, if nothing else needs their results.
-func (c *compiler) test(condition operand) (in instruction, negated bool) {
-	in = instruction{op: opIfNonZero, a: condition}
-	for in.op == opIfNonZero && len(c.code) > 0 {
-		last := c.code[len(c.code)-1]
-		if last.z != in.a || c.uses[last.z] > 0 {
-			break
-		}
-		switch last.op {
-		case vm.ISZERO:
-			in.a, negated = last.a, !negated
-		case vm.EQ:
-			in = instruction{op: opIfEqual, a: last.a, b: last.b}
-		case vm.LT:
-			in = instruction{op: opIfLess, a: last.a, b: last.b}
-		case vm.SLT:
-			in = instruction{op: opIfSignedLess, a: last.a, b: last.b}
-		default:
-			return in, negated
-		}
-		c.code = c.code[:len(c.code)-1]
-	}
-	return in, negated
-}
-
 func (c *compiler) giveUp() bool {
 	c.code = append(c.code, instruction{op: opGiveUp})
 	return false
@@ -246,7 +219,7 @@ func (c *compiler) giveUp() bool {
 
 // leave ends the trace.
 func (c *compiler) leave(last instruction, sides ...exit) {
-	c.code, c.exits = append(c.code, last), new(exits)
+	c.code, c.exits = append(c.code, c.paying(last)), new(exits)
 	copy(c.exits.sides[:], sides)
 }
 
@@ -282,36 +255,38 @@ func (c *compiler) number(n int) value { return c.constant(&uint256.Int{uint64(n
 
 // constant returns equal values for equal words.
 func (c *compiler) constant(word *uint256.Int) value {
-	s, bits := c.shape, uint16(word.BitLen())
-	if !word.GtUint64(math.MaxUint32) {
-		return value{small, bits, uint32(word[0])}
+	bits := uint16(word.BitLen())
+	if bits > 32 {
+		return value{large, bits, c.intern(word)}
 	}
-	n, known := s.inLarge[*word]
+	return value{small, bits, uint32(word[0])}
+}
+
+func (c *compiler) intern(word *uint256.Int) uint32 {
+	s := c.shape
+	n, known := s.numbers[*word]
 	if !known {
-		n = uint32(len(s.large))
-		s.large, s.inLarge[*word] = append(s.large, *word), n
+		n = uint32(len(s.constants))
+		s.constants, s.numbers[*word] = append(s.constants, *word), n
 		c.work, c.bytes = c.work+constantWork, c.bytes+constantBytes
 	}
-	return value{large, bits, n}
+	return n
 }
 
 // word returns a constant's word.
 func (c *compiler) word(v value) uint256.Int {
 	if v.place == large {
-		return c.shape.large[v.n]
+		return c.shape.constants[v.n]
 	}
 	return uint256.Int{uint64(v.n)}
 }
 
 func (c *compiler) operand(v value) operand {
-	if !v.isConstant() {
-		return operand(v.n)
+	switch v.place {
+	case small:
+		return registerCount + operand(c.intern(&uint256.Int{uint64(v.n)}))
+	case large:
+		return registerCount + operand(v.n)
 	}
-	s := c.shape
-	o, known := s.inPage[v]
-	if !known {
-		o = operand(len(s.inPage))
-		s.page[o], s.inPage[v] = c.word(v), o
-	}
-	return pageWords + o
+	return operand(v.n)
 }

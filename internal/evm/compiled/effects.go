@@ -33,10 +33,6 @@ func (r *Runner) effect(f *frame, op vm.OpCode, z, a, b *uint256.Int) {
 		*z = f.value
 	case vm.GAS:
 		z.SetUint64(uint64(f.gas))
-	case vm.CALLDATASIZE:
-		z.SetUint64(uint64(len(f.input)))
-	case vm.RETURNDATASIZE:
-		z.SetUint64(uint64(len(f.returned)))
 	case vm.MSIZE:
 		z.SetUint64(uint64(len(f.memory)))
 
@@ -96,6 +92,9 @@ func (r *Runner) effect(f *frame, op vm.OpCode, z, a, b *uint256.Int) {
 		copyPadded(to, w.GetCode(account), c)
 	case vm.CALL, vm.DELEGATECALL, vm.STATICCALL:
 		z.SetUint64(bit(r.call(f, op, a, b.Bytes20())))
+	case vm.CREATE, vm.CREATE2:
+		created := r.create(f, op, a, b)
+		z.SetBytes20(created[:])
 	default:
 		r.readBlock(op, z, a)
 	}

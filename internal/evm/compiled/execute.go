@@ -10,16 +10,23 @@ import (
 
 // execute runs a frame's code to its end. The commonest instructions are written out
 // here, limb by limb: a call, or a copy of a whole word, takes longer than they do.
+// The switch is sparse on purpose. Go would make a jump table of a dense one, and processors
+// predict long sequences of indirect jumps far worse than those of comparisons.
 func (r *Runner) execute(f *frame) (output []byte, reverted bool) {
-	t := f.code.shape.start.Load()
+	t := f.shape.start.Load()
 	if t == nil {
-		t = r.follow(f, &f.code.shape.entry)
+		t = r.follow(f, &f.shape.entry)
 	}
-	pages := [2]*page{&f.registers, t.constants}
 	for code, i := t.code, 0; ; {
 		in := &code[i]
 		i++
-		z, a, b := &f.registers[in.z%pageWords], &pages[in.a/pageWords%2][in.a%pageWords], &pages[in.b/pageWords%2][in.b%pageWords]
+		z, a, b := &f.registers[in.z%registerCount], &f.registers[in.a%registerCount], &f.registers[in.b%registerCount]
+		if in.a >= registerCount {
+			a = &t.constants[in.a-registerCount]
+		}
+		if in.b >= registerCount {
+			b = &t.constants[in.b-registerCount]
+		}
 		var side uint64
 		switch in.op {
 		case opMove:
@@ -68,17 +75,21 @@ func (r *Runner) execute(f *frame) (output []byte, reverted bool) {
 		case vm.MSTORE:
 			b.PutUint256(f.word(a)[:])
 			continue
-		case opPay:
-			f.pay(uint64(in.a) | uint64(in.b)<<16)
+		case vm.CALLDATASIZE:
+			z.SetUint64(uint64(len(f.input)))
+			continue
+		case vm.RETURNDATASIZE:
+			z.SetUint64(uint64(len(f.returned)))
 			continue
 		case opImmutable:
-			*z = f.code.immutables[in.a]
+			z.SetBytes32(f.bytecode[in.n:])
 			continue
 		case vm.DIV, vm.SDIV, vm.MOD, vm.SMOD, vm.ADDMOD, vm.MULMOD, vm.SIGNEXTEND, vm.XOR, vm.NOT, vm.BYTE, vm.SHL, vm.SHR, vm.SAR, vm.CLZ:
 			compute(in.op, z, a, b, &f.registers[0])
 			continue
 		//lint:ignore ST1015 it belongs with the cases above, which go on to the next instruction
 		default:
+			f.pay(uint64(in.n))
 			r.effect(f, in.op, z, a, b)
 			continue
 
@@ -92,34 +103,36 @@ func (r *Runner) execute(f *frame) (output []byte, reverted bool) {
 		case opIfSignedLess:
 			side = signedLess(a, b)
 		case opComputedJump:
-			f.pay(uint64(t.gas))
+			f.pay(uint64(in.n))
 			t = r.jump(f, t, a)
-			code, i, pages[1] = t.code, 0, t.constants
+			code, i = t.code, 0
 			continue
 		case opGiveUp:
 			panic(GaveUp)
 		case vm.STOP:
-			f.pay(uint64(t.gas))
+			f.pay(uint64(in.n))
 			return nil, false
 		case vm.RETURN, vm.REVERT:
-			f.pay(uint64(t.gas))
+			f.pay(uint64(in.n))
 			return f.area(a, b), in.op == vm.REVERT
 		}
-		f.pay(uint64(t.gas))
-		next := t.next[side%2].Load()
-		if next == nil {
-			next = r.follow(f, &t.exits.sides[side%2])
+		f.pay(uint64(in.n))
+		// The processor predicts a branch. With side as an index, all that follows would wait for the condition.
+		next := t.next[0].Load()
+		if side != 0 {
+			next = t.next[1].Load()
 		}
-		t, code, i, pages[1] = next, next.code, 0, next.constants
+		if next == nil {
+			next = r.follow(f, &t.exits.sides[side])
+		}
+		t, code, i = next, next.code, 0
 	}
 }
 
-var wordSize = uint256.Int{32}
-
 // word is area for one word.
 func (f *frame) word(offset *uint256.Int) *[32]byte {
-	if offset[0]>>32|offset[1]|offset[2]|offset[3] != 0 || offset[0]+32 > uint64(len(f.memory)) {
-		f.area(offset, &wordSize)
+	if at := offset[0]; at>>32|offset[1]|offset[2]|offset[3] == 0 && at+32 <= uint64(len(f.memory)) {
+		return (*[32]byte)(f.memory[at : at+32])
 	}
-	return (*[32]byte)(f.memory[offset[0]:])
+	return (*[32]byte)(f.area(offset, &uint256.Int{32}))
 }

@@ -17,7 +17,7 @@ type frame struct {
 	depth     int
 	memory    []byte
 	returned  []byte // by its last call
-	registers page
+	registers [registerCount]uint256.Int
 }
 
 // A scope is the part of a frame that is new for each call.
@@ -31,7 +31,7 @@ type scope struct {
 	input        []byte
 	static       bool
 	bytecode     []byte
-	code         *Code
+	shape        *shape
 }
 
 func (f *frame) pay(gas uint64) {
@@ -136,6 +136,26 @@ func (r *Runner) call(f *frame, op vm.OpCode, gasLimit *uint256.Int, to common.A
 	return !reverted
 }
 
+// create runs CREATE or CREATE2, and returns the new contract's address, or zero.
+func (r *Runner) create(f *frame, op vm.OpCode, value, offset *uint256.Int) common.Address {
+	f.mustWrite()
+	c := Creation{Creator: f.self, Value: *value, Code: f.area(offset, &f.registers[0])}
+	if len(c.Code) > params.MaxInitCodeSize || r.gas > maxCreatingGas {
+		panic(GaveUp)
+	}
+	perWord := params.InitCodeWordGas
+	if op == vm.CREATE2 {
+		perWord, c.Salt = perWord+params.Keccak256WordGas, &f.registers[1]
+	}
+	f.pay(perWord * words(uint64(len(c.Code))))
+	given := f.gas - f.gas/64
+	f.gas -= given
+	c.Gas, c.Waiting = uint64(given), uint64(f.waiting+f.gas)
+	created, reverted, gasLeft := r.interpret(&c)
+	f.gas, f.returned = f.gas+int64(gasLeft), append(f.returned[:0], reverted...)
+	return created
+}
+
 // enter moves the value sent and runs the code of an account in f. The output is valid until f is entered again.
 func (r *Runner) enter(f *frame, account common.Address, sent *uint256.Int) (output []byte, reverted bool) {
 	w := r.world
@@ -164,7 +184,7 @@ func (r *Runner) enter(f *frame, account common.Address, sent *uint256.Int) (out
 	if len(f.bytecode) == 0 {
 		return nil, false
 	}
-	f.code, f.memory, f.returned = r.code(f, w.GetCodeHash(account)), f.memory[:0], f.returned[:0]
+	f.shape, f.memory, f.returned = r.shape(f, w.GetCodeHash(account)), f.memory[:0], f.returned[:0]
 	if output, reverted = r.execute(f); reverted {
 		w.RevertToSnapshot(snapshot)
 	}

@@ -56,7 +56,7 @@ func (c *compiler) joins() bool {
 // layout gives each word of the stack but the labels a register to itself. Words stay
 // where they are if they can, since paths that meet have most of their stacks in common.
 func (c *compiler) layout(keepsLabels bool) []value {
-	var taken [pageWords]bool
+	var taken [registerCount]bool
 	layout, free := slices.Clone(c.stack), firstRegister
 	for i, v := range layout {
 		if keepsLabels && c.isLabel(v) {
@@ -76,8 +76,8 @@ func (c *compiler) layout(keepsLabels bool) []value {
 
 // moveInto emits the moves that put the stack into a layout, as if all at once.
 func (c *compiler) moveInto(layout []value) {
-	var source [pageWords]operand // of each register that is still to be written, or zero
-	var readers [pageWords]uint16 // of each register, among those moves
+	var source [registerCount]operand // of each register that is still to be written, or zero
+	var readers [registerCount]uint16 // of each register, among those moves
 	var targets []operand
 	for i, to := range layout {
 		if from := c.stack[i]; !to.isConstant() && (from.isConstant() || from.n != to.n) {
@@ -89,10 +89,10 @@ func (c *compiler) moveInto(layout []value) {
 	c.work += len(targets)
 	// Writing a register may free the one that it was read from.
 	for _, to := range targets {
-		for to < pageWords && source[to] != 0 && readers[to] == 0 {
+		for to < registerCount && source[to] != 0 && readers[to] == 0 {
 			from := source[to]
 			c.move(to, from)
-			if source[to], to = 0, from; from < pageWords {
+			if source[to], to = 0, from; from < registerCount {
 				readers[from]--
 			}
 		}

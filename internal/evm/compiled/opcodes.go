@@ -19,8 +19,8 @@ const (
 	unsupported kind = iota // left to the interpreter
 	structural              // done by the compiler: the stack, jumps and facts about the code
 	arithmetic              // depends on its operands alone
-	local                   // asks the World for nothing
-	external                // may ask, or depends on the gas left, so all before it must have been paid for
+	simple                  // needs only the frame, and is quick
+	effect                  // all before it must have been paid for
 	final                   // ends the frame
 )
 
@@ -40,28 +40,32 @@ var opcodes = func() (table [256]opcode) {
 	set(opcode{arithmetic, vm.GasMidStep, 3, 1, word}, vm.ADDMOD, vm.MULMOD)
 	set(opcode{arithmetic, params.ExpGas, 2, 1, word}, vm.EXP)
 
-	set(opcode{local, vm.GasQuickStep, 0, 1, address}, vm.ADDRESS, vm.ORIGIN, vm.CALLER, vm.COINBASE)
-	set(opcode{local, vm.GasQuickStep, 0, 1, count}, vm.CALLDATASIZE, vm.RETURNDATASIZE, vm.MSIZE, vm.TIMESTAMP, vm.GASLIMIT, vm.CHAINID)
-	set(opcode{local, vm.GasQuickStep, 0, 1, word}, vm.CALLVALUE, vm.NUMBER, vm.PREVRANDAO, vm.GASPRICE, vm.BASEFEE, vm.BLOBBASEFEE)
-	set(opcode{local, vm.GasExtStep, 1, 1, word}, vm.BLOCKHASH)
-	set(opcode{local, vm.GasFastestStep, 1, 1, word}, vm.CALLDATALOAD, vm.MLOAD, vm.BLOBHASH)
-	set(opcode{local, vm.GasFastestStep, 2, 0, 0}, vm.MSTORE, vm.MSTORE8)
-	set(opcode{local, vm.GasFastestStep, 3, 0, 0}, vm.CALLDATACOPY, vm.CODECOPY, vm.RETURNDATACOPY, vm.MCOPY)
-	set(opcode{local, params.Keccak256Gas, 2, 1, word}, vm.KECCAK256)
-	set(opcode{local, warm, 1, 1, word}, vm.TLOAD)
-	set(opcode{local, warm, 2, 0, 0}, vm.TSTORE)
-	for topics := range 5 {
-		set(opcode{local, params.LogGas + uint64(topics)*params.LogTopicGas, 2 + topics, 0, 0}, vm.LOG0+vm.OpCode(topics))
-	}
+	set(opcode{simple, vm.GasQuickStep, 0, 1, count}, vm.CALLDATASIZE, vm.RETURNDATASIZE)
+	set(opcode{simple, vm.GasFastestStep, 1, 1, word}, vm.MLOAD)
+	set(opcode{simple, vm.GasFastestStep, 2, 0, 0}, vm.MSTORE)
 
-	set(opcode{external, vm.GasQuickStep, 0, 1, count}, vm.GAS)
-	set(opcode{external, vm.GasFastStep, 0, 1, word}, vm.SELFBALANCE)
-	set(opcode{external, 0, 1, 1, word}, vm.SLOAD)
-	set(opcode{external, 0, 2, 0, 0}, vm.SSTORE)
-	set(opcode{external, warm, 1, 1, word}, vm.BALANCE, vm.EXTCODESIZE, vm.EXTCODEHASH)
-	set(opcode{external, warm, 4, 0, 0}, vm.EXTCODECOPY)
-	set(opcode{external, warm, 7, 1, 1}, vm.CALL)
-	set(opcode{external, warm, 6, 1, 1}, vm.DELEGATECALL, vm.STATICCALL)
+	set(opcode{effect, vm.GasQuickStep, 0, 1, address}, vm.ADDRESS, vm.ORIGIN, vm.CALLER, vm.COINBASE)
+	set(opcode{effect, vm.GasQuickStep, 0, 1, count}, vm.GAS, vm.MSIZE, vm.TIMESTAMP, vm.GASLIMIT, vm.CHAINID)
+	set(opcode{effect, vm.GasQuickStep, 0, 1, word}, vm.CALLVALUE, vm.NUMBER, vm.PREVRANDAO, vm.GASPRICE, vm.BASEFEE, vm.BLOBBASEFEE)
+	set(opcode{effect, vm.GasExtStep, 1, 1, word}, vm.BLOCKHASH)
+	set(opcode{effect, vm.GasFastestStep, 1, 1, word}, vm.CALLDATALOAD, vm.BLOBHASH)
+	set(opcode{effect, vm.GasFastestStep, 2, 0, 0}, vm.MSTORE8)
+	set(opcode{effect, vm.GasFastestStep, 3, 0, 0}, vm.CALLDATACOPY, vm.CODECOPY, vm.RETURNDATACOPY, vm.MCOPY)
+	set(opcode{effect, params.Keccak256Gas, 2, 1, word}, vm.KECCAK256)
+	set(opcode{effect, warm, 1, 1, word}, vm.TLOAD)
+	set(opcode{effect, warm, 2, 0, 0}, vm.TSTORE)
+	for topics := range 5 {
+		set(opcode{effect, params.LogGas + uint64(topics)*params.LogTopicGas, 2 + topics, 0, 0}, vm.LOG0+vm.OpCode(topics))
+	}
+	set(opcode{effect, vm.GasFastStep, 0, 1, word}, vm.SELFBALANCE)
+	set(opcode{effect, 0, 1, 1, word}, vm.SLOAD)
+	set(opcode{effect, 0, 2, 0, 0}, vm.SSTORE)
+	set(opcode{effect, warm, 1, 1, word}, vm.BALANCE, vm.EXTCODESIZE, vm.EXTCODEHASH)
+	set(opcode{effect, warm, 4, 0, 0}, vm.EXTCODECOPY)
+	set(opcode{effect, warm, 7, 1, 1}, vm.CALL)
+	set(opcode{effect, warm, 6, 1, 1}, vm.DELEGATECALL, vm.STATICCALL)
+	set(opcode{effect, params.CreateGas, 3, 1, address}, vm.CREATE)
+	set(opcode{effect, params.Create2Gas, 4, 1, address}, vm.CREATE2)
 
 	set(opcode{final, 0, 0, 0, 0}, vm.STOP)
 	set(opcode{final, 0, 2, 0, 0}, vm.RETURN, vm.REVERT)

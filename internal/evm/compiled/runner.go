@@ -30,6 +30,20 @@ type Call struct {
 	Gas, IntrinsicGas, Budget uint64
 }
 
+// A Creation is a CREATE, or a CREATE2 if it has a Salt, once the opcode has been paid for.
+type Creation struct {
+	Creator common.Address
+	Value   uint256.Int
+	Code    []byte
+	Salt    *uint256.Int
+	Gas     uint64
+	Waiting uint64 // the gas that the running frames hold back
+}
+
+// An Interpreter runs a creation on the World: a constructor runs once, so compiling it would not pay.
+// The address is zero if it fails, and the output is only that of a REVERT.
+type Interpreter func(*Creation) (created common.Address, reverted []byte, gasLeft uint64)
+
 // An Exit is how a run ended.
 type Exit struct {
 	Status               Status
@@ -51,10 +65,11 @@ const (
 
 // A Runner runs calls one at a time.
 type Runner struct {
-	cache   *Cache
-	world   World
-	block   *vm.BlockContext
-	chainID uint64
+	cache     *Cache
+	world     World
+	interpret Interpreter
+	block     *vm.BlockContext
+	chainID   uint64
 
 	origin   common.Address
 	gas      int64 // that the transaction has
@@ -76,6 +91,8 @@ type link struct {
 const (
 	// maxDepth leaves deeper calls, and Ethereum's limit on them, to the interpreter.
 	maxDepth = 64
+	// maxCreatingGas is far too little to reach that limit from a constructor, whose depth the interpreter counts from zero.
+	maxCreatingGas = 1 << 30
 	// maxKeptFrames and maxKeptBytes stop one huge run from pinning memory in every Runner.
 	maxKeptFrames = 12
 	maxKeptBytes  = 32 << 10
@@ -84,8 +101,8 @@ const (
 )
 
 // NewRunner returns a Runner for calls on world, in whatever block says at the time.
-func NewRunner(cache *Cache, world World, block *vm.BlockContext, chainID uint64) *Runner {
-	return &Runner{cache: cache, world: world, block: block, chainID: chainID}
+func NewRunner(cache *Cache, world World, interpret Interpreter, block *vm.BlockContext, chainID uint64) *Runner {
+	return &Runner{cache: cache, world: world, interpret: interpret, block: block, chainID: chainID}
 }
 
 // Run runs a call on a world that has been prepared for it. It lets the world's panics through.
@@ -154,16 +171,16 @@ func (r *Runner) mayCompile(f *frame) {
 	}
 }
 
-func (r *Runner) code(f *frame, hash common.Hash) *Code {
-	code := r.cache.find(hash)
-	if code == nil {
+func (r *Runner) shape(f *frame, hash common.Hash) *shape {
+	s := r.cache.find(hash)
+	if s == nil {
 		r.mayCompile(f)
 		r.work += int64(len(f.bytecode) / bytesPerWork)
-		if code = r.cache.add(hash, f.bytecode); code == nil {
+		if s = r.cache.add(hash, f.bytecode); s == nil {
 			panic(GaveUp)
 		}
 	}
-	return code
+	return s
 }
 
 // follow returns the trace behind an exit that has no fast link yet.
@@ -180,7 +197,7 @@ func (r *Runner) follow(f *frame, e *exit) *trace {
 }
 
 func (r *Runner) resolve(f *frame, e *exit) (t *trace, grown int) {
-	s := f.code.shape
+	s := f.shape
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e.join != nil {
@@ -198,12 +215,12 @@ func (r *Runner) resolve(f *frame, e *exit) (t *trace, grown int) {
 
 // jump returns the trace at the target of t's computed jump.
 func (r *Runner) jump(f *frame, t *trace, target *uint256.Int) *trace {
-	if !target.IsUint64() || !f.code.shape.isJumpDest(target[0]) {
+	if !target.IsUint64() || !f.shape.isJumpDest(target[0]) {
 		panic(GaveUp)
 	}
 	found, _ := t.exits.computed.Load(target[0])
 	if found == nil {
-		if r.mayCompile(f); f.code.shape.size() > maxShapeBytes {
+		if r.mayCompile(f); f.shape.size() > maxShapeBytes {
 			panic(GaveUp)
 		}
 		e := &exit{link: new(atomic.Pointer[trace]), from: t.exits.sides[0].from}

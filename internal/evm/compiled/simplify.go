@@ -89,3 +89,25 @@ func isPowerOfTwo(word *uint256.Int) bool {
 	var rest uint256.Int
 	return !word.IsZero() && rest.SubUint64(word, 1).And(&rest, word).IsZero()
 }
+
+// test returns the instruction that branches on a register. It takes the place of the
+// comparisons that have just been emitted, if nothing else needs their results.
+func (c *compiler) test(condition operand) (in instruction, negated bool) {
+	in = instruction{op: opIfNonZero, a: condition}
+	for in.op == opIfNonZero && len(c.code) > 0 {
+		switch last := c.code[len(c.code)-1]; {
+		case last.z != in.a || c.uses[last.z] > 0:
+			return in, negated
+		case last.op == vm.ISZERO:
+			in.a, negated = last.a, !negated
+		case branches[last.op] != 0:
+			in = instruction{op: branches[last.op], a: last.a, b: last.b}
+		default:
+			return in, negated
+		}
+		c.code = c.code[:len(c.code)-1]
+	}
+	return in, negated
+}
+
+var branches = [256]vm.OpCode{vm.EQ: opIfEqual, vm.LT: opIfLess, vm.SLT: opIfSignedLess}

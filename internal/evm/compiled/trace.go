@@ -2,7 +2,7 @@
 //
 // A run either does to the World exactly what the interpreter would, or does a prefix of
 // that and gives up. The caller then starts again on the interpreter. So only the common
-// cases are here: a frame ends by STOP, RETURN or REVERT, and creates and destroys nothing.
+// cases are here: every frame ends by STOP, RETURN or REVERT.
 //
 // Most opcodes only shuffle the stack and jump. The compiler does that once, on a stack whose
 // words are constants or the names of registers, and emits instructions for the rest. It
@@ -15,7 +15,7 @@
 // in a row are a million paths, but only some dozens of traces.
 //
 // Gas with a fixed price is added up by the compiler, and paid at the end of each trace and
-// before each question to the World. Work that grows with its operands is paid for first.
+// before each effect. Work that grows with its operands is paid for first.
 package compiled
 
 import (
@@ -29,8 +29,7 @@ import (
 // A trace is a run of instructions of which only the last decides what comes next.
 type trace struct {
 	code      []instruction
-	constants *page
-	gas       int64 // the fixed price of the opcodes since the last opPay
+	constants []uint256.Int // its shape's, so far
 	// next is where a branch leads if its condition is false, and if it is true. A trace
 	// is entered here only once a run through it has been checked against the interpreter.
 	next  [2]atomic.Pointer[trace]
@@ -52,46 +51,43 @@ type exit struct {
 	trace *trace
 }
 
-// A page is a frame's registers, or the constants of some traces.
-type page [pageWords]uint256.Int
-
-const pageWords = 512
-
-// An operand is the number of a register, or pageWords plus that of a constant.
+// An operand is the number of a register, or registerCount plus that of a constant.
 type operand uint16
 
 const (
 	// The registers before scratch carry an instruction's operands after the second.
 	scratch       operand = 5
 	firstRegister operand = 6
+	registerCount         = 512
 )
 
 // An instruction puts in register z the result of op on a, which was the top of the stack, and b.
 type instruction struct {
 	op      vm.OpCode
 	z, a, b operand
+	// For an effect, and at the end of a trace, n is the gas to pay first: the fixed prices since
+	// the last payment. For opImmutable it is an offset in the code.
+	n uint32
 }
 
-// Instructions go by the names of the opcodes that they stand for. These have no use for theirs.
+// Instructions go by the names of the opcodes that they stand for. The others take numbers that Ethereum leaves free.
 const (
-	opMove      = vm.DUP1
-	opPay       = vm.DUP2   // a + b<<16 gas
-	opImmutable = vm.PUSH32 // number a of the running code
+	opMove = vm.KECCAK256 + 1 + iota
+	opImmutable
 
 	// These, STOP, RETURN and REVERT end a trace.
-	opGiveUp       = vm.DUP3
-	opContinue     = vm.DUP4 // as if on a false condition
-	opComputedJump = vm.JUMP
-	opIfNonZero    = vm.JUMPI
-	opIfEqual      = vm.DUP5
-	opIfLess       = vm.DUP6
-	opIfSignedLess = vm.DUP7
+	opGiveUp
+	opComputedJump
+	opContinue // as if on a false condition
+	opIfNonZero
+	opIfEqual
+	opIfLess
+	opIfSignedLess
 )
 
-// The limits of the compiler. Together they let one trace's constants fit in a page.
 const (
 	// maxHeight is the highest stack that is compiled. Only deep recursion gets there.
-	maxHeight = 380
+	maxHeight = registerCount - int(firstRegister)
 	// maxOpcodes ends a trace. It bounds the work that a run can do after its gas has run out.
 	maxOpcodes = 128
 )
