@@ -281,7 +281,9 @@ func (b *bench) joinOnce(ctx context.Context, addr string) (assigned bool, err e
 	progress.Go(func() { b.showProgress(c, new(atomic.Int64)) })
 	lag := b.offer(c, ahead, nil)
 	c.stop()
-	progress.Wait()
+	if progress.Wait(); ctx.Err() != nil { // part of a share must not pass for all of it
+		return true, fmt.Errorf("this generator was stopped, or the first has gone: %w", ctx.Err())
+	}
 	return true, c.deliver(first, lag)
 }
 
