@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"strings"
 	"testing"
@@ -22,8 +23,11 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // patience is how long anything here may take before the test gives up. It is no claim about speed.
@@ -36,15 +40,9 @@ func TestIndexers(t *testing.T) {
 	t.Parallel()
 	dependOn(t, "indexers", "indexers/ponder", "indexers/ponder/src")
 	const groups, paused = 4, 1
-	_, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Replicas: 2, Gateways: 2}, Retention: time.Hour})
+	config, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Replicas: 2, Gateways: 2}, Retention: 5 * time.Second})
 	load, url := startTraffic(t, network.URLs(), groups), network.URLs()[1]
-	client := dial(t, url)
-
-	early := load.sofar()[0].BlockNumber
-	await(t, "the first blocks are pruned", func() bool {
-		_, err := client.StorageAt(t.Context(), load.tokens[0], common.Hash{}, new(big.Int).Add(early, big.NewInt(20)))
-		return err == nil
-	})
+	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20)
 	follower := followWithGoEthereum(t, url)
 	indexers := []indexer{follower, startPonder(t, url), startNode(t, "Subsquid", ".", url, "indexers/subsquid.js")}
 	catchUp := func(when string) {
@@ -68,7 +66,9 @@ func TestIndexers(t *testing.T) {
 	do(t, network, launch.Resume, launch.Group(paused))
 	catchUp("after the pause")
 
+	await(t, "BLOCKHASH has its full reach", func() bool { return checkAlmanac(t, load) > 10 })
 	load.stop()
+	checkAlmanac(t, load)
 	want := lines(load.sofar())
 	for _, i := range indexers {
 		await(t, i.name+" reaches the end", func() bool { return strings.Contains(i.found(t), want[len(want)-1]) })
@@ -83,6 +83,41 @@ func TestIndexers(t *testing.T) {
 		t.Error("no block had a void")
 	} else {
 		t.Logf("%d transactions, %d events, %d voids", len(load.sofar()), len(want), voids)
+	}
+}
+
+// checkAlmanac holds BLOCKHASH to the hashes of the headers, and returns how many it compared.
+func checkAlmanac(t *testing.T, load *traffic) (compared int) {
+	for _, r := range load.sofar() {
+		if len(r.Logs) == 0 || r.Logs[0].Address != load.almanac || r.BlockNumber.Int64() < oldestHash {
+			continue
+		}
+		header, err := load.clients[0].HeaderByNumber(t.Context(), big.NewInt(r.BlockNumber.Int64()-oldestHash))
+		if compared++; err != nil || header.Hash() != common.Hash(r.Logs[0].Data) {
+			t.Fatalf("in block %d BLOCKHASH gave %x, for the header %+v: %v", r.BlockNumber, r.Logs[0].Data, header, err)
+		}
+	}
+	return compared
+}
+
+// awaitPruning waits until only history has a block: no relay, and no host its events.
+func awaitPruning(t *testing.T, config devnet.Config, block uint64) {
+	network, err := node.Dial(devnet.ClusterFile(config.Dir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	for _, relay := range network.Relays() {
+		await(t, relay.Name+" prunes", func() bool {
+			_, err := protocol.Block.Call(t.Context(), relay.Peer, &protocol.BlockRequest{Number: block})
+			return rpc.CodeOf(err) == rpc.Pruned
+		})
+	}
+	for _, host := range network.WithRole(cluster.Host) {
+		await(t, host.Name+" prunes", func() bool {
+			_, err := protocol.Logs.Call(t.Context(), host.Peer, &protocol.LogsRequest{First: 1, Last: 100})
+			return rpc.CodeOf(err) == rpc.Pruned
+		})
 	}
 }
 
@@ -240,5 +275,18 @@ func readBlock(ctx context.Context, client *ethclient.Client, block *types.Block
 			return nil
 		})
 	}
-	return receipts, reads.Wait()
+	logs, err := client.FilterLogs(ctx, ethereum.FilterQuery{BlockHash: new(block.Hash())})
+	if err := errors.Join(err, reads.Wait()); err != nil {
+		return nil, err
+	}
+	want := []types.Log{}
+	for _, r := range receipts {
+		for _, log := range r.Logs {
+			want = append(want, *log)
+		}
+	}
+	if !reflect.DeepEqual(logs, want) {
+		return nil, fmt.Errorf("its %d logs are not its receipts' %d", len(logs), len(want))
+	}
+	return receipts, nil
 }

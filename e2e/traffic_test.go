@@ -13,12 +13,17 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/lab/contracts"
 )
+
+// oldestHash is how many blocks BLOCKHASH reaches back.
+const oldestHash = 256
 
 var (
 	signer      = types.LatestSignerForChainID(big.NewInt(cluster.DevChainID))
@@ -39,6 +44,7 @@ type traffic struct {
 	clients []*ethclient.Client
 	drop    atomic.Pointer[common.Address]
 	tokens  []common.Address // one in each group
+	almanac common.Address   // its Transfer has the oldest hash that BLOCKHASH gives
 	stop    func()
 
 	mu       sync.Mutex
@@ -65,6 +71,9 @@ func startTraffic(t *testing.T, urls []string, groups int) *traffic {
 		}
 		l.tokens[group] = address
 	}
+	almanac := program.New().Push(oldestHash).Op(vm.NUMBER, vm.SUB, vm.BLOCKHASH, vm.PUSH0, vm.MSTORE)
+	almanac.Op(vm.CALLER, vm.CALLER).Push(token.ABI.Events["Transfer"].ID).Push(32).Op(vm.PUSH0, vm.LOG3)
+	l.almanac = deployer.send(nil, program.New().ReturnViaCodeCopy(almanac.Bytes()).Bytes()).ContractAddress
 	newDrop := func(a *account) { l.drop.Store(&a.send(nil, mint.Deploy()).ContractAddress) }
 	newDrop(deployer)
 
@@ -87,6 +96,7 @@ func startTraffic(t *testing.T, urls []string, groups int) *traffic {
 		a.send(&l.tokens[i/2], token.Call("transfer", common.Address{1}, new(big.Int).SetUint64(a.nonce)))
 	})
 	repeat(2, 70*time.Millisecond, func(a *account, _ int) { a.send(&common.Address{0xfe, 1}, nil) })
+	repeat(1, 130*time.Millisecond, func(a *account, _ int) { a.send(&l.almanac, nil) })
 	return l
 }
 

@@ -28,6 +28,8 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): admission control.
 - [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group.
 - [Serving JSON-RPC](json-rpc.md)
+- [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
+- [A design for EIP-7702](eip-7702.md), which is not built.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
 - [A hang of `forge script`](a-hang-of-forge-script.md)

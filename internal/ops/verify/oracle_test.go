@@ -74,3 +74,10 @@ func TestStateOutlivesItsStateDBAndCallsLeaveNone(t *testing.T) {
 		t.Errorf("counted %v of %d, touching %v", got, n, o.Touched())
 	}
 }
+
+func TestARunFailsForABlockHashThatTheOracleLacks(t *testing.T) {
+	o := oracleWith(program.New().Push(8).Op(vm.BLOCKHASH))
+	if _, err := o.Apply(core.Message{From: bob, To: &contract, GasLimit: 1e5}, Block{9, 50}); err == nil {
+		t.Error("it made up a hash")
+	}
+}
