@@ -81,7 +81,7 @@ func TestLargeLogsComeInPages(t *testing.T) {
 		receipt := u.succeed(nil, hostile.Log(1, 1<<20))
 		hashes, blocks = append(hashes, receipt.Get("transactionHash").Str), append(blocks, receipt.Get("blockNumber").Str)
 	}
-	u.fails(jsonrpc.LimitExceeded, "ask for a shorter range", "eth_getLogs", object{"fromBlock": blocks[0]})
+	u.fails(jsonrpc.LimitExceeded, "query returned more than 50000 results", "eth_getLogs", object{"fromBlock": blocks[0]})
 	var polled []string
 	for polls := 1; len(polled) < count; polls++ {
 		page := u.call("eth_getFilterChanges", filter).Get("#.transactionHash").Array()

@@ -16,6 +16,7 @@ import (
 )
 
 // ErrTooMany means that a range has more matching events than one answer may hold.
+// Ponder and Subsquid split their range when they see its first words.
 var ErrTooMany = fmt.Errorf("query returned more than %d results or %d MiB", limits.Events, limits.EventBytes>>20)
 
 // Events returns the matching events from first to last, in log order. It asks
