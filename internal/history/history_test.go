@@ -19,6 +19,7 @@ import (
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -209,7 +210,7 @@ func (n *network) trade() gjson.Result {
 }
 
 func TestEveryAnswerOutlastsTheRetention(t *testing.T) {
-	n := start(t, 1, cluster.HistorySettings{})
+	n := start(t, 1, cluster.HistorySettings{Store: objectstest.Bucket(t)})
 	n.awaitPruning(n.trade())
 	n.askAgain()
 	// Now a range of logs lies partly in history and partly on the hosts.

@@ -1,0 +1,107 @@
+package objects_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/objects/objectstest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryStoreKeepsTheContract(t *testing.T) {
+	for kind, address := range map[string]string{"folder": filepath.Join(t.TempDir(), "store"), "bucket": objectstest.Bucket(t)} {
+		t.Run(kind, func(t *testing.T) {
+			ctx := t.Context()
+			store, err := objects.Open(address)
+			must(t, err)
+			_, readErr := store.Read(ctx, "a/1", 0, 1)
+			_, listErr := store.List(ctx, "a", "")
+			for _, err := range []error{readErr, listErr, store.Put(ctx, "a/1", strings.NewReader("x"), 1)} {
+				if err == nil || errors.Is(err, fs.ErrNotExist) {
+					t.Fatalf("a store that is not there gave %v", err)
+				}
+			}
+			must(t, errors.Join(store.Create(ctx), store.Create(ctx)))
+
+			data := make([]byte, 3<<20)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+			must(t, store.Put(ctx, "a/2", bytes.NewReader(data), int64(len(data))))
+			must(t, store.Put(ctx, "a/3", io.MultiReader(bytes.NewReader(data)), -1))
+			must(t, store.Put(ctx, "a/1", strings.NewReader(""), 0))
+			must(t, store.Put(ctx, "ab/1", strings.NewReader("x"), 1))
+			if store.Put(ctx, "a/4", io.MultiReader(bytes.NewReader(data), iotest.ErrReader(errors.New("cut off"))), -1) == nil {
+				t.Error("half an object was taken")
+			}
+			list := func(after string, want ...objects.Object) {
+				t.Helper()
+				if got, err := store.List(ctx, "a", after); err != nil || !slices.Equal(got, want) {
+					t.Errorf("after %q there are %v, %v; want %v", after, got, err, want)
+				}
+			}
+			list("", objects.Object{Name: "a/1"}, objects.Object{Name: "a/2", Bytes: 3 << 20}, objects.Object{Name: "a/3", Bytes: 3 << 20})
+			list("a/2", objects.Object{Name: "a/3", Bytes: 3 << 20})
+			for _, name := range []string{"a/2", "a/3"} {
+				if got, err := store.Read(ctx, name, 1<<20, 1000); err != nil || !bytes.Equal(got, data[1<<20:][:1000]) {
+					t.Errorf("%s reads wrong: %v", name, err)
+				}
+			}
+			if _, err := store.Read(ctx, "a/2", 3<<20-1, 2); err == nil {
+				t.Error("a read past the end succeeded")
+			}
+			must(t, errors.Join(store.Delete(ctx, "a/3"), store.Delete(ctx, "a/3")))
+			list("a/2")
+			if _, err := store.Read(ctx, "a/3", 0, 1); !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("a deleted object gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAFolderSurvivesALossOfPower(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	store := objects.Folder(disk, "/store")
+	must(t, errors.Join(store.Create(t.Context()), store.Put(t.Context(), "a/1", strings.NewReader("whole"), 5)))
+	got, err := objects.Folder(disk.CrashClone(vfs.CrashCloneCfg{}), "/store").Read(t.Context(), "a/1", 0, 5)
+	if string(got) != "whole" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30}, nil
+}
+
+func TestAFolderLeavesRoomOnItsDisk(t *testing.T) {
+	store := objects.Folder(nearlyFull{vfs.NewMem()}, "/store")
+	must(t, store.Create(t.Context()))
+	if err := store.Put(t.Context(), "a/1", strings.NewReader("x"), 1); err == nil || !strings.Contains(err.Error(), "1024 MiB left") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBadAddressesAreRefused(t *testing.T) {
+	for _, address := range []string{"gs://bucket", "s3://", "s3://b?endpoint=host:9000", "s3://b?endpont=http://host", "s3://key:secret@b"} {
+		if _, err := objects.Open(address); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%s gave %v", address, err)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+// Package objectstest gives tests an S3 server.
+package objectstest
+
+import (
+	"crypto/rand"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+)
+
+// Variable names a real server, such as http://127.0.0.1:7480, whose keys are in the AWS variables.
+const Variable = "WEFT_TEST_S3"
+
+var inventKeys = sync.OnceFunc(func() {
+	_ = os.Setenv("AWS_ACCESS_KEY_ID", "test") // the name is valid
+	_ = os.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+})
+
+// Bucket returns the address of one that does not exist yet: on the real server if there is one, else on an imitation in memory.
+func Bucket(t testing.TB) string {
+	endpoint := os.Getenv(Variable)
+	if endpoint == "" {
+		inventKeys()
+		server := httptest.NewServer(gofakes3.New(s3mem.New()).Server())
+		t.Cleanup(server.Close)
+		endpoint = server.URL
+	}
+	return "s3://weft-test-" + strings.ToLower(rand.Text()) + "/some/prefix?endpoint=" + endpoint
+}
