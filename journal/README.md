@@ -44,6 +44,7 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 ## Measuring and testing
 
 - [A load generator that checks fifteen million answers](load-generator.md)
+- [Workloads that don't suit Weft](real-workloads.md)
 - [Making round trips visible, and measuring against R](measuring.md)
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md)

@@ -118,8 +118,8 @@ func NewPlan(config Config) (*Plan, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	real, ownContracts := protocols.Has(config.Workload), config.Contracts
-	if real {
+	onProtocols, ownContracts := protocols.Has(config.Workload), config.Contracts
+	if onProtocols {
 		ownContracts = minContracts // for reads and attacks
 	}
 	p := &Plan{
@@ -137,7 +137,7 @@ func NewPlan(config Config) (*Plan, error) {
 			return nil, err
 		}
 	}
-	if real {
+	if onProtocols {
 		if err := p.layProtocols(); err != nil {
 			return nil, err
 		}
