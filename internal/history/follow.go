@@ -69,6 +69,7 @@ func (a *assembler) next() (b *block) {
 // follow yields the blocks after a batch. If every relay has pruned the next, it goes on from the oldest that one has.
 func follow(ctx context.Context, network *peers.Network, seq uint64, blocks chan<- *block) error {
 	var a assembler
+	var last protocol.Head // as far as CheckNext needs it
 	for t := (tailer{network: network}); ; {
 		reply, err := t.fetch(ctx, seq)
 		if err != nil {
@@ -78,6 +79,13 @@ func follow(ctx context.Context, network *peers.Network, seq uint64, blocks chan
 			a = assembler{}
 		}
 		for _, b := range reply.Batches {
+			if last.Seq == 0 || last.Seq+1 != b.Seq {
+				last.Hash = b.Parent
+			}
+			if err := last.CheckNext(b); err != nil {
+				return err // which drops what is not sealed yet
+			}
+			last = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}
 			a.add(b)
 			for next := a.next(); next != nil; next = a.next() {
 				select {

@@ -160,6 +160,9 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	workers.Review()
 	e.follower.deaf.Store(false)
 	e.sealed.Store(uint64(reply.Sealed))
+	if n := len(reply.Entries); n > 0 {
+		e.env.FollowRules(reply.Entries[n-1].Rules)
+	}
 	e.env.Network.LearnPlacements(reply.Placements)
 	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })
 	// One that is asked only now and then starts just what it is asked for. If it started all

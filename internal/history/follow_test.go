@@ -1,0 +1,34 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/sequencer/order/logtest"
+)
+
+func TestHistoryNeverJoinsTwoLogs(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{})
+	one, other := logtest.New(c.File, 1), logtest.New(c.File, 2)
+	for range 10 {
+		one.Grow(3)
+		other.Grow(3)
+	}
+	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+		if request.After < 5 {
+			return &protocol.TailReply{Batches: one.Batches[request.After:5]}, nil
+		}
+		return &protocol.TailReply{Batches: other.Batches[request.After:]}, nil
+	})
+	if err := follow(t.Context(), c.Dial(certs.Operator), 2, make(chan *block, 10)); !errors.Is(err, entry.ErrFork) {
+		t.Errorf("got %v", err)
+	}
+}
