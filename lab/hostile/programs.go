@@ -49,7 +49,7 @@ func Call(to common.Address, n, bytes int) []byte {
 // CallWith calls an address once, with an input that starts as given and goes on with zeros. It fails if the call does.
 func CallWith(to common.Address, start []byte, bytes int) []byte {
 	p := program.New().Mstore(start, 0).StaticCall(nil, to, 0, bytes, 0, 0)
-	p.Push(p.Size() + 4).Op(vm.JUMPI, vm.INVALID, vm.JUMPDEST) // the push takes two bytes
+	p.Push(p.Size()+4).Op(vm.JUMPI, vm.INVALID, vm.JUMPDEST) // the push takes two bytes
 	return p.Bytes()
 }
 
