@@ -196,7 +196,7 @@ groups:
         expr: weft_relay_full == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} has no more room for the log that waits for history. If it leads, new transactions are refused."
+          summary: "{{ $labels.node }} has no more room for the log: its disk is nearly full, or too much waits for history. If it leads, new transactions are refused."
 
       - alert: WeftHistoryIncomplete
         expr: weft_history_missing_blocks > 0 or weft_history_damaged_objects > 0 or weft_history_contradictions_total > 0

@@ -77,7 +77,7 @@ func nodeAddCommand() *cobra.Command {
 	}
 	var like cluster.Node
 	machine := placeFlags(cmd, &like)
-	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host or gateway")
+	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway or history")
 	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
 	wait := cmd.Flags().Bool("wait", true, "wait until the nodes are ready")
 	return editing(cmd, func(e *membership.Editor, names []string) error {

@@ -2,6 +2,7 @@
 // what it takes to trace them, from the genesis on, in immutable segments in object storage.
 //
 // One node at a time follows the log, runs every entry again from its inputs, and seals the results.
+// The others help it to run them if it falls behind.
 // It holds no contract state, and no transaction waits for it. Relays and hosts prune only what is
 // sealed, and gateways turn to any history node for what those have pruned.
 //
@@ -10,6 +11,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +60,7 @@ type historian struct {
 	store   objects.Store
 	shared  bool
 	catalog *catalog.Catalog
+	library *Library
 	metrics *metrics
 	round   time.Duration
 
@@ -94,7 +97,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		}
 	}
 	h.catalog = catalog.New(h.store, env.Cluster)
-	h.metrics = newMetrics(h)
+	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
 	h.serve()
 
 	var upkeep sync.WaitGroup
@@ -149,15 +152,15 @@ func (h *historian) checkStore(ctx context.Context) error {
 	used := h.hasUsed(note)
 	found, err := h.store.List(ctx, labels, "")
 	switch {
-	case len(found) == 0 && !used:
+	case !used: // a copy of a folder may lack its empty directories
 		if err = h.store.Create(ctx); err == nil {
 			found, err = h.store.List(ctx, labels, "") // the first listing may have failed for another reason
 		}
 		if err == nil && len(found) == 0 {
 			err = h.store.Put(ctx, label, strings.NewReader(""), 0)
 		}
-	case len(found) == 0 && err == nil:
-		err = fmt.Errorf("it is empty, but was in use; if it is lost for good, delete %s", note)
+	case len(found) == 0:
+		err = fmt.Errorf("%w; if it is lost for good, delete %s to start a new one", cmp.Or(err, errors.New("it is empty, but was in use")), note)
 	}
 	if err == nil && slices.ContainsFunc(found, func(o objects.Object) bool { return o.Name != label }) {
 		err = errors.New("it holds the history of another network")
@@ -229,7 +232,7 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 func (h *historian) startWriting(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	h.writer = &running{stop, make(chan error, 1)}
-	go func(done chan<- error) { done <- write(ctx, h.env, h.catalog, h.metrics) }(h.writer.done)
+	go func(done chan<- error) { done <- h.write(ctx) }(h.writer.done)
 }
 
 func (h *historian) stopWriting() {

@@ -2,12 +2,14 @@ package history_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +27,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -256,6 +259,9 @@ func TestNothingIsPrunedWhileTheStoreIsAway(t *testing.T) {
 	if err := os.Rename(store, store+".away"); err != nil {
 		t.Fatal(err)
 	}
+	if err := os.Mkdir(store, 0o755); err != nil { // as a lost mount leaves it
+		t.Fatal(err)
+	}
 	n.awaitState("history-0", "is away")
 	n.Stop("history-1") // a restart must not take the missing folder for a new store
 	n.run("history-1")
@@ -289,7 +295,7 @@ func TestNothingIsPrunedWhileTheStoreIsAway(t *testing.T) {
 	n.remember("eth_getLogs", object{"fromBlock": object{"position": positionOf(first)}, "toBlock": first.Get("blockNumber").Str})
 	n.remember("eth_sendRawTransactionSync", accepted) // a duplicate is never refused
 
-	if err := os.Rename(store+".away", store); err != nil {
+	if err := errors.Join(os.Remove(store), os.Rename(store+".away", store)); err != nil {
 		t.Fatal(err)
 	}
 	n.awaitPruning(first)
@@ -301,6 +307,41 @@ func TestNothingIsPrunedWhileTheStoreIsAway(t *testing.T) {
 		return err == nil
 	})
 	n.askAgain()
+}
+
+// A gauged disk says that it has as much room as the test wants.
+type gauged struct {
+	vfs.FS
+	freeGiB atomic.Uint64
+}
+
+func (d *gauged) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1000 << 30, AvailBytes: d.freeGiB.Load() << 30}, nil
+}
+
+func TestTransactionsAreRefusedBeforeTheLeadersDiskIsFull(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	disk := &gauged{FS: n.FS("sequencer-0")}
+	n.Stop("sequencer-0")
+	n.SetFS("sequencer-0", disk)
+	n.run("sequencer-0")
+	await := func(refusal bool) {
+		t.Helper()
+		n.until(fmt.Sprint("refusal is ", refusal), func() bool {
+			_, err := n.try("eth_sendRawTransactionSync", newSender()(&common.Address{1}, nil))
+			return refusal && err != nil && strings.Contains(err.Error(), "takes no new transactions") || !refusal && err == nil
+		})
+	}
+	await(true)
+	disk.freeGiB.Store(3)
+	await(false)
+	n.Stop("history-0")
+	await(true)
+	if report := health.NewMonitor(n.operator).Look(); !report.Problems[0].Severe || !strings.Contains(report.Problems[0].Text, "only 3072 MiB") {
+		t.Errorf("the operator is told %v", report.Problems)
+	}
+	n.run("history-0")
+	await(false)
 }
 
 func TestALostStoreGivesErrorsAndNeverNull(t *testing.T) {

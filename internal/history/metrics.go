@@ -6,7 +6,7 @@ import (
 
 type metrics struct {
 	storeUp, writing                             prometheus.Gauge
-	receipts                                     prometheus.Counter
+	receipts, delegated                          prometheus.Counter
 	entries, sealedBytes, copied, contradictions prometheus.Counter
 }
 
@@ -37,6 +37,7 @@ func newMetrics(h *historian) *metrics {
 		storeUp:        gauge("store_up", "Whether the store answers, and holds this network's history."),
 		writing:        gauge("writing", "Whether this node is the one that seals."),
 		receipts:       counter("receipts_total", "Outcomes that it has given to gateways."),
+		delegated:      counter("delegated_total", "Those of its entries that other nodes ran, because it was behind."),
 		entries:        counter("entries_total", "Entries that this node has run for sealing."),
 		sealedBytes:    counter("sealed_bytes_total", "The size of the segments that this node has sealed."),
 		copied:         counter("copied_segments_total", "Segments that it has copied from other nodes."),

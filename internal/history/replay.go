@@ -4,16 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -26,15 +24,13 @@ var errInputLost = errors.New("an input is lost")
 // A replayer turns the log's blocks into records. An entry's inputs come from its witnesses and its
 // settlement or, failing that, from the outcomes of the entries before it. So it needs no host.
 type replayer struct {
-	env     *node.Env
+	pool
+	log     *slog.Logger
 	catalog *catalog.Catalog
-	metrics *metrics
 	// sealAll returns once every block before the present one is in the catalog.
 	sealAll func(context.Context) error
 
-	runners []*Runner
-	library *Library
-	window  []*results // the last is the present block's
+	window []*results // the last is the present block's
 }
 
 // results are what later entries may need of a block's outcomes.
@@ -43,64 +39,45 @@ type results struct {
 	outcomes []*entry.Outcome // nil where one is not known
 }
 
-// replay returns a block's records, and the code that it brought or created.
-func (r *replayer) replay(ctx context.Context, b *block, workers int) ([]*segment.Record, [][]byte, error) {
-	for len(r.runners) < workers {
-		r.runners = append(r.runners, NewRunner(r.env.Cluster.ChainID, r.library))
-	}
+// replay returns a block's records, and the code that it brought or created. behind is as for pool.run.
+func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*segment.Record, [][]byte, error) {
 	r.library.add(b.code)
-	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
-	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
-	records := make([]*segment.Record, len(b.entries))
-	run := func(ctx context.Context, runner *Runner, i int, w *entry.Work) error {
-		o, err := runner.Run(ctx, w)
-		if err == nil {
-			r.compare(o, b.notes[i])
-			records[i], present.outcomes[i] = segment.RecordOf(w, o), &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
+	jobs := make([]*job, len(b.entries))
+	var independent []*job
+	for i, e := range b.entries {
+		if jobs[i] = fromLog(e, b.notes[i]); jobs[i] != nil {
+			independent = append(independent, jobs[i])
 		}
-		return err
 	}
-
-	var taken atomic.Int64
-	group, parallel := errgroup.WithContext(ctx)
-	for _, runner := range r.runners[:min(workers, len(b.entries))] {
-		group.Go(func() (err error) {
-			for i := int(taken.Add(1)) - 1; i < len(b.entries) && err == nil; i = int(taken.Add(1)) - 1 {
-				if w := fromLog(b.entries[i], b.notes[i]); w != nil {
-					err = run(parallel, runner, i, w)
-				}
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := r.run(ctx, independent, behind); err != nil {
 		return nil, nil, err
 	}
 
-	code := b.code
+	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
+	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
+	records, code := make([]*segment.Record, len(b.entries)), b.code
 	var lost error
-	for i, e := range b.entries {
-		if records[i] == nil {
-			w, err := r.fromOutcomes(ctx, e, b.notes[i])
-			if errors.Is(err, errInputLost) {
+	for i, j := range jobs {
+		if j == nil {
+			var err error
+			if j, err = r.fromOutcomes(ctx, b.entries[i], b.notes[i]); errors.Is(err, errInputLost) {
 				lost = err
 				continue // later blocks may need the rest
-			}
-			if err == nil {
-				err = run(ctx, r.runners[0], i, w)
-			}
-			if err != nil {
+			} else if err != nil {
 				return nil, nil, err
 			}
 		}
-		code = append(code, present.outcomes[i].Code...)
+		o := j.outcome
+		r.compare(o, b.notes[i])
+		records[i], code = segment.RecordOf(j.Work, o), append(code, o.Code...)
+		present.outcomes[i] = &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
 	}
 	r.metrics.entries.Add(float64(len(records)))
 	return records, code, lost
 }
 
 // fromLog returns nil unless the entry and its settlement say all that it needs.
-func fromLog(e *entry.Entry, note *entry.Settlement) *entry.Work {
+func fromLog(e *entry.Entry, note *entry.Settlement) *job {
 	if note == nil && e.Previous != 0 {
 		return nil
 	}
@@ -108,12 +85,13 @@ func fromLog(e *entry.Entry, note *entry.Settlement) *entry.Work {
 		note = &entry.Settlement{}
 	}
 	if inputs, ok := e.UnpackInputs(note.Inputs); ok {
-		return &entry.Work{Entry: e, Inputs: inputs, Doomed: note.Verdict == entry.Void}
+		return &job{Work: &entry.Work{Entry: e, Inputs: inputs, Doomed: note.Verdict == entry.Void}, gas: note.GasUsed}
 	}
 	return nil
 }
 
-func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry.Settlement) (*entry.Work, error) {
+// fromOutcomes runs an entry on the outcomes of those before it.
+func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry.Settlement) (*job, error) {
 	w := &entry.Work{Entry: e, Inputs: make([]common.Hash, len(e.Claims)), Doomed: note != nil && note.Verdict == entry.Void}
 	if note == nil && e.Previous != 0 {
 		previous, err := r.outcome(ctx, e.Previous)
@@ -139,7 +117,8 @@ func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry
 			w.Code = append(w.Code, writer.Code...)
 		}
 	}
-	return w, nil
+	outcome, err := r.runner(0).Run(ctx, w)
+	return &job{Work: w, outcome: outcome}, err
 }
 
 // outcome returns that of an earlier position. One from before the window, as after a restart, is run again from its record.
@@ -163,14 +142,14 @@ func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcom
 	} else if err != nil {
 		return nil, err
 	}
-	return r.runners[0].Run(ctx, record.Work())
+	return r.runner(0).Run(ctx, record.Work())
 }
 
 // compare raises the alarm if hosts have told the log of another outcome. The log alone decides, so the record stands.
 func (r *replayer) compare(o *entry.Outcome, note *entry.Settlement) {
 	if note != nil && (note.Verdict != o.Verdict || note.GasUsed != o.GasUsed) {
 		r.metrics.contradictions.Inc()
-		r.env.Log.Error("an outcome differs from its settlement", "position", o.Position,
+		r.log.Error("an outcome differs from its settlement", "position", o.Position,
 			"verdict", o.Verdict, "gas", o.GasUsed, "settledVerdict", note.Verdict, "settledGas", note.GasUsed)
 	}
 }

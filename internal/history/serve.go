@@ -67,6 +67,7 @@ func (h *historian) serve() {
 		return h.block(ctx, request)
 	})
 	handle(h, protocol.Logs, inTurn(large, h.catalog.Events))
+	handle(h, protocol.RunEntries, helper(h.env.Cluster.ChainID, h.library))
 	h.catalog.ServeCopies(h.env.Server)
 	h.env.OnHealth(func(health *protocol.HealthReply) {
 		end := h.catalog.End()

@@ -3,21 +3,18 @@ package history
 import (
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/platform/node"
 )
 
 const (
 	// segmentBytes, before compression, is about three seconds of the log at 25,000 transactions a second.
 	segmentBytes = 128 << 20
-	queuedBlocks = 16
+	queuedBlocks = 32 // it is behind when they fill up
 	putTimeout   = time.Minute
 	leaderEvery  = 10 * time.Second
 )
@@ -35,9 +32,10 @@ type writer struct {
 }
 
 // write seals the log from the catalog's end on, until it fails.
-func write(ctx context.Context, env *node.Env, c *catalog.Catalog, m *metrics) error {
+func (h *historian) write(ctx context.Context) error {
+	env, c := h.env, h.catalog
 	w := &writer{
-		replayer: replayer{env: env, catalog: c, metrics: m, library: NewLibrary(c, env.Network)},
+		replayer: replayer{log: env.Log, catalog: c, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
 		draft:    segment.NewBuilder(), last: c.End().LastBlock, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
 	}
@@ -68,8 +66,7 @@ func (w *writer) fill(ctx context.Context, blocks chan *block) error {
 	for {
 		select {
 		case b := <-blocks:
-			// One core is enough while it keeps up, and disturbs a shared machine least.
-			if err := w.add(ctx, b, min(1+len(blocks)/2, max(runtime.GOMAXPROCS(0)/2, 1))); err != nil {
+			if err := w.add(ctx, b, float64(len(blocks))/queuedBlocks); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -78,18 +75,18 @@ func (w *writer) fill(ctx context.Context, blocks chan *block) error {
 	}
 }
 
-func (w *writer) add(ctx context.Context, b *block, workers int) error {
+func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 	if w.catalog.End().LastBlock > w.last {
 		return errOvertaken
 	}
-	records, code, err := w.replay(ctx, b, workers)
+	records, code, err := w.replay(ctx, b, behind)
 	if errors.Is(err, errInputLost) { // the gap grows by this block
 		return nil
 	} else if err != nil {
 		return err
 	}
 	if b.Number != w.last+1 {
-		w.env.Log.Error("history has a gap: the relays no longer have what it takes to seal these blocks", "first", w.last+1, "last", b.Number-1)
+		w.log.Error("history has a gap: the relays no longer have what it takes to seal these blocks", "first", w.last+1, "last", b.Number-1)
 		if err := w.seal(ctx); err != nil {
 			return err
 		}

@@ -164,7 +164,7 @@ func (r *Relay) measure() {
 		blocks, _ := r.unsealed()
 		return blocks
 	})
-	gauge("full", "Whether so much waits for history that new transactions are refused, if this node leads.", func() uint64 { return uint64(min(len(r.Full()), 1)) })
+	gauge("full", "Whether the relay has so little room that new transactions are refused, if this node leads.", func() uint64 { return uint64(min(len(r.Full()), 1)) })
 	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
 		_ = r.withArchive(func(a *logstore.Archive) error { // none has no size
 			size = database.DiskBytes(a.DB())

@@ -18,8 +18,10 @@ const (
 	sealedInterval = 500 * time.Millisecond
 	// Sealing is overdue once it trails the log by the retention, or by this long.
 	longestSealing = 10 * time.Minute
-	// While it is overdue, a disk counts as full with less than a twentieth free, or this much.
-	mostReserveBytes = 5 << 30
+	// A disk counts as full with less than a hundredth free, or this much. While sealing is overdue the
+	// reserve is larger, for the relays and hosts whose disks the leader does not see.
+	mostReserveBytes = 1 << 30
+	overdueReserves  = 5
 )
 
 // A seal is how far history safely holds the log. Nothing after it may be pruned.
@@ -95,14 +97,17 @@ func (r *Relay) unsealed() (blocks, bytes uint64) {
 func (r *Relay) whyFull() string {
 	blocks, bytes := r.unsealed()
 	behind := time.Duration(blocks) * entry.BlockInterval
-	if behind <= min(r.env.Cluster.Retention(), longestSealing) {
-		return ""
-	}
-	if limit := r.env.Cluster.History.BacklogBytes(); bytes > limit {
+	overdue := behind > min(r.env.Cluster.Retention(), longestSealing)
+	if limit := r.env.Cluster.History.BacklogBytes(); overdue && bytes > limit {
 		return fmt.Sprintf("history is %v behind, and over %d MiB of the log wait for it", behind.Round(time.Second), limit>>20)
 	}
-	if disk, err := r.env.FS.GetDiskUsage(r.env.Dir); err == nil && disk.AvailBytes < min(disk.TotalBytes/20, mostReserveBytes) {
+	disk, err := r.env.FS.GetDiskUsage(r.env.Dir)
+	switch reserve := min(disk.TotalBytes/100, mostReserveBytes); {
+	case err != nil:
+	case overdue && disk.AvailBytes < overdueReserves*reserve:
 		return fmt.Sprintf("history is %v behind, and the disk of %s has only %d MiB left", behind.Round(time.Second), r.env.Self.Name, disk.AvailBytes>>20)
+	case disk.AvailBytes < reserve:
+		return fmt.Sprintf("the disk of %s has only %d MiB left", r.env.Self.Name, disk.AvailBytes>>20)
 	}
 	return ""
 }

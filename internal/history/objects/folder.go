@@ -18,6 +18,7 @@ import (
 
 const (
 	// Unfinished objects lie in this directory. One that has not grown for abandonedAfter was left by a crash.
+	// Only Create makes it, so it also tells the store from the empty folder that a lost mount leaves.
 	unfinished     = "unfinished"
 	abandonedAfter = 10 * time.Minute
 	// A large object goes to the disk in steps, so that it never holds up another node's sync for long.
@@ -41,14 +42,16 @@ func (f *folder) path(name string) string { return f.fs.PathJoin(f.root, name) }
 // explain tells a store that is away from a file that is missing.
 func (f *folder) explain(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, away := f.fs.Stat(f.root); away != nil {
+		if _, away := f.fs.Stat(f.path(unfinished)); away != nil {
 			return fmt.Errorf("the folder is away: %v", away)
 		}
 	}
 	return err
 }
 
-func (f *folder) Create(context.Context) error { return f.makeFolder(f.root) }
+func (f *folder) Create(context.Context) error {
+	return errors.Join(f.makeFolder(f.root), f.makeFolder(f.path(unfinished)))
+}
 
 func (f *folder) makeFolder(path string) error {
 	if _, err := f.fs.Stat(path); err == nil {
@@ -58,7 +61,7 @@ func (f *folder) makeFolder(path string) error {
 }
 
 func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64) error {
-	if _, err := f.fs.Stat(f.root); err != nil {
+	if _, err := f.fs.Stat(f.path(unfinished)); err != nil {
 		return f.explain(err)
 	}
 	if usage, err := f.fs.GetDiskUsage(f.root); err == nil && usage.AvailBytes < min(usage.TotalBytes/50, mostReserveBytes)+uint64(max(size, 0)) {
@@ -66,7 +69,7 @@ func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64)
 	}
 	f.removeAbandoned()
 	draft, path := f.path(unfinished+"/"+rand.Text()), f.path(name)
-	if err := errors.Join(f.makeFolder(f.path(unfinished)), f.makeFolder(f.fs.PathDir(path))); err != nil {
+	if err := f.makeFolder(f.fs.PathDir(path)); err != nil {
 		return err
 	}
 	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
@@ -88,7 +91,7 @@ func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64)
 }
 
 func (f *folder) removeAbandoned() {
-	names, _ := f.fs.List(f.path(unfinished)) // there may be none yet
+	names, _ := f.fs.List(f.path(unfinished)) // Put will notice
 	for _, name := range names {
 		path := f.path(unfinished + "/" + name)
 		if info, err := f.fs.Stat(path); err == nil && time.Since(info.ModTime()) > abandonedAfter {

@@ -48,7 +48,7 @@ func (r *Refusal) Error() string { return r.Message }
 
 // RefuseFull explains Full.
 func RefuseFull() *Refusal {
-	return &Refusal{Message: "the network takes no new transactions until it can store its history again", Retry: true}
+	return &Refusal{Message: "the network takes no new transactions until it has room for them again", Retry: true}
 }
 
 // RefuseUsedNonce explains NonceUsed in go-ethereum's words, which clients match on.

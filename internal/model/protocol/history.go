@@ -19,6 +19,8 @@ var (
 	ListSegments = rpc.Define[SegmentsRequest, SegmentsReply](132, "ListSegments", history, operator)
 	// ReadSegment returns part of one. Its name has the checksum.
 	ReadSegment = rpc.Define[ChunkRequest, Chunk](133, "ReadSegment", history, operator)
+	// RunEntries runs some for the node that seals.
+	RunEntries = rpc.Define[RunRequest, RunReply](134, "RunEntries", history)
 )
 
 // A SealedReply gives the end of a history node's last segment.
@@ -33,6 +35,23 @@ type SealedReply struct {
 type InputsReply struct {
 	Entry  *entry.Entry
 	Inputs []common.Hash
+}
+
+// A RunRequest holds entries that do not depend on one another.
+type RunRequest struct {
+	Runs []Run
+}
+
+// A Run is an entry with a value for each of its claims.
+type Run struct {
+	Entry  *entry.Entry
+	Inputs []common.Hash
+	Doomed bool
+}
+
+// A RunReply has a page of the outcomes, from the first on.
+type RunReply struct {
+	Outcomes []*entry.Outcome
 }
 
 // A SegmentsRequest asks for those that end after a block.

@@ -99,7 +99,7 @@ const (
 	Leased                        // it writes a key that Holder has leased
 	TooSoon                       // it would make a busy key wait for another group: send it again
 	Spoiled                       // it was predicted on top of a submission that was turned down
-	Full                          // the log takes no new transactions until history has caught up
+	Full                          // the log takes no new transactions until it has room again
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +41,27 @@ func TestReplicasSpreadOverZonesAndLoadFollowsWeight(t *testing.T) {
 	for machine, nodes := range ByMachine(file.Nodes) {
 		if want := map[byte]int{'1': 100, '2': 300, '3': 3}[machine[1]]; len(nodes) != want {
 			t.Errorf("%s has %d nodes, want %d", machine, len(nodes), want)
+		}
+	}
+}
+
+func TestHistoryGoesWhereItDisturbsLeast(t *testing.T) {
+	for list, want := range map[string]string{
+		"s sequencer host\ng gateway host\na host\nb host\nc host": "a b c", // a list that does not know the role
+		"s sequencer\ng gateway host\na host\nb host\nh history":   "h",
+		"a\nb\nc": "c b a",
+	} {
+		machines, err := ParseMachines(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 5, Replicas: 3, History: HistoryNodes(machines)}, Ports{Base: 7100, RPC: 8545})
+		var got []string
+		for _, n := range (&cluster.File{Nodes: nodes}).WithRole(cluster.History) {
+			got = append(got, n.Machine())
+		}
+		if len(got) != len(strings.Fields(want)) || slices.ContainsFunc(got, func(m string) bool { return !strings.Contains(want, m) }) {
+			t.Errorf("%q has history on %v, %v; want %s", list, got, err, want)
 		}
 	}
 }

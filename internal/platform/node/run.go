@@ -49,6 +49,9 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
 	shareCores(ctx, self, file)
+	if self.Role == cluster.History { // no transaction waits for it
+		yieldCores()
+	}
 	paceCollector(self.Role)
 	go shrinkWhenQuiet(ctx)
 	return Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}, nil
