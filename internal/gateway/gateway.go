@@ -31,7 +31,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 	meter := quota.NewMeter(env.Cluster.AnonymousQuota())
 	runner := dryrun.New(env.Network, env.Cluster.ChainID)
-	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner).WithQuotas(meter))
+	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner, meter))
 	if err != nil {
 		return err
 	}

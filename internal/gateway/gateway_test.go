@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"math/big"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func TestBlocksReceiptsAndLogsAgree(t *testing.T) {
 	u.equal("genesis", u.call("eth_getBlockByNumber", "earliest", false).Get("[number,transactions]"), `["0x0",[]]`)
 }
 
-// Buyers who mint at once spoil one another's predictions.
+// Buyers who mint at once, through two gateways, spoil one another's predictions.
 func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 	u, mint := newUser(t), contracts.Get("Mint")
 	for range 50 {
@@ -62,7 +63,9 @@ func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 		for i := range batch {
 			batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{newUser(t).next(&address, mint.Call("mint", common.Big1))}, Result: new(string)}
 		}
-		u.equal("batch", u.sends.BatchCall(batch), nil)
+		other := make(chan error)
+		go func() { other <- u.reads.BatchCall(batch[10:]) }()
+		u.equal("batch", errors.Join(u.sends.BatchCall(batch[:10]), <-other), nil)
 		listed, byPosition := map[string][]string{}, map[string]string{}
 		for n, last := first, number(u.call("eth_blockNumber")); n <= last; n++ {
 			for i, tx := range u.call("eth_getBlockByNumber", hexutil.Uint64(n), true).Get("transactions").Array() {

@@ -62,6 +62,9 @@ type engine struct {
 type watcher struct {
 	since time.Time
 	tell  func(*entry.Outcome)
+	// assumed, if set, lets a speculative run answer it.
+	assumed *entry.Assumptions
+	run     *schedule.Task
 }
 
 // A signal wakes one goroutine, and never blocks.
@@ -153,17 +156,19 @@ func (e *engine) execute(t *schedule.Task) {
 		for _, code := range outcome.Code {
 			e.code.Add(crypto.Keccak256Hash(code), code)
 		}
-		if t.Depth == 0 {
+		switch {
+		case t.Speculative():
+			e.metrics.speculated.Inc()
+		case t.Depth == 0:
 			e.metrics.executed[outcome.Verdict].Inc()
-		} else {
+		default:
 			e.metrics.recomputed.Inc()
 			e.metrics.recomputeDepth.Observe(float64(t.Depth))
 		}
 
 		e.lockEagerly()
 		e.graph.Finish(t, outcome)
-		watchers := e.watchers[outcome.Position]
-		delete(e.watchers, outcome.Position)
+		watchers := e.answeredBy(t)
 		ready = e.graph.Ready(ready[:0])
 		t = nil
 		chains := 0
@@ -211,6 +216,9 @@ func (e *engine) do(chores []chore) {
 }
 
 func run(x *execute.Executor, t *schedule.Task, library execute.Library) *entry.Outcome {
+	if t.Computed != nil {
+		return t.Computed
+	}
 	if workers.Review(); heavy(t) {
 		workers.Spare()
 		defer workers.EndSpare()
@@ -330,8 +338,42 @@ func (e *engine) dismissWatchers(dismiss func(awaited entry.Position, since time
 }
 
 // watch is called with the lock held.
-func (e *engine) watch(p entry.Position, tell func(*entry.Outcome)) {
-	e.watchers[p] = append(e.watchers[p], watcher{time.Now(), tell})
+func (e *engine) watch(p entry.Position, w watcher) {
+	w.since = time.Now()
+	e.watchers[p] = append(e.watchers[p], w)
+}
+
+// startFor gets a task going for those who watch it. The lock is held.
+func (e *engine) startFor(t *schedule.Task) {
+	watchers := e.watchers[t.Entry.Position]
+	for i := range watchers {
+		w := &watchers[i]
+		if w.assumed != nil && w.run == nil {
+			w.run = e.graph.Speculate(t, w.assumed)
+		}
+		if w.run == nil {
+			e.graph.Urge(t)
+		}
+	}
+}
+
+// answeredBy removes and returns the watchers that a finished task answers. The lock is held.
+func (e *engine) answeredBy(t *schedule.Task) []watcher {
+	p := t.Entry.Position
+	watchers := e.watchers[p]
+	if t.Speculative() {
+		i := slices.IndexFunc(watchers, func(w watcher) bool { return w.run == t })
+		if i < 0 {
+			return nil
+		}
+		if len(watchers) > 1 {
+			answered := watchers[i]
+			e.watchers[p] = slices.Delete(watchers, i, i+1)
+			return []watcher{answered}
+		}
+	}
+	delete(e.watchers, p)
+	return watchers
 }
 
 // announce is called with the lock held.
@@ -357,7 +399,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 		var progress <-chan struct{}
 		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)
-			e.watch(missing, func(*entry.Outcome) { finished.raise() })
+			e.watch(missing, watcher{tell: func(*entry.Outcome) { finished.raise() }})
 			e.graph.Urge(t)
 			progress = finished
 		} else {

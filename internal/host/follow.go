@@ -165,9 +165,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	}
 	e.env.Network.LearnPlacements(reply.Placements)
 	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })
-	// One that is asked only now and then starts just what it is asked for. If it started all
-	// that its group leads, it would ask other groups, and wake those that stand by there in turn.
-	settled, leading := reply.Settled, e.first()
+	settled := reply.Settled
 	settleUpTo := func(p entry.Position) {
 		for ; len(settled) > 0 && settled[0].Position <= p; settled = settled[1:] {
 			if e.graph.Settle(&settled[0]) {
@@ -192,11 +190,9 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			for i, en := range entries {
 				t := e.graph.Hold(en, messages[i])
 				settleUpTo(en.Position)
-				if t == nil {
-					continue
-				}
-				if got++; e.watchers[en.Position] != nil || leading && en.Groups[0] == e.env.Self.Group {
-					e.graph.Urge(t)
+				if t != nil {
+					got++
+					e.startFor(t)
 				}
 			}
 		})

@@ -73,8 +73,8 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 	if err != nil {
 		return nil, err
 	}
+	reply := &protocol.WitnessReply{Witnesses: make([]entry.Witness, len(versions)), Watermark: e.graph.Watermark()}
 	e.mu.Unlock()
-	reply := &protocol.WitnessReply{Witnesses: make([]entry.Witness, len(versions))}
 	for i, v := range versions {
 		reply.Witnesses[i].AsOf = v.AsOf
 		if reply.Witnesses[i].Value, err = e.valueOf(placed, request.Wants[i].Key, v); err != nil {
@@ -183,6 +183,10 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		}
 		reply(request.Part.Of(whole), nil)
 	}
+	w := watcher{tell: tell}
+	if request.Assumed.Any() {
+		w.assumed = &request.Assumed
+	}
 
 	e.mu.Lock()
 	defer e.unlockAndStart()
@@ -192,15 +196,15 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 	case t != nil && t.Outcome != nil:
 		tell(t.Outcome)
 	case t != nil:
-		e.watch(p, tell)
-		e.graph.Urge(t)
+		e.watch(p, w)
+		e.startFor(t)
 	case request.Recompute:
-		e.watch(p, tell)
+		e.watch(p, w)
 		e.fetch(p)
 	case p > e.graph.Watermark() && !e.current():
 		tell(nil)
 	case p > e.graph.Watermark():
-		e.watch(p, tell)
+		e.watch(p, w)
 		e.expect(p)
 	default:
 		go func() {

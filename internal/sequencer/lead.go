@@ -139,10 +139,8 @@ func (s *sequencer) serveClients() {
 	})
 	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
-	serveRead(s, protocol.Nonces, func(m *order.Machine, request *protocol.NoncesRequest) *protocol.NoncesReply {
-		s.table.Prefetch(order.NonceKeys(request.Senders))
-		return m.Nonces(request)
-	})
+	serveRead(s, protocol.Nonces, s.nonces)
+	protocol.PeekNonces.HandleInline(s.env.Server, s.peekNonces)
 }
 
 // submit calls reply once the request is saved and applied.
@@ -152,6 +150,24 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 		reply(nil, rpc.Errorf(rpc.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, limits.SubmitBytes))
 	} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
 		reply(nil, err)
+	}
+}
+
+func (s *sequencer) nonces(m *order.Machine, request *protocol.NoncesRequest) *protocol.NoncesReply {
+	s.table.Prefetch(order.NonceKeys(request.Senders))
+	return m.Nonces(request)
+}
+
+// peekNonces answers from what has been applied, without asking a quorum whether this node still leads.
+func (s *sequencer) peekNonces(_ context.Context, request *protocol.NoncesRequest, reply func(*protocol.NoncesReply, error)) {
+	if !s.leads.Load() {
+		reply(nil, errNotLeader)
+		return
+	}
+	select {
+	case s.applier.tasks <- task{reads: []read{func(m *order.Machine, _ error) { reply(s.nonces(m, request), nil) }}}:
+	default:
+		reply(nil, rpc.Errorf(rpc.NotReady, "%v", errBusy))
 	}
 }
 

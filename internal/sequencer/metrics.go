@@ -14,17 +14,17 @@ import (
 
 var statusNames = map[protocol.Status]string{
 	protocol.Placed: "placed", protocol.Duplicate: "duplicate", protocol.NonceUsed: "nonce_used", protocol.NonceGap: "nonce_gap",
-	protocol.Full: "full", protocol.Stale: "stale", protocol.UnknownCode: "unknown_code", protocol.Leased: "leased", protocol.Spoiled: "spoiled",
-	protocol.TooSoon: "too_soon",
+	protocol.Stale: "stale", protocol.UnknownCode: "unknown_code", protocol.Leased: "leased", protocol.Spoiled: "spoiled",
+	protocol.OtherBlock: "other_block", protocol.Inexact: "inexact", protocol.Full: "full",
 }
 
 // Every sequencer counts all the records that it applies, so take the largest, not the sum.
 type metrics struct {
-	leader, term, position, snapshotBytes              prometheus.Gauge
-	leaderChanges, proposals, leases, voids, snapshots prometheus.Counter
-	admissions                                         map[protocol.Status]prometheus.Counter
-	sync, commit                                       prometheus.Histogram
-	ledTerm                                            uint64 // the last in which a leader was seen
+	leader, term, position, snapshotBytes      prometheus.Gauge
+	leaderChanges, proposals, voids, snapshots prometheus.Counter
+	admissions                                 map[protocol.Status]prometheus.Counter
+	sync, commit                               prometheus.Histogram
+	ledTerm                                    uint64 // the last in which a leader was seen
 }
 
 func newMetrics(env *node.Env) *metrics {
@@ -45,7 +45,6 @@ func newMetrics(env *node.Env) *metrics {
 		snapshotBytes: gauge("snapshot_bytes", "The size of the latest snapshot."),
 		leaderChanges: counter("leader_changes_total", "Leaders seen after the first."),
 		proposals:     counter("proposals_total", "Records proposed as leader."),
-		leases:        counter("leases_granted_total", "Leases granted or renewed."),
 		voids:         counter("voids_total", "Attempts settled as void."),
 		snapshots:     counter("snapshots_total", "Snapshots taken."),
 		sync:          histogram("sync_seconds", "Time to make records durable."),
@@ -87,11 +86,6 @@ func (m *metrics) noteBatch(batch *entry.Batch, replies []*protocol.SubmitReply)
 		for i := range reply.Admissions {
 			if counter := m.admissions[reply.Admissions[i].Status]; counter != nil {
 				counter.Inc()
-			}
-		}
-		for _, lease := range reply.Leases {
-			if lease.Writers != nil {
-				m.leases.Inc()
 			}
 		}
 	}

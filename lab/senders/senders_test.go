@@ -156,9 +156,9 @@ func (l *load) check(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for i, free := range reply.Free {
-			if n := first + int64(i); free > 1 || (free == 1) != (n < used) {
-				return fmt.Errorf("sender %d of %d has the nonce %d", n, used, free)
+		for i, free := range reply.Nonces {
+			if n := first + int64(i); free.Free > 1 || (free.Free == 1) != (n < used) {
+				return fmt.Errorf("sender %d of %d has the nonce %d", n, used, free.Free)
 			}
 		}
 	}

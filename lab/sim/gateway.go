@@ -18,7 +18,6 @@ import (
 const (
 	// voidsBeforeLease is how often a transaction is retried with wider claims alone.
 	voidsBeforeLease = 2
-	leaseMs          = 300
 	orphanAfter      = 500 * ms
 )
 
@@ -166,7 +165,7 @@ func (g *gateway) attempt(jobs []*job, leased map[entry.Key]entry.Position) {
 			continue
 		}
 		a := entry.Attempt{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, Raw: j.tx.Raw, Claims: p.Claims}
-		request.Submissions = append(request.Submissions, protocol.Submission{Attempt: a, Replaces: j.replaces, Leased: leased != nil})
+		request.Submissions = append(request.Submissions, protocol.Submission{Attempt: a, Replaces: j.replaces})
 		request.Code, j.code = append(request.Code, j.code...), nil
 		submitted = append(submitted, j)
 	}
@@ -206,23 +205,25 @@ func (g *gateway) serveContended() {
 		for _, j := range jobs {
 			touched = dryrun.Union(touched, j.also)
 		}
-		lease := protocol.LeaseRequest{ForMs: leaseMs, Steal: g.w.chance(0.05)}
+		var take, release []protocol.LeaseRequest
 		for _, c := range touched {
-			lease.Keys = append(lease.Keys, c.Key)
+			take = append(take, protocol.LeaseRequest{Key: c.Key, Action: protocol.TakeLease})
+			release = append(release, protocol.LeaseRequest{Key: c.Key, Action: protocol.GiveLease})
 		}
-		granted := g.submit(&protocol.SubmitRequest{Leases: []protocol.LeaseRequest{lease}}).Leases[0]
-		if granted.Holder != g.name {
+		granted := g.submit(&protocol.SubmitRequest{Leases: take}).Leases
+		if slices.ContainsFunc(granted, func(l protocol.Lease) bool { return l.Holder != g.name }) {
+			g.submit(&protocol.SubmitRequest{Leases: release})
 			g.w.mark("lease is denied", g)
 			continue
 		}
 		g.w.mark("lease is granted", g, len(jobs), "jobs")
 		g.contended = g.contended[len(jobs):]
 		writers := map[entry.Key]entry.Position{}
-		for i, k := range lease.Keys {
-			writers[k] = granted.Writers[i]
+		for _, l := range granted {
+			writers[l.Key] = l.Writer
 		}
 		g.attempt(slices.SortedStableFunc(slices.Values(jobs), func(a, b *job) int { return int(a.tx.Nonce) - int(b.tx.Nonce) }), writers)
-		g.submit(&protocol.SubmitRequest{Leases: []protocol.LeaseRequest{{Keys: lease.Keys, RestMs: 10}}})
+		g.submit(&protocol.SubmitRequest{Leases: release})
 	}
 }
 

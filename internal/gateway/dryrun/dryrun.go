@@ -85,8 +85,8 @@ func (r *Runner) Code(ctx context.Context, address common.Address, hash common.H
 	return code, err
 }
 
-// CodeAtHand returns code if that needs no fetch.
-func (r *Runner) CodeAtHand(hash common.Hash) ([]byte, bool) { return r.code.Get(hash) }
+// Codes returns the code that has been fetched, by its hash.
+func (r *Runner) Codes() *lru.SizeConstrainedCache[common.Hash, []byte] { return r.code }
 
 // At returns the state as of a saved position.
 func (r *Runner) At(p entry.Position) *View {

@@ -20,14 +20,14 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
-	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 // A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
 type Pipeline interface {
-	Receive(ctx context.Context, raw []byte, done func(*evm.Tx, submit.Result, error))
+	Receive(ctx context.Context, raw []byte, done func(txpool.Result, error))
 	Pending(common.Hash) *evm.Tx
 }
 

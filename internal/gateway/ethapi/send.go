@@ -10,9 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/jsonrpc"
-	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 const (
@@ -38,8 +38,8 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		done(nil, err)
 		return
 	}
-	b.send(ctx, raw, sendWait, func(tx *evm.Tx, result submit.Result, err error) {
-		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+	b.send(ctx, raw, sendWait, func(result txpool.Result, err error) {
+		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, err)
 		case refused && refusal.Retry:
@@ -47,9 +47,9 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		case refused:
 			done(nil, refusal)
 		case err != nil && !result.Saved:
-			done(nil, unknown(tx, result, err))
+			done(nil, unknown(result, err))
 		default:
-			done(func(reply []byte) []byte { return appendBytes(reply, tx.Hash[:]) }, nil)
+			done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
 		}
 	})
 }
@@ -65,32 +65,32 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		done(nil, err)
 		return
 	}
-	b.send(ctx, raw, wait, func(tx *evm.Tx, result submit.Result, err error) {
-		switch refusal, refused := errors.AsType[*submit.Refusal](err); {
+	b.send(ctx, raw, wait, func(result txpool.Result, err error) {
+		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
 		case refused && refusal.Gap:
 			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)})
 		case refused:
-			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: tx.Hash})
+			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: result.Tx.Hash})
 		case err != nil:
-			done(nil, unknown(tx, result, err))
+			done(nil, unknown(result, err))
 		default:
-			done(receipt{tx, &result.Place, result.Outcome}.append, nil)
+			done(receipt{result.Tx, &result.Place, result.Outcome}.append, nil)
 		}
 	})
 }
 
 func isInvalid(err error) bool {
-	_, invalid := errors.AsType[submit.Invalid](err)
+	_, invalid := errors.AsType[txpool.Invalid](err)
 	return invalid
 }
 
-func (b *backend) send(ctx context.Context, raw []byte, wait time.Duration, done func(*evm.Tx, submit.Result, error)) {
+func (b *backend) send(ctx context.Context, raw []byte, wait time.Duration, done func(txpool.Result, error)) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
-	b.pipeline.Receive(ctx, raw, func(tx *evm.Tx, result submit.Result, err error) {
+	b.pipeline.Receive(ctx, raw, func(result txpool.Result, err error) {
 		cancel()
-		done(tx, result, err)
+		done(result, err)
 	})
 }
 
@@ -107,7 +107,7 @@ func patience(params []gjson.Result) (time.Duration, error) {
 }
 
 // unknown is the answer to a send that has neither a receipt nor a refusal.
-func unknown(tx *evm.Tx, result submit.Result, cause error) error {
+func unknown(result txpool.Result, cause error) error {
 	why := "timed out"
 	if !errors.Is(cause, context.DeadlineExceeded) {
 		why = "outcome unknown (" + cause.Error() + ")"
@@ -116,7 +116,7 @@ func unknown(tx *evm.Tx, result submit.Result, cause error) error {
 	if result.Saved {
 		state = "is saved but has no receipt yet: ask for it, or send the same bytes again"
 	}
-	return &jsonrpc.Error{Code: codeUnknown, Message: fmt.Sprintf("%s: transaction %s %s", why, tx.Hash, state), Data: tx.Hash}
+	return &jsonrpc.Error{Code: codeUnknown, Message: fmt.Sprintf("%s: transaction %s %s", why, result.Tx.Hash, state), Data: result.Tx.Hash}
 }
 
 func rawTransaction(params []gjson.Result, most int) ([]byte, error) {

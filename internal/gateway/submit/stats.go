@@ -1,143 +1,160 @@
 package submit
 
 import (
-	"errors"
-	"sync"
+	"context"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/protocol"
 )
 
-const keptTimelines = 1 << 16
+const (
+	keptTimelines = 1 << 16
 
-// A Timeline says where a transaction's time went at the gateway that made its attempts.
-// The steps are counted from its arrival, and are those of its last attempt.
-type Timeline struct {
-	Arrived   time.Time
-	Predicted time.Duration
-	Admitted  time.Duration // through the gate, or sent to a lease holder
-	Placed    time.Duration
-	Finished  time.Duration
-	Attempts  int
-	Leased    bool
-}
+	// Waits are counted in buckets from a quarter of a millisecond to about four
+	// minutes, each 19% wider than the one before.
+	shortestWaitMs = 0.25
+	bucketsToTwice = 4
+	waitBuckets    = 80
+)
 
+// stats tells operators what the pool is doing.
 type stats struct {
-	mu         sync.Mutex
-	troubledAt time.Time
-	waits      [waitBuckets]uint64
-	timelines  []keptTimeline // a ring
-	finishes   int
+	pipeline *Pipeline
+	waits    [waitBuckets]atomic.Uint64
+
+	predict, hold, order, execute, total prometheus.Observer
+
+	// The pipeline's lock guards these.
+	timelines []keptTimeline // a ring
+	finished  int
 }
 
 type keptTimeline struct {
 	hash common.Hash
-	Timeline
+	txpool.Timeline
 }
 
-func (s *stats) trouble() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.troubledAt = time.Now()
-}
-
-func (s *stats) troubledWithin(d time.Duration) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Since(s.troubledAt) < d
-}
-
-func (s *stats) finished(j *job) {
-	j.timeline.Finished = time.Since(j.timeline.Arrived)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if j.timeline.Finished > time.Second && j.err == nil {
-		s.troubledAt = time.Now()
-	}
-	if kept := (keptTimeline{j.tx.Hash, j.timeline}); len(s.timelines) < keptTimelines {
-		s.timelines = append(s.timelines, kept)
-	} else {
-		s.timelines[s.finishes%keptTimelines] = kept
-	}
-	s.finishes++
-	if j.err == nil {
-		s.waits[waitBucket(j.timeline.Finished)]++
-	}
-}
-
-// Timeline returns that of a transaction which ended here lately.
-func (p *Pipeline) Timeline(hash common.Hash) (Timeline, bool) {
-	s := &p.stats
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i := range s.timelines {
-		if s.timelines[i].hash == hash && s.timelines[i].Attempts > 0 {
-			return s.timelines[i].Timeline, true
-		}
-	}
-	return Timeline{}, false
-}
-
-type metrics struct {
-	committed, reverted, refused, unknown prometheus.Counter
-	voidCauses                            *prometheus.CounterVec
-	voids, leases, leased, adopted        prometheus.Counter
-	predict, gate, order, execute, total  prometheus.Observer
-}
-
-func newMetrics(f promauto.Factory, p *Pipeline) *metrics {
-	counter := func(name, help string) prometheus.Counter {
-		return f.NewCounter(prometheus.CounterOpts{Name: "weft_gateway_" + name, Help: help})
-	}
-	gauge := func(name, help string, value func() float64) {
-		f.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_gateway_" + name, Help: help}, value)
-	}
-	gauge("in_progress", "Transactions that have no final outcome yet.", func() float64 { return float64(p.jobs.Load()) })
-	gauge("at_gate", "Senders that wait for a congested key.", func() float64 { return float64(p.gate.backlog()) })
-	gauge("awaiting_turn", "Senders that wait for the gateway itself.", func() float64 { return float64(p.turns.backlog()) })
-	gauge("in_lobby", "Transactions that wait, unchecked, for an overloaded contract.", func() float64 { return float64(p.lobbies.backlog()) })
-	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_lobbies_total", Help: "Times that a contract was found overloaded."},
-		func() float64 { return float64(p.lobbies.opened.Load()) })
-	ends := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_transactions_total", Help: "Transactions ended at this gateway."}, []string{"result"})
-	steps := f.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from arrival to outcome.",
+func newStats(p *Pipeline) *stats {
+	steps := p.env.Metrics.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from a client's arrival to its outcome.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 	}, []string{"step"})
-	return &metrics{
-		committed: ends.WithLabelValues("committed"), reverted: ends.WithLabelValues("reverted"),
-		refused: ends.WithLabelValues("refused"), unknown: ends.WithLabelValues("unknown"),
-		voids:      counter("voids_total", "Attempts that turned out void."),
-		voidCauses: f.NewCounterVec(prometheus.CounterOpts{Name: "weft_gateway_void_causes_total", Help: "Void attempts, by their likeliest cause."}, []string{"cause"}),
-		leases:     counter("leases_total", "Leases taken."),
-		leased:     counter("leased_attempts_total", "Attempts predicted in order under this gateway's leases."),
-		adopted:    counter("adopted_total", "Orphans taken over."),
-		predict:    steps.WithLabelValues("predict"), gate: steps.WithLabelValues("gate"), order: steps.WithLabelValues("order"),
+	return &stats{
+		pipeline: p,
+		predict:  steps.WithLabelValues("predict"), hold: steps.WithLabelValues("hold"), order: steps.WithLabelValues("order"),
 		execute: steps.WithLabelValues("execute"), total: steps.WithLabelValues("total"),
 	}
 }
 
-func (m *metrics) finished(j *job) {
-	_, refused := errors.AsType[*Refusal](j.err)
-	switch {
-	case refused:
-		m.refused.Inc()
-	case j.err != nil:
-		m.unknown.Inc()
-	case j.result.Outcome.Verdict == entry.Committed:
-		m.committed.Inc()
-	default:
-		m.reverted.Inc()
+// answered takes a client's wait for its receipt.
+func (s *stats) answered(wait time.Duration) {
+	s.total.Observe(wait.Seconds())
+	s.waits[min(int(math.Ceil(bucketsToTwice*math.Log2(max(1, wait.Seconds()*1000/shortestWaitMs)))), waitBuckets-1)].Add(1)
+}
+
+func (s *stats) ended(hash common.Hash, t txpool.Timeline) {
+	if len(s.timelines) < keptTimelines {
+		s.timelines = append(s.timelines, keptTimeline{})
 	}
-	if t := &j.timeline; j.err == nil && t.Attempts > 0 {
-		total := time.Since(t.Arrived)
-		m.predict.Observe(t.Predicted.Seconds())
-		m.gate.Observe((t.Admitted - t.Predicted).Seconds())
-		m.order.Observe((t.Placed - t.Admitted).Seconds())
-		m.execute.Observe((total - t.Placed).Seconds())
-		m.total.Observe(total.Seconds())
+	s.timelines[s.finished%keptTimelines] = keptTimeline{hash, t}
+	s.finished++
+	s.predict.Observe(t.Predicted.Seconds())
+	s.hold.Observe((t.Submitted - t.Predicted).Seconds())
+	s.order.Observe((t.Placed - t.Submitted).Seconds())
+	s.execute.Observe((t.Ended - t.Placed).Seconds())
+}
+
+func (s *stats) timeline(hash common.Hash) (txpool.Timeline, bool) {
+	s.pipeline.mu.Lock()
+	defer s.pipeline.mu.Unlock()
+	for i := range s.timelines {
+		if s.timelines[i].hash == hash {
+			return s.timelines[i].Timeline, true
+		}
+	}
+	return txpool.Timeline{}, false
+}
+
+func (s *stats) steps(_ context.Context, request *protocol.FindRequest) (*protocol.TimelineReply, error) {
+	reply := new(protocol.TimelineReply)
+	t, ok := s.timeline(request.Hash)
+	if !ok {
+		return reply, nil
+	}
+	var last time.Duration
+	step := func(name string, end time.Duration) {
+		if end > last {
+			reply.Steps = append(reply.Steps, protocol.Step{Name: name, Micros: (end - last).Microseconds()})
+			last = end
+		}
+	}
+	if t.Attempts > 1 {
+		step("void attempts, then predict", t.Predicted)
+	} else if t.Forwarded {
+		step("predict, at the lease's holder", t.Predicted)
+	}
+	step("predict", t.Predicted)
+	step("wait outside the log", t.Submitted)
+	step("order", t.Placed)
+	step("execute", t.Ended)
+	return reply, nil
+}
+
+func (s *stats) describe(health *protocol.HealthReply) {
+	status, _ := s.pipeline.Status()
+	health.InFlight, health.InLine, health.Waiting = status.Jobs-status.InState["forwarded"], status.InState["in_line"], status.Waiting
+	for i := range s.waits {
+		health.Waits = append(health.Waits, protocol.Bucket{UpToMs: shortestWaitMs * math.Exp2(float64(i)/bucketsToTwice), Count: s.waits[i].Load()})
+	}
+}
+
+func (s *stats) export(f promauto.Factory) {
+	counter := func(name, help string, labels prometheus.Labels, count func(*txpool.Counts) uint64) {
+		f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_" + name + "_total", Help: help, ConstLabels: labels}, func() float64 {
+			s.pipeline.mu.Lock()
+			defer s.pipeline.mu.Unlock()
+			return float64(count(&s.pipeline.pool.Counts))
+		})
+	}
+	type counts = txpool.Counts
+	for result, count := range map[string]func(*counts) uint64{
+		"committed": func(c *counts) uint64 { return c.Committed },
+		"reverted":  func(c *counts) uint64 { return c.Reverted },
+		"refused":   func(c *counts) uint64 { return c.Refused },
+		"unknown":   func(c *counts) uint64 { return c.Unknown },
+	} {
+		counter("transactions", "Clients' transactions that this gateway has answered.", prometheus.Labels{"result": result}, count)
+	}
+	counter("evm_runs", "Runs of the EVM for transactions.", nil, func(c *counts) uint64 { return c.Runs })
+	counter("round_trips", "Transactions' waits for the network, one after another.", nil, func(c *counts) uint64 { return c.RoundTrips })
+	counter("voids", "Attempts that turned out void.", nil, func(c *counts) uint64 { return c.Voids })
+	counter("withdrawals", "Predictions that were discarded before they had a position.", nil, func(c *counts) uint64 { return c.Withdrawals })
+	counter("repairs", "Attempts that were run again here because an input changed.", nil, func(c *counts) uint64 { return c.Repairs })
+	counter("guesses", "Predictions that others built on before their witnesses had come.", nil, func(c *counts) uint64 { return c.Guesses })
+	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
+	counter("forwards", "Transactions sent to the holder of a lease.", nil, func(c *counts) uint64 { return c.Forwards })
+	counter("leases", "Leases taken.", nil, func(c *counts) uint64 { return c.Leases })
+	counter("adopted", "Orphans taken over.", nil, func(c *counts) uint64 { return c.Adopted })
+	counter("bulk_pages", "Pages of a contract's state that were fetched in bulk.", nil, func(c *counts) uint64 { return c.Loads })
+
+	gauge := func(name, help string, labels prometheus.Labels, value func(txpool.Status) int) {
+		f.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_gateway_" + name, Help: help, ConstLabels: labels}, func() float64 {
+			status, _ := s.pipeline.Status()
+			return float64(value(status))
+		})
+	}
+	gauge("in_progress", "Transactions that have no final outcome yet.", nil, func(s txpool.Status) int { return s.Jobs })
+	gauge("backlog", "Transactions that have waited for long, and give way to new ones.", nil, func(s txpool.Status) int { return s.Backlog })
+	gauge("overlay_keys", "Keys whose values the gateway holds.", nil, func(s txpool.Status) int { return s.Keys })
+	gauge("leased_keys", "Keys and senders whose lease it holds.", nil, func(s txpool.Status) int { return s.Leases })
+	for state := range s.pipeline.pool.Status().InState {
+		gauge("waiting", "Transactions in progress, by what they wait for.", prometheus.Labels{"state": state}, func(s txpool.Status) int { return s.InState[state] })
 	}
 }

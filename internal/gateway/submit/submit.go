@@ -1,168 +1,273 @@
-// Package submit takes a checked transaction to its final outcome: it predicts
-// the claims, waits outside the log while they are congested or their group is
-// down, gets a position, and tries again if the attempt turns out void.
-//
-// Nothing here matters for safety. Any gateway may attempt any transaction at
-// any time, and the sequencer lets it run once. This package only makes that quick.
+// Package submit drives a gateway's transaction pool with sockets, cores and a clock.
+// What happens to a transaction, and why, is in package txpool.
 package submit
 
 import (
 	"context"
-	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/quota"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/workers"
 )
 
-// maxUnfinished bounds the attempts in the log. If the hosts are all slow, more would only slow them further.
-const maxUnfinished = 2048
-
-// A Refusal says that a submission will never execute.
-type Refusal = protocol.Refusal
-
-// A Result is what is known of a transaction.
-type Result struct {
-	Place   entry.Place
-	Outcome *entry.Outcome
-	Saved   bool // it is in the log, so it will run
-}
+const (
+	// More cores than this would only wait for the pool's lock.
+	mostCores = 12
+	// stepsPerLock keeps a burst of replies from holding up the runs on a contended key.
+	stepsPerLock = 8
+)
 
 // A Pipeline is one gateway's transactions in progress.
 type Pipeline struct {
-	ctx       context.Context
-	env       *node.Env
-	runner    *dryrun.Runner
-	hosts     *dryrun.Hosts
-	metrics   *metrics
-	executors sync.Pool
-	stats     stats
+	ctx     context.Context
+	env     *node.Env
+	runner  *dryrun.Runner
+	started time.Time
+	stats   *stats
+	holders holders
+	wake    chan struct{}
 
-	log      *logClient
-	homes    *homes
-	gate     *gate
-	lane     *lane
-	turns    *turns
-	heavy    *heavyCalls
-	absences absences
-	lobbies  *lobbies
-	refusals refusals
-	quotas   *quota.Meter // may be nil
-
-	maxWaiting int64
-	hiccup     time.Duration
-	freeNonce  inquiry[common.Address, uint64]
-	noncesSeq  atomic.Uint64 // the batch after which freeNonce last read
-	logged     inquiry[common.Hash, bool]
-
-	inLog, jobs, jobBytes, askingBytes, heldBack atomic.Int64
-	// lastRun bounds where each sender's last attempt ran, so that its next is not
-	// predicted on older state. Senders share cells, which does no harm.
-	lastRun [1 << 16]atomic.Uint64
-	byHash  sync.Map // common.Hash to *job
-	shards  [256]struct {
+	inbox struct {
 		sync.Mutex
-		senders map[common.Address]*sender
+		events  []func()
+		stopped bool
+	}
+
+	mu      sync.Mutex
+	pool    *txpool.Pool
+	idle    []*txpool.Worker
+	calls   []func() // to make once the lock is released
+	submits []func() // likewise, in this order
+}
+
+// New starts a pipeline, which stops with the context. The meter may be nil.
+func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
+	p := &Pipeline{ctx: ctx, env: env, runner: runner, started: time.Now(), wake: make(chan struct{}, 1)}
+	p.stats = newStats(p)
+	// A quarter of the cores is left for clients' connections and other nodes' replies.
+	cores := min(max(runtime.GOMAXPROCS(0)*3/4, 2), mostCores)
+	for range cores {
+		p.idle = append(p.idle, txpool.NewWorker(env.Cluster.ChainID))
+	}
+	config := txpool.Config{
+		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cores: cores,
+		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Codes: runner.Codes(), Ended: p.stats.ended,
+	}
+	if meter != nil {
+		config.Admit = admitBy(meter)
+	}
+	p.pool = txpool.New(config, &world{Pipeline: p, fetchingCode: make(chan struct{}, codeAtOnce)})
+	p.stats.export(env.Metrics)
+	protocol.Forward.HandleInline(env.Server, p.takeForward)
+	protocol.Timeline.Handle(env.Server, p.stats.steps)
+	env.OnHealth(p.stats.describe)
+	go p.loop()
+	go p.watchHolders()
+	go p.adoptOrphans()
+	go env.Network.KeepWarm(ctx)
+	p.nudge()
+	return p
+}
+
+func admitBy(meter *quota.Meter) func(string, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+	return func(client string, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+		expected := quota.Expect(predicted)
+		if refusal := meter.Admit(client, expected); refusal != nil {
+			return nil, refusal.(*protocol.Refusal)
+		}
+		return func(o *entry.Outcome) { meter.Charge(client, expected, quota.UseOf(o)) }, nil
 	}
 }
 
-// New starts a pipeline, which stops with the context. The runner must come from dryrun.New.
-func New(ctx context.Context, env *node.Env, runner *dryrun.Runner) *Pipeline {
-	p := &Pipeline{
-		ctx: ctx, env: env, runner: runner, hosts: runner.Source().(*dryrun.Hosts),
-		turns: newTurns(), heavy: newHeavyCalls(), absences: absences{waiting: map[<-chan struct{}]*absence{}},
-		maxWaiting: int64(env.Cluster.Limits.WithDefaults().Waiting), hiccup: hiccup,
+// Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
+// as txpool.Request describes, and done must not block. Unless the error is a txpool.Invalid, the result has the transaction's hash.
+func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(txpool.Result, error)) {
+	tx, err := evm.Decode(raw, common.Address{})
+	checked := err != nil || len(raw) > evm.MaxTxBytes
+	if checked { // which finds the words that clients expect
+		if tx, err = evm.Check(raw, p.env.Cluster.ChainID); err != nil {
+			done(txpool.Result{}, txpool.Invalid{Err: err})
+			return
+		}
 	}
-	p.freeNonce.put, p.logged.put = p.askFreeNonces, p.askLogged
-	for i := range p.shards {
-		p.shards[i].senders = map[common.Address]*sender{}
-	}
-	p.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
-	p.log = newLogClient(ctx, env)
-	gateways := func() int { return max(len(p.log.gateways()), 1) }
-	p.lobbies = &lobbies{start: workers.Go, roundTrip: p.log.roundTrip, gateways: gateways, most: int(p.maxWaiting)}
-	p.gate = newGate(func() limits { return limitsFor(p.log.roundTrip(), gateways()) }, p.halfFull)
-	p.metrics = newMetrics(env.Metrics, p)
-	p.homes, p.lane = newHomes(p), newLane(p)
-	protocol.HandOver.HandleInline(env.Server, p.homes.takeOver)
-	protocol.Place.HandleInline(env.Server, p.lane.enqueue)
-	protocol.Timeline.Handle(env.Server, p.steps)
-	env.OnHealth(p.describe)
-	go p.homes.watch()
-	go env.Network.KeepWarm(ctx)
-	go p.lane.run()
-	go p.adoptOrphans()
-	go runner.Track(ctx)
-	return p
+	tx.Hash = crypto.Keccak256Hash(raw)
+	r := &txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx)}
+	arrived := time.Now()
+	p.post(func() {
+		stop := context.AfterFunc(ctx, func() { p.post(func() { p.pool.Abandon(r, ctx.Err()) }) })
+		r.Done = func(result txpool.Result, err error) {
+			p.later(func() {
+				if stop(); err == nil {
+					p.stats.answered(time.Since(arrived))
+				}
+				done(result, err)
+			})
+		}
+		p.pool.Receive(r)
+	})
+}
+
+// Send is Receive for a caller that waits.
+func (p *Pipeline) Send(ctx context.Context, raw []byte) (result txpool.Result, err error) {
+	done := make(chan struct{})
+	p.Receive(ctx, raw, func(r txpool.Result, e error) {
+		result, err = r, e
+		close(done)
+	})
+	<-done
+	return result, err
 }
 
 // Pending returns a transaction that is in progress here, or nil.
 func (p *Pipeline) Pending(hash common.Hash) *evm.Tx {
-	if j, ok := p.byHash.Load(hash); ok {
-		return j.(*job).tx
-	}
-	return nil
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pool.Pending(hash)
 }
 
-// decode reads a transaction that has been checked before.
-func decode(hash common.Hash, sender common.Address, raw []byte) (*evm.Tx, error) {
-	tx, err := evm.Decode(raw, sender)
-	if err == nil {
-		tx.Hash = hash
-	}
-	return tx, err
+// Status describes the pool.
+func (p *Pipeline) Status() (txpool.Status, txpool.Counts) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pool.Status(), p.pool.Counts
 }
 
-// enqueue adds a new job to its sender's queue, unless its transaction is there
-// already, and returns the one that is. If there is no room it says why.
-//
-// A job that the log has is given room while there is any. It needs no dry run, and so no group: follow starts it.
-func (p *Pipeline) enqueue(j *job, follow func(*sender)) (*job, *noRoom) {
-	j.timeline.Arrived = time.Now()
-	before, shard := p.refusals.of(j.tx.Hash), &p.shards[j.tx.From[0]]
-	j.resent = before != nil || p.refusals.covers(j.tx.From, j.tx.Nonce)
-	shard.Lock()
-	defer shard.Unlock()
-	if known, ok := p.byHash.Load(j.tx.Hash); ok {
-		return known.(*job), nil
+// post has an event happen in a step of the pool. It does not block.
+func (p *Pipeline) post(event func()) {
+	p.inbox.Lock()
+	p.inbox.events = append(p.inbox.events, event)
+	stopped := p.inbox.stopped
+	if p.inbox.Unlock(); stopped {
+		go p.turn(nil) // so that callers who give up still hear of it
+	} else {
+		p.nudge()
 	}
-	s := shard.senders[j.tx.From]
-	if why := p.roomFor(j, s, before); why != nil && (follow == nil || p.full()) {
-		return nil, why
-	}
-	if s == nil {
-		s = &sender{Pipeline: p, address: j.tx.From, mu: &shard.Mutex, runLength: 16}
-		shard.senders[j.tx.From] = s
-	}
-	p.byHash.Store(j.tx.Hash, j)
-	p.jobs.Add(1)
-	p.jobBytes.Add(int64(len(j.tx.Raw)))
-	if j.placed = follow != nil; j.placed {
-		go follow(s)
-	}
-	s.add(j)
-	return j, nil
 }
 
-// troubled reports whether transactions have lately been held up for long.
-func (p *Pipeline) troubled() bool {
-	return p.stats.troubledWithin(gapPatience) || len(p.absences.counts()) > 0 || p.lobbies.any.Load()
+func (p *Pipeline) nudge() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
 }
 
-// verdictOn withholds a refusal while an earlier copy of the submission may still be applied.
-func verdictOn(r *Refusal, doubt bool) error {
-	if doubt && !r.Used {
-		return fmt.Errorf("an earlier attempt went unanswered, and now: %s", r.Message)
+// later has a call made without the lock, which is held now.
+func (p *Pipeline) later(call func()) { p.calls = append(p.calls, call) }
+
+func (p *Pipeline) loop() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var spare []func()
+	for next, set := time.Duration(0), time.Duration(0); ; {
+		select {
+		case <-p.wake:
+		case <-timer.C:
+			set = 0
+		case <-p.ctx.Done():
+			p.inbox.Lock()
+			p.inbox.stopped = true
+			p.inbox.Unlock()
+			p.turn(nil)
+			return
+		}
+		if next, spare = p.turn(spare); set == 0 || next < set {
+			set = next
+			timer.Reset(next - time.Since(p.started))
+		}
 	}
-	return r
+}
+
+// turn takes all that has been posted, and sends what follows from it. It returns when the next is due, and memory for that one.
+func (p *Pipeline) turn(spare []func()) (next time.Duration, _ []func()) {
+	p.inbox.Lock()
+	events := p.inbox.events
+	p.inbox.events = spare
+	p.inbox.Unlock()
+
+	p.lock()
+	now := time.Since(p.started)
+	for i, event := range events {
+		if p.pool.Step(now, event); i%stepsPerLock == stepsPerLock-1 {
+			p.startWorkers()
+			p.mu.Unlock()
+			p.lock()
+			now = time.Since(p.started)
+		}
+	}
+	p.pool.Step(now, nil)
+	p.startWorkers()
+	next = p.pool.Flush()
+	submits, calls := p.submits, p.calls
+	p.submits, p.calls = nil, nil
+	p.mu.Unlock()
+
+	makeAll(submits)
+	if len(calls) > stepsPerLock {
+		workers.Go(func() { makeAll(calls) })
+	} else {
+		makeAll(calls)
+	}
+	clear(events)
+	return next, events[:0]
+}
+
+func makeAll(calls []func()) {
+	for _, call := range calls {
+		call()
+	}
+}
+
+// lock spins before it sleeps. Nobody holds the lock for long, and a contended key stands idle while its next run waits.
+func (p *Pipeline) lock() {
+	for range 5000 {
+		if p.mu.TryLock() {
+			return
+		}
+	}
+	p.mu.Lock()
+}
+
+// startWorkers is called with the lock held.
+func (p *Pipeline) startWorkers() {
+	for len(p.idle) > 0 && p.ctx.Err() == nil {
+		task := p.pool.Work()
+		if task == nil {
+			return
+		}
+		w := p.idle[len(p.idle)-1]
+		p.idle = p.idle[:len(p.idle)-1]
+		workers.Go(func() { p.work(w, task) })
+	}
+}
+
+// work runs tasks while there are any. A chain of runs on one key stays on one goroutine, with no hand-off between them.
+func (p *Pipeline) work(w *txpool.Worker, task *txpool.Task) {
+	for task != nil {
+		began := time.Since(p.started)
+		w.Run(task)
+		ended := time.Since(p.started)
+
+		p.lock()
+		p.pool.Step(ended, func() { p.pool.Done(task, ended-began) })
+		if task = p.pool.Work(); task == nil {
+			p.idle = append(p.idle, w)
+		} else {
+			p.startWorkers()
+		}
+		p.mu.Unlock()
+		p.nudge()
+	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/history"
@@ -98,7 +97,7 @@ func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int) *Rig
 	}
 	pipelines := make(chan *submit.Pipeline)
 	c.StartAll(cluster.Gateway, func(ctx context.Context, env *node.Env) error {
-		pipelines <- submit.New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID))
+		pipelines <- submit.New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID), nil)
 		<-ctx.Done()
 		return nil
 	})
@@ -138,11 +137,7 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 		callee := rand.IntN(len(r.Counters))
 		data := common.LeftPadBytes(r.Counters[callee].Address[:], 32)
 		raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &r.Counters[g].Address, Gas: 200_000, Data: data}).MarshalBinary()
-		tx, err := evm.Check(raw, r.File.ChainID)
-		var result submit.Result
-		if err == nil {
-			result, err = pipeline.Send(receiving, tx)
-		}
+		result, err := pipeline.Send(receiving, raw)
 		if err != nil || result.Outcome.Verdict != entry.Committed {
 			if receiving.Err() == nil {
 				r.t.Errorf("a transaction failed: %v, %+v", err, result.Outcome)

@@ -10,6 +10,7 @@
 //
 // Only one host has to Start an entry and collect its inputs: the one in the lead
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
+// If the gateway supplies inputs that it expects, even that host need not: see Speculate.
 package schedule
 
 import (
@@ -26,12 +27,17 @@ type Task struct {
 	Depth int // 0 for the group's own entries; else how far recomputation has gone
 	Data  any // the caller's
 
-	Outcome *entry.Outcome // nil until Finish
-	slot    *slot
-	missing int
-	stage   stage
-	noted   bool // its settlement has come
-	since   int  // the generation in which it came
+	// Computed is set if a ready task need not run: this host has run it on the same inputs before.
+	Computed *entry.Outcome
+	Outcome  *entry.Outcome // nil until Finish
+
+	original    *Task        // if it is speculative
+	speculation *speculation // the latest
+	slot        *slot
+	missing     int
+	stage       stage
+	noted       bool // its settlement has come
+	since       int  // the generation in which it came
 }
 
 // Waiters is how many inputs of other tasks wait for this one.
@@ -236,6 +242,12 @@ func (w waiter) take(o *entry.Outcome) bool {
 
 // Finish takes the outcome of a ready task.
 func (g *Graph) Finish(t *Task, o *entry.Outcome) {
+	if t.Speculative() {
+		if t.original.stage != ready {
+			t.original.speculation = &speculation{t.Inputs, t.Doomed, o}
+		}
+		return
+	}
 	t.Outcome, t.Inputs, t.Code, t.Data = o, nil, nil, nil
 	t.slot.used = g.generation
 	g.offer(t.slot, o)

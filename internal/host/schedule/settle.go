@@ -159,6 +159,7 @@ func (g *Graph) withdraw(t *Task) {
 // release makes a task ready if it waits for nothing.
 func (g *Graph) release(t *Task) {
 	if t.missing == 0 {
+		t.useSpeculation()
 		t.stage, g.ready = ready, append(g.ready, t)
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
-//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
+//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome Assumptions
 //msgp:ignore Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8

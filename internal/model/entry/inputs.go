@@ -2,10 +2,38 @@ package entry
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
+
+// Assumptions stand in for some of an entry's inputs, so that it can run before the entries that write them.
+type Assumptions struct {
+	Inputs   []byte  // see Assume
+	Previous Verdict // of the sender's previous attempt; 0 assumes nothing
+}
+
+// Assume adds the value of a claim that follows those added before.
+func (a *Assumptions) Assume(claim int, value *common.Hash) {
+	a.Inputs = appendWord(binary.AppendUvarint(a.Inputs, uint64(claim)), value)
+}
+
+// Any reports whether anything is assumed.
+func (a *Assumptions) Any() bool { return len(a.Inputs) > 0 || a.Previous != 0 }
+
+// Unpack yields the claims and values of packed inputs or outputs, for an entry with that many claims.
+func Unpack(packed []byte, claims int) iter.Seq2[int, common.Hash] {
+	return func(yield func(int, common.Hash) bool) {
+		for r := (reader{b: packed}); len(r.b) > 0; {
+			var value common.Hash
+			i := r.uvarint()
+			if r.word(&value); r.failed || i >= uint64(claims) || !yield(int(i), value) {
+				return
+			}
+		}
+	}
+}
 
 // Exact reports whether the entry needs nothing but its own witnesses.
 func (e *Entry) Exact() bool {
@@ -60,10 +88,9 @@ func (e *Entry) PackOutputs(values []common.Hash) (packed []byte) {
 
 // Output returns what the entry left in a key, if packed says.
 func (e *Entry) Output(packed []byte, k *Key) (value common.Hash, ok bool) {
-	for r := (reader{b: packed}); len(r.b) > 0; value = (common.Hash{}) {
-		i := r.uvarint()
-		if r.word(&value); !r.failed && i < uint64(len(e.Claims)) && e.Claims[i].Key == *k {
-			return value, true
+	for i, output := range Unpack(packed, len(e.Claims)) {
+		if e.Claims[i].Key == *k {
+			return output, true
 		}
 	}
 	return value, false

@@ -9,30 +9,32 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple Transaction HandOverReply Candidate PlaceRequest PlaceReply Placing
+//msgp:tuple ForwardRequest ForwardReply
 
-// Gateways answer these, to one another.
-var (
-	// HandOver gives a transaction to its sender's home gateway, and returns its
-	// fate or, after some seconds, what is known so far.
-	HandOver = rpc.Define[Transaction, HandOverReply](90, "HandOver", gateway)
-	// Place has a lease holder predict and submit one sender's next transactions.
-	Place = rpc.Define[PlaceRequest, PlaceReply](91, "Place", gateway)
-)
+// Forward has the gateway that holds a lease carry a transaction to its end. It answers then, however long that takes.
+var Forward = rpc.Define[ForwardRequest, ForwardReply](90, "Forward", gateway)
 
-// A Transaction has been checked by the gateway that sends it.
-type Transaction struct {
-	Hash   common.Hash
-	Sender common.Address
-	Raw    []byte
+// A ForwardRequest holds a transaction whose signature has been checked.
+type ForwardRequest struct {
+	Hash     common.Hash
+	Sender   common.Address
+	Raw      []byte
+	Client   string         // who sent it, for fair shares
+	Key      entry.Key      // the leased key that it comes for
+	Replaces entry.Position // its void attempt, if any
+	Backlog  bool           // it has waited long, and gives way to new transactions
 }
 
-// A HandOverReply has an outcome, a refusal, or neither.
-type HandOverReply struct {
-	Saved   bool
+// A ForwardReply has an outcome, a refusal or another holder. With none of them, the transaction may yet run.
+type ForwardReply struct {
 	Place   entry.Place
 	Outcome *entry.Outcome
 	Refusal *Refusal
+	// Holder is where the transaction has to go instead, for the sake of Key.
+	Holder    string
+	Key       entry.Key
+	Replaces  entry.Position
+	Ambiguous bool // a submission of it went unanswered, and may yet be applied
 }
 
 // A Refusal says that a submission will never execute.
@@ -57,33 +59,4 @@ func RefuseUsedNonce(sender common.Address, nonce, next uint64) *Refusal {
 		return &Refusal{Message: fmt.Sprintf("sender not an eoa: address %s", sender), Used: true}
 	}
 	return &Refusal{Message: fmt.Sprintf("nonce too low: address %s, tx: %d state: %d", sender, nonce, max(next, nonce+1)), Used: true}
-}
-
-// A Candidate is a transaction that is ready for an attempt.
-type Candidate struct {
-	Transaction Transaction
-	Replaces    entry.Position // its void attempt, if any
-	Voids       int            // how many of its attempts were mispredicted
-	Alone       []uint64       // digests of the claims that it seemed to need, predicted alone
-}
-
-// A PlaceRequest holds consecutive nonces of one sender.
-type PlaceRequest struct {
-	Key        entry.Key // the leased key that they come for
-	Candidates []Candidate
-	After      []Want // keys that the sender's earlier attempts write
-	Late       bool   // they are backlog, and give way to those on time
-}
-
-// A PlaceReply answers the first of the candidates, or none.
-type PlaceReply struct {
-	Placings []Placing
-	Ended    bool // the gateway does not hold that lease
-	Doubt    bool // a submission went unanswered, and may yet be applied
-}
-
-// A Placing is an attempt's claims with the sequencer's answer.
-type Placing struct {
-	Claims    entry.Claims
-	Admission Admission
 }

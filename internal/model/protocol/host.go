@@ -50,6 +50,8 @@ type WitnessRequest struct {
 // A WitnessReply has a witness for each key, in order.
 type WitnessReply struct {
 	Witnesses []entry.Witness
+	// Watermark is how far the host has the log. A witness that stops short of it has an unfinished writer next.
+	Watermark entry.Position
 }
 
 // A ReadRequest names keys of one group and a saved position.
@@ -92,6 +94,9 @@ func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
 type AwaitRequest struct {
 	Position entry.Position
 	Part     Part
+	// Assumed asks for the outcome that the entry has if these are its inputs. The host finds the
+	// others as usual. The answer is the entry's outcome only once the caller has checked the assumptions.
+	Assumed entry.Assumptions
 	// Recompute asks a host that is no participant to run the entry from the log.
 	Recompute bool
 	// Suspected are participants that the caller has given up on.

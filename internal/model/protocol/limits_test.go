@@ -55,7 +55,7 @@ func TestTheLargestTransactionFitsInEveryMessage(t *testing.T) {
 	whole := &SubmitRequest{
 		Code:        slices.Repeat([][]byte{make([]byte, params.MaxCodeSize)}, limits.Codes),
 		Settled:     slices.Repeat([]entry.Settlement{o.Settlement(e.Sender, 0)}, 5),
-		Leases:      slices.Repeat([]LeaseRequest{{Keys: make([]entry.Key, limits.Claims)}}, 5),
+		Leases:      slices.Repeat([]LeaseRequest{{To: "gateway-0"}}, 5*limits.Claims),
 		Submissions: slices.Repeat([]Submission{{Attempt: e.Attempt}}, 5),
 	}
 	joined := new(SubmitRequest)

@@ -3,7 +3,7 @@ package protocol
 import "weft.dev/weft/internal/model/limits"
 
 // Pieces cuts a request into ones that the sequencer takes, whatever its size. Applied in
-// order they do what the whole would, except that a submission is Spoiled only by another of its piece.
+// order they do what the whole would.
 func (r *SubmitRequest) Pieces() []*SubmitRequest {
 	if r.Msgsize() <= limits.PieceBytes || r.Move != nil {
 		return []*SubmitRequest{r}
@@ -12,7 +12,7 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 	filled := 0
 	pieceFor := func(bytes int) *SubmitRequest {
 		if filled += bytes; pieces == nil || filled > limits.PieceBytes {
-			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway}), bytes
+			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway, Load: r.Load}), bytes
 		}
 		return pieces[len(pieces)-1]
 	}

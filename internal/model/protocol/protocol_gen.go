@@ -491,28 +491,23 @@ func (z *ActivityRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
 		return
 	}
-	o = msgp.AppendBool(o, z.Exact)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
+	for za0001 := range z.Writers {
+		o = msgp.AppendUint64(o, uint64(z.Writers[za0001]))
+	}
+	o = msgp.AppendUint64(o, uint64(z.Previous))
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
-	for za0001 := range z.Missing {
-		o = msgp.AppendBytes(o, (z.Missing[za0001])[:])
-	}
-	o = msgp.AppendString(o, z.Holder)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0003 := range z.Keys {
-		o, err = z.Keys[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0003)
-			return
-		}
+	for za0002 := range z.Missing {
+		o = msgp.AppendBytes(o, (z.Missing[za0002])[:])
 	}
 	return
 }
@@ -525,8 +520,8 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -543,54 +538,57 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Place")
 		return
 	}
-	z.Exact, bts, err = msgp.ReadBoolBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Exact")
+		err = msgp.WrapError(err, "Writers")
 		return
+	}
+	if cap(z.Writers) >= int(zb0003) {
+		z.Writers = (z.Writers)[:zb0003]
+	} else {
+		z.Writers = make([]entry.Position, zb0003)
+	}
+	for za0001 := range z.Writers {
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writers", za0001)
+				return
+			}
+			z.Writers[za0001] = entry.Position(zb0004)
+		}
+	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+		z.Previous = entry.Position(zb0005)
 	}
 	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Missing")
 		return
 	}
-	if cap(z.Missing) >= int(zb0003) {
-		z.Missing = (z.Missing)[:zb0003]
+	if cap(z.Missing) >= int(zb0006) {
+		z.Missing = (z.Missing)[:zb0006]
 	} else {
-		z.Missing = make([]common.Hash, zb0003)
+		z.Missing = make([]common.Hash, zb0006)
 	}
-	for za0001 := range z.Missing {
-		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0001])[:])
+	for za0002 := range z.Missing {
+		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0002])[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0001)
-			return
-		}
-	}
-	z.Holder, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holder")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if cap(z.Keys) >= int(zb0004) {
-		z.Keys = (z.Keys)[:zb0004]
-	} else {
-		z.Keys = make([]entry.Key, zb0004)
-	}
-	for za0003 := range z.Keys {
-		bts, err = z.Keys[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0003)
+			err = msgp.WrapError(err, "Missing", za0002)
 			return
 		}
 	}
@@ -600,20 +598,22 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Admission) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Holder) + msgp.ArrayHeaderSize
-	for za0003 := range z.Keys {
-		s += z.Keys[za0003].Msgsize()
-	}
+	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.ArrayHeaderSize + (len(z.Writers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize)))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Part))
+	o, err = z.Assumed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Assumed")
+		return
+	}
 	o = msgp.AppendBool(o, z.Recompute)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspected)))
 	for za0001 := range z.Suspected {
@@ -630,8 +630,8 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -651,6 +651,11 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		z.Part = Part(zb0003)
+	}
+	bts, err = z.Assumed.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Assumed")
+		return
 	}
 	z.Recompute, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -685,7 +690,7 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Suspected) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Assumed.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Suspected) * (msgp.Uint16Size))
 	return
 }
 
@@ -1058,84 +1063,6 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Bucket) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Float64Size + 6 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Candidate) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Transaction.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Transaction")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Replaces))
-	o = msgp.AppendInt(o, z.Voids)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Alone)))
-	for za0001 := range z.Alone {
-		o = msgp.AppendUint64(o, z.Alone[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Transaction.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Transaction")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Replaces")
-			return
-		}
-		z.Replaces = entry.Position(zb0002)
-	}
-	z.Voids, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voids")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Alone")
-		return
-	}
-	if cap(z.Alone) >= int(zb0003) {
-		z.Alone = (z.Alone)[:zb0003]
-	} else {
-		z.Alone = make([]uint64, zb0003)
-	}
-	for za0001 := range z.Alone {
-		z.Alone[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Alone", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Candidate) Msgsize() (s int) {
-	s = 1 + z.Transaction.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Alone) * (msgp.Uint64Size))
 	return
 }
 
@@ -2487,6 +2414,219 @@ func (z *FollowRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ForwardReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Place.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if z.Outcome == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Outcome.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	if z.Refusal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refusal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.Holder)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
+	o = msgp.AppendBool(o, z.Ambiguous)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForwardReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	bts, err = z.Place.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Outcome = nil
+	} else {
+		if z.Outcome == nil {
+			z.Outcome = new(entry.Outcome)
+		}
+		bts, err = z.Outcome.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Refusal = nil
+	} else {
+		if z.Refusal == nil {
+			z.Refusal = new(Refusal)
+		}
+		bts, err = z.Refusal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
+	z.Holder, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		z.Replaces = entry.Position(zb0002)
+	}
+	z.Ambiguous, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ambiguous")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForwardReply) Msgsize() (s int) {
+	s = 1 + z.Place.Msgsize()
+	if z.Outcome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outcome.Msgsize()
+	}
+	if z.Refusal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refusal.Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Holder) + z.Key.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ForwardRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o = msgp.AppendBytes(o, z.Raw)
+	o = msgp.AppendString(o, z.Client)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
+	o = msgp.AppendBool(o, z.Backlog)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForwardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
+	if err != nil {
+		err = msgp.WrapError(err, "Raw")
+		return
+	}
+	z.Client, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		z.Replaces = entry.Position(zb0002)
+	}
+	z.Backlog, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Backlog")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForwardRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + msgp.StringPrefixSize + len(z.Client) + z.Key.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z GroupCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -2548,112 +2688,6 @@ func (z *GroupCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z GroupCount) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *HandOverReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendBool(o, z.Saved)
-	o, err = z.Place.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	if z.Outcome == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Outcome.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
-			return
-		}
-	}
-	if z.Refusal == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Refusal.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusal")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HandOverReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Saved, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Saved")
-		return
-	}
-	bts, err = z.Place.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Outcome = nil
-	} else {
-		if z.Outcome == nil {
-			z.Outcome = new(entry.Outcome)
-		}
-		bts, err = z.Outcome.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Refusal = nil
-	} else {
-		if z.Refusal == nil {
-			z.Refusal = new(Refusal)
-		}
-		bts, err = z.Refusal.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusal")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HandOverReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Place.Msgsize()
-	if z.Outcome == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Outcome.Msgsize()
-	}
-	if z.Refusal == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Refusal.Msgsize()
-	}
 	return
 }
 
@@ -2865,9 +2899,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "InFlight"
 	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
 	o = msgp.AppendInt(o, z.InFlight)
-	// string "AtGate"
-	o = append(o, 0xa6, 0x41, 0x74, 0x47, 0x61, 0x74, 0x65)
-	o = msgp.AppendInt(o, z.AtGate)
+	// string "InLine"
+	o = append(o, 0xa6, 0x49, 0x6e, 0x4c, 0x69, 0x6e, 0x65)
+	o = msgp.AppendInt(o, z.InLine)
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
@@ -3120,10 +3154,10 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InFlight")
 				return
 			}
-		case "AtGate":
-			z.AtGate, bts, err = msgp.ReadIntBytes(bts)
+		case "InLine":
+			z.InLine, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AtGate")
+				err = msgp.WrapError(err, "InLine")
 				return
 			}
 		case "Waiting":
@@ -3597,28 +3631,36 @@ func (z *InputsReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *LeaseReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Holder)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0001 := range z.Writers {
-		o = msgp.AppendUint64(o, uint64(z.Writers[za0001]))
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
 	}
+	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendBool(o, z.Busy)
+	o = msgp.AppendUint64(o, uint64(z.Writer))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
 		return
 	}
 	z.Holder, bts, err = msgp.ReadStringBytes(bts)
@@ -3626,54 +3668,70 @@ func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Busy, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Writers")
+		err = msgp.WrapError(err, "Busy")
 		return
 	}
-	if cap(z.Writers) >= int(zb0002) {
-		z.Writers = (z.Writers)[:zb0002]
-	} else {
-		z.Writers = make([]entry.Position, zb0002)
-	}
-	for za0001 := range z.Writers {
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Writers", za0001)
-				return
-			}
-			z.Writers[za0001] = entry.Position(zb0003)
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writer")
+			return
 		}
+		z.Writer = entry.Position(zb0002)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LeaseReply) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Holder) + msgp.ArrayHeaderSize + (len(z.Writers) * (msgp.Uint64Size))
+func (z *Lease) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LeaseAction) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LeaseAction) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = LeaseAction(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LeaseAction) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o, err = z.Keys[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
-			return
-		}
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
 	}
-	o = msgp.AppendUint32(o, z.ForMs)
-	o = msgp.AppendUint32(o, z.RestMs)
-	o = msgp.AppendBool(o, z.Steal)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendString(o, z.To)
 	return
 }
 
@@ -3685,41 +3743,27 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Key.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Keys")
+		err = msgp.WrapError(err, "Key")
 		return
 	}
-	if cap(z.Keys) >= int(zb0002) {
-		z.Keys = (z.Keys)[:zb0002]
-	} else {
-		z.Keys = make([]entry.Key, zb0002)
-	}
-	for za0001 := range z.Keys {
-		bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
+			err = msgp.WrapError(err, "Action")
 			return
 		}
+		z.Action = LeaseAction(zb0002)
 	}
-	z.ForMs, bts, err = msgp.ReadUint32Bytes(bts)
+	z.To, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "ForMs")
-		return
-	}
-	z.RestMs, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RestMs")
-		return
-	}
-	z.Steal, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Steal")
+		err = msgp.WrapError(err, "To")
 		return
 	}
 	o = bts
@@ -3728,11 +3772,7 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Keys {
-		s += z.Keys[za0001].Msgsize()
-	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.To)
 	return
 }
 
@@ -5031,11 +5071,15 @@ func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Seq"
 	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.Seq)
-	// string "Free"
-	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Free)))
-	for za0001 := range z.Free {
-		o = msgp.AppendUint64(o, z.Free[za0001])
+	// string "Nonces"
+	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
+	for za0001 := range z.Nonces {
+		o, err = z.Nonces[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonces", za0001)
+			return
+		}
 	}
 	return
 }
@@ -5064,22 +5108,22 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seq")
 				return
 			}
-		case "Free":
+		case "Nonces":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Free")
+				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			if cap(z.Free) >= int(zb0002) {
-				z.Free = (z.Free)[:zb0002]
+			if cap(z.Nonces) >= int(zb0002) {
+				z.Nonces = (z.Nonces)[:zb0002]
 			} else {
-				z.Free = make([]uint64, zb0002)
+				z.Nonces = make([]SenderNonces, zb0002)
 			}
-			for za0001 := range z.Free {
-				z.Free[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0001 := range z.Nonces {
+				bts, err = z.Nonces[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Free", za0001)
+					err = msgp.WrapError(err, "Nonces", za0001)
 					return
 				}
 			}
@@ -5097,7 +5141,10 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NoncesReply) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Free) * (msgp.Uint64Size))
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Nonces {
+		s += z.Nonces[za0001].Msgsize()
+	}
 	return
 }
 
@@ -5563,288 +5610,6 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Part) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PlaceReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placings)))
-	for za0001 := range z.Placings {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Placings[za0001].Claims.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Placings", za0001, "Claims")
-			return
-		}
-		o, err = z.Placings[za0001].Admission.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Placings", za0001, "Admission")
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.Ended)
-	o = msgp.AppendBool(o, z.Doubt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PlaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Placings")
-		return
-	}
-	if cap(z.Placings) >= int(zb0002) {
-		z.Placings = (z.Placings)[:zb0002]
-	} else {
-		z.Placings = make([]Placing, zb0002)
-	}
-	for za0001 := range z.Placings {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Placings", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = z.Placings[za0001].Claims.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Placings", za0001, "Claims")
-			return
-		}
-		bts, err = z.Placings[za0001].Admission.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Placings", za0001, "Admission")
-			return
-		}
-	}
-	z.Ended, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ended")
-		return
-	}
-	z.Doubt, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Doubt")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PlaceReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Placings {
-		s += 1 + z.Placings[za0001].Claims.Msgsize() + z.Placings[za0001].Admission.Msgsize()
-	}
-	s += msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PlaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
-	for za0001 := range z.Candidates {
-		o, err = z.Candidates[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Candidates", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
-	for za0002 := range z.After {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.After[za0002].Key.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "After", za0002, "Key")
-			return
-		}
-		o = msgp.AppendUint64(o, uint64(z.After[za0002].After))
-		o = msgp.AppendUint64(o, uint64(z.After[za0002].Near))
-	}
-	o = msgp.AppendBool(o, z.Late)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PlaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Candidates")
-		return
-	}
-	if cap(z.Candidates) >= int(zb0002) {
-		z.Candidates = (z.Candidates)[:zb0002]
-	} else {
-		z.Candidates = make([]Candidate, zb0002)
-	}
-	for za0001 := range z.Candidates {
-		bts, err = z.Candidates[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Candidates", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	if cap(z.After) >= int(zb0003) {
-		z.After = (z.After)[:zb0003]
-	} else {
-		z.After = make([]Want, zb0003)
-	}
-	for za0002 := range z.After {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "After", za0002)
-			return
-		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		bts, err = z.After[za0002].Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "After", za0002, "Key")
-			return
-		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After", za0002, "After")
-				return
-			}
-			z.After[za0002].After = entry.Position(zb0005)
-		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After", za0002, "Near")
-				return
-			}
-			z.After[za0002].Near = entry.Position(zb0006)
-		}
-	}
-	z.Late, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Late")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PlaceRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Candidates {
-		s += z.Candidates[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.After {
-		s += 1 + z.After[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
-	}
-	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Placing) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Claims.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Claims")
-		return
-	}
-	o, err = z.Admission.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Admission")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Placing) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Claims.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claims")
-		return
-	}
-	bts, err = z.Admission.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Admission")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Placing) Msgsize() (s int) {
-	s = 1 + z.Claims.Msgsize() + z.Admission.Msgsize()
 	return
 }
 
@@ -7773,6 +7538,64 @@ func (z SegmentsRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SenderNonces) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Free)
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	o = msgp.AppendString(o, z.Holder)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Free, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Free")
+		return
+	}
+	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		z.Last = entry.Position(zb0002)
+	}
+	z.Holder, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SenderNonces) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SenderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -8743,16 +8566,26 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
-	o = msgp.AppendBool(o, z.Leased)
-	o = msgp.AppendUint8(o, z.SpacingMs)
+	o = msgp.AppendUint64(o, z.Tag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
+	for za0001 := range z.After {
+		o = msgp.AppendUint64(o, z.After[za0001])
+	}
+	o = msgp.AppendUint64(o, z.Time)
+	o, err = z.Ancestry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestry")
+		return
+	}
+	o = msgp.AppendBool(o, z.Outside)
 	return
 }
 
@@ -8764,8 +8597,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -8782,14 +8615,42 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Replaces = entry.Position(zb0002)
 	}
-	z.Leased, bts, err = msgp.ReadBoolBytes(bts)
+	z.Tag, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Leased")
+		err = msgp.WrapError(err, "Tag")
 		return
 	}
-	z.SpacingMs, bts, err = msgp.ReadUint8Bytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "SpacingMs")
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	if cap(z.After) >= int(zb0003) {
+		z.After = (z.After)[:zb0003]
+	} else {
+		z.After = make([]uint64, zb0003)
+	}
+	for za0001 := range z.After {
+		z.After[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0001)
+			return
+		}
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	bts, err = z.Ancestry.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestry")
+		return
+	}
+	z.Outside, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outside")
 		return
 	}
 	o = bts
@@ -8798,33 +8659,36 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
 		return
 	}
 	o = msgp.AppendInt64(o, z.WallMs)
+	o = msgp.AppendUint64(o, uint64(z.Floor))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gateways)))
 	for za0001 := range z.Gateways {
 		o = msgp.AppendString(o, z.Gateways[za0001])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+	for za0002 := range z.Loads {
+		o = msgp.AppendUint32(o, z.Loads[za0002])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
-	for za0002 := range z.Leases {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Leases[za0002].Holder)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Leases[za0002].Writers)))
-		for za0003 := range z.Leases[za0002].Writers {
-			o = msgp.AppendUint64(o, uint64(z.Leases[za0002].Writers[za0003]))
+	for za0003 := range z.Leases {
+		o, err = z.Leases[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leases", za0003)
+			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Admissions)))
@@ -8862,8 +8726,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -8876,16 +8740,25 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WallMs")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		z.Floor = entry.Position(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Gateways")
 		return
 	}
-	if cap(z.Gateways) >= int(zb0002) {
-		z.Gateways = (z.Gateways)[:zb0002]
+	if cap(z.Gateways) >= int(zb0003) {
+		z.Gateways = (z.Gateways)[:zb0003]
 	} else {
-		z.Gateways = make([]string, zb0002)
+		z.Gateways = make([]string, zb0003)
 	}
 	for za0001 := range z.Gateways {
 		z.Gateways[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -8894,66 +8767,52 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loads")
+		return
+	}
+	if cap(z.Loads) >= int(zb0004) {
+		z.Loads = (z.Loads)[:zb0004]
+	} else {
+		z.Loads = make([]uint32, zb0004)
+	}
+	for za0002 := range z.Loads {
+		z.Loads[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loads", za0002)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Leases")
 		return
 	}
-	if cap(z.Leases) >= int(zb0003) {
-		z.Leases = (z.Leases)[:zb0003]
+	if cap(z.Leases) >= int(zb0005) {
+		z.Leases = (z.Leases)[:zb0005]
 	} else {
-		z.Leases = make([]LeaseReply, zb0003)
+		z.Leases = make([]Lease, zb0005)
 	}
-	for za0002 := range z.Leases {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0003 := range z.Leases {
+		bts, err = z.Leases[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0002)
+			err = msgp.WrapError(err, "Leases", za0003)
 			return
-		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-			return
-		}
-		z.Leases[za0002].Holder, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0002, "Holder")
-			return
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0002, "Writers")
-			return
-		}
-		if cap(z.Leases[za0002].Writers) >= int(zb0005) {
-			z.Leases[za0002].Writers = (z.Leases[za0002].Writers)[:zb0005]
-		} else {
-			z.Leases[za0002].Writers = make([]entry.Position, zb0005)
-		}
-		for za0003 := range z.Leases[za0002].Writers {
-			{
-				var zb0006 uint64
-				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0002, "Writers", za0003)
-					return
-				}
-				z.Leases[za0002].Writers[za0003] = entry.Position(zb0006)
-			}
 		}
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Admissions")
 		return
 	}
-	if cap(z.Admissions) >= int(zb0007) {
-		z.Admissions = (z.Admissions)[:zb0007]
+	if cap(z.Admissions) >= int(zb0006) {
+		z.Admissions = (z.Admissions)[:zb0006]
 	} else {
-		z.Admissions = make([]Admission, zb0007)
+		z.Admissions = make([]Admission, zb0006)
 	}
 	for za0004 := range z.Admissions {
 		bts, err = z.Admissions[za0004].UnmarshalMsg(bts)
@@ -8974,14 +8833,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		var field []byte
 		_ = field
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Move")
 			return
 		}
-		for zb0008 > 0 {
-			zb0008--
+		for zb0007 > 0 {
+			zb0007--
 			field, bts, err = msgp.ReadMapKeyZC(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Move")
@@ -9013,14 +8872,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Team == nil {
 			z.Team = new(TeamChanged)
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Team")
 			return
 		}
-		if zb0009 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+		if zb0008 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 			return
 		}
 		z.Team.Refusal, bts, err = msgp.ReadStringBytes(bts)
@@ -9040,13 +8899,13 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Gateways {
 		s += msgp.StringPrefixSize + len(z.Gateways[za0001])
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Leases {
-		s += 1 + msgp.StringPrefixSize + len(z.Leases[za0002].Holder) + msgp.ArrayHeaderSize + (len(z.Leases[za0002].Writers) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Loads) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Leases {
+		s += z.Leases[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Admissions {
@@ -9068,9 +8927,10 @@ func (z *SubmitReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Gateway)
+	o = msgp.AppendUint32(o, z.Load)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
 	for za0001 := range z.Code {
 		o = msgp.AppendBytes(o, z.Code[za0001])
@@ -9137,13 +8997,18 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Gateway")
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
 		return
 	}
 	var zb0002 uint32
@@ -9272,7 +9137,7 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0001])
 	}
@@ -10365,54 +10230,6 @@ func (z *TimelineReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBytes(o, (z.Hash)[:])
-	o = msgp.AppendBytes(o, (z.Sender)[:])
-	o = msgp.AppendBytes(o, z.Raw)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Sender")
-		return
-	}
-	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
-	if err != nil {
-		err = msgp.WrapError(err, "Raw")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Transaction) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Unfinished) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 7
@@ -10835,8 +10652,8 @@ func (z *Want) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WitnessReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnesses)))
 	for za0001 := range z.Witnesses {
 		o, err = z.Witnesses[za0001].MarshalMsg(o)
@@ -10845,6 +10662,7 @@ func (z *WitnessReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Watermark))
 	return
 }
 
@@ -10856,8 +10674,8 @@ func (z *WitnessReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -10878,6 +10696,15 @@ func (z *WitnessReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermark")
+			return
+		}
+		z.Watermark = entry.Position(zb0003)
+	}
 	o = bts
 	return
 }
@@ -10888,6 +10715,7 @@ func (z *WitnessReply) Msgsize() (s int) {
 	for za0001 := range z.Witnesses {
 		s += z.Witnesses[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

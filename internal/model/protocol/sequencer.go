@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
@@ -12,7 +13,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission LeaseReply Head Proposal Checkpoint
+//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission Lease SenderNonces Head Proposal Checkpoint
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
@@ -24,7 +25,9 @@ var (
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.
 	Orphans = rpc.Define[OrphansRequest, OrphansReply](3, "Orphans", gateway, operator)
 	// Nonces reads senders' nonces from a state that holds all that was saved before the call.
-	Nonces = rpc.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway)
+	Nonces = rpc.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway).Batched()
+	// PeekNonces is Nonces without the quorum's confirmation: quicker, but it may be out of date.
+	PeekNonces = rpc.Define[NoncesRequest, NoncesReply](19, "PeekNonces", gateway).Batched()
 )
 
 // A Head is the end of the log.
@@ -44,6 +47,7 @@ type Head struct {
 // A SubmitRequest is applied in the order of its fields. An empty one says that the gateway lives.
 type SubmitRequest struct {
 	Gateway     string
+	Load        uint32 // thousandths of a core that its leased keys take; 0 leaves the last figure standing
 	Code        [][]byte
 	Settled     []entry.Settlement
 	Leases      []LeaseRequest
@@ -53,52 +57,86 @@ type SubmitRequest struct {
 	Usage       *UsageReport // comes alone
 }
 
-// A Submission asks for a position.
+// A Submission asks for a position, on the conditions that its prediction relied on.
 type Submission struct {
-	Attempt   entry.Attempt
-	Replaces  entry.Position // the void attempt that this one retries, or 0
-	Leased    bool           // predicted in order by a lease holder, so its leases do not stop it
-	SpacingMs uint8          // how long an outcome takes to reach another group; 0 rules out TooSoon
+	Attempt  entry.Attempt
+	Replaces entry.Position // the void attempt that this one retries, or 0
+	// Tag names the submission, so that later ones can follow it before it has been answered.
+	Tag   uint64
+	After []uint64 // the tags of submissions that must have a position already
+	// Time and Ancestry, unless they are zero, must be those of the open block.
+	Time     uint64
+	Ancestry entry.Ancestry
+	// Outside passes other gateways' leases. It is for when their holder can't be reached.
+	Outside bool
 }
 
-// A LeaseRequest takes, renews or, with no time, ends a lease on keys.
+// MaxPending bounds a sender's attempts that are not yet settled. One more is a NonceGap.
+const MaxPending = 1024
+
+// SenderKey stands for a sender in leases. Its holder submits all the sender's transactions.
+func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
+
+// ContractKey stands for all of a contract's storage in leases. Unlike a key's, its lease does not merge two busy holders.
+func ContractKey(contract common.Address) entry.Key {
+	return entry.Key{Address: contract, Kind: entry.Logs, Slot: common.Hash{31: 1}}
+}
+
+// LeaseTerm is how long a lease lasts unless it is renewed, or its holder falls silent.
+const LeaseTerm = 3 * time.Second
+
+// A LeaseAction is what a gateway wants done with a key's lease.
+type LeaseAction uint8
+
+const (
+	AskLease   LeaseAction = iota // only say who holds it
+	TakeLease                     // unless another gateway holds it
+	RenewLease                    // if the caller still holds it
+	GiveLease                     // to another gateway, if the caller still holds it
+)
+
+// A LeaseRequest is always answered with the key's Lease.
 type LeaseRequest struct {
-	Keys   []entry.Key
-	ForMs  uint32
-	RestMs uint32 // how long after the lease ends nobody may lease the keys
-	Steal  bool   // if others hold some, gather all at the first by name of those and this gateway
+	Key    entry.Key
+	Action LeaseAction
+	To     string // for GiveLease; empty ends the lease
 }
 
-// A SubmitReply answers each lease request and submission, in order.
+// A Lease says which gateway predicts the transactions that write a key. No outcome depends on it.
+type Lease struct {
+	Key    entry.Key
+	Holder string         // empty if there is none
+	Busy   bool           // the key is written so often that the lease covers its readers too
+	Writer entry.Position // its last, or 0
+}
+
+// A SubmitReply answers each submission, in order.
 type SubmitReply struct {
 	Head       Head
-	WallMs     int64    // the leader's clock, which decides when the next block begins
-	Gateways   []string // those heard from lately, sorted
-	Leases     []LeaseReply
+	WallMs     int64          // the leader's clock, which decides when the next block begins
+	Floor      entry.Position // a witness from before this is Stale
+	Gateways   []string       // those heard from lately, sorted
+	Loads      []uint32       // theirs
+	Leases     []Lease        // those that were asked about, stood in a submission's way or changed hands
 	Admissions []Admission
 	Move       *MoveReply
 	Team       *TeamChanged
-}
-
-// A LeaseReply says who holds the keys now.
-type LeaseReply struct {
-	Holder  string           // empty if they are resting or were released
-	Writers []entry.Position // if granted: each key's last writer, or 0
 }
 
 // A Status is the sequencer's answer to a submission.
 type Status uint8
 
 const (
-	Placed      Status = iota + 1 // it has a new position
-	Duplicate                     // the same transaction already has one
+	Placed      Status = iota + 1 // it has a new position, or an earlier copy of this very submission got one
+	Duplicate                     // another attempt at the same transaction has one
 	NonceUsed                     // the nonce has run, or another transaction holds it
 	NonceGap                      // an earlier nonce has no live attempt
 	Stale                         // a witness is older than the sequencer's memory
 	UnknownCode                   // send the code of Missing along
-	Leased                        // it writes a key that Holder has leased
-	TooSoon                       // it would make a busy key wait for another group: send it again
-	Spoiled                       // it was predicted on top of a submission that was turned down
+	Leased                        // it uses a key that another gateway has leased
+	OtherBlock                    // it was predicted for an earlier or a later block
+	Spoiled                       // a submission that it was to follow has no position
+	Inexact                       // the transaction has been void so often that only an exact attempt will do
 	Full                          // the log takes no new transactions until it has room again
 )
 
@@ -107,13 +145,12 @@ const ContractNonce uint64 = math.MaxUint64
 
 // An Admission is a Status with its details.
 type Admission struct {
-	Status  Status
-	Place   entry.Place   // Placed, Duplicate
-	Exact   bool          // Placed: every witness is exact, so the attempt alone decides the outcome
-	Next    uint64        // NonceUsed, NonceGap: the first nonce without a live attempt
-	Missing []common.Hash // UnknownCode
-	Holder  string        // Leased
-	Keys    []entry.Key   // Leased: the keys in the way
+	Status   Status
+	Place    entry.Place      // Placed, Duplicate
+	Writers  []entry.Position // Placed, Inexact: each claim's Writer; nil if none has one
+	Previous entry.Position   // Placed: the entry's
+	Next     uint64           // NonceUsed, NonceGap: the first nonce without a live attempt
+	Missing  []common.Hash    // UnknownCode
 }
 
 // A Proposal is one record of the replicated log, before the rules are applied to it.
@@ -156,10 +193,18 @@ type NoncesRequest struct {
 	Senders []common.Address
 }
 
-// A NoncesReply has, for each sender, the first nonce without any attempt in the log, even a void one.
+// A NoncesReply has an element for each sender.
 type NoncesReply struct {
-	Seq  uint64 // the end of that log
-	Free []uint64
+	Seq    uint64 // the end of the log that it describes
+	Nonces []SenderNonces
+}
+
+// SenderNonces says how far a sender has come.
+type SenderNonces struct {
+	Free   uint64         // the first nonce without any attempt in the log, even a void one
+	Next   uint64         // the first nonce without a live attempt
+	Last   entry.Position // of the live attempt before Next, if that is not settled
+	Holder string         // of the sender's lease
 }
 
 // An OrphansRequest asks for those of the gateway's senders that have waited a while.

@@ -45,7 +45,7 @@ type HealthReply struct {
 	TeamsVersion uint64   // see TeamChanged
 	Waits        []Bucket // of all its receipts so far, shortest first
 	InFlight     int
-	AtGate       int          // senders that wait for a congested key
+	InLine       int          // transactions that wait for a congested key
 	Waiting      []GroupCount // transactions that a group holds up
 }
 

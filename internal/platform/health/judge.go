@@ -18,7 +18,7 @@ func (s *survey) report() *Report {
 	for name, reply := range s.replies {
 		r.Position, r.Block = max(r.Position, reply.Position), max(r.Block, reply.Block)
 		r.InFlight += reply.InFlight
-		r.AtGate += reply.AtGate
+		r.InLine += reply.InLine
 		if reply.Leads && (r.Leader == "" || reply.Block > s.replies[r.Leader].Block) { // a deposed one may not know yet
 			r.Leader, r.Full = name, reply.Full
 		}

@@ -13,7 +13,7 @@ import (
 // Print writes the report for a terminal, with at most limit problems, and as
 // many groups: the ailing first, then the busiest.
 func (r *Report) Print(w io.Writer, limit int) {
-	fmt.Fprintf(w, "Position %d, block %d: %.0f tx/s, %.0f void/s, %d in flight (%d for hot keys)", r.Position, r.Block, r.Rate, r.VoidRate, r.InFlight, r.AtGate)
+	fmt.Fprintf(w, "Position %d, block %d: %.0f tx/s, %.0f void/s, %d in flight (%d for hot keys)", r.Position, r.Block, r.Rate, r.VoidRate, r.InFlight, r.InLine)
 	if r.Latency != nil {
 		fmt.Fprintf(w, ", p50 %.1f ms, p99 %.1f ms", r.Latency.P50Ms, r.Latency.P99Ms)
 	}

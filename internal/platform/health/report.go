@@ -36,7 +36,7 @@ type Report struct {
 	VoidRate float64  `json:"voidRate"`
 	Latency  *Latency `json:"latency"` // nil if no receipt has left since the last look
 	InFlight int      `json:"inFlight"`
-	AtGate   int      `json:"atGate"` // senders that wait outside the log for a congested key
+	InLine   int      `json:"atGate"` // transactions that wait outside the log for a congested key
 
 	Progress Progress `json:"progress"`
 	Versions Versions `json:"versions"`

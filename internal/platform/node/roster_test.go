@@ -67,27 +67,27 @@ func TestAnotherNodesFolderIsRefused(t *testing.T) {
 func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Gateways: 3})
 	gateway := c.Start("gateway-0", idle)
-	protocol.HandOver.Handle(gateway.Server, func(context.Context, *protocol.Transaction) (*protocol.HandOverReply, error) {
-		return &protocol.HandOverReply{}, nil
+	protocol.Forward.Handle(gateway.Server, func(context.Context, *protocol.ForwardRequest) (*protocol.ForwardReply, error) {
+		return &protocol.ForwardReply{}, nil
 	})
 	kept, removed := c.Dial("gateway-1").Member("gateway-0").Peer, c.Dial("gateway-2").Member("gateway-0").Peer
-	handOver := func(from *rpc.Peer) error {
-		_, err := protocol.HandOver.Call(t.Context(), from, &protocol.Transaction{})
+	forward := func(from *rpc.Peer) error {
+		_, err := protocol.Forward.Call(t.Context(), from, &protocol.ForwardRequest{})
 		return err
 	}
-	if err := handOver(removed); rpc.CodeOf(err) != rpc.NotMember {
+	if err := forward(removed); rpc.CodeOf(err) != rpc.NotMember {
 		t.Fatalf("before the gateway has heard from the log, got %v", err)
 	}
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-2" })
 	if err := c.Start("sequencer-0", idle).Learn(&protocol.Roster{Log: 1, Version: 1, Nodes: rest}); err != nil {
 		t.Fatal(err)
 	}
-	for deadline := time.Now().Add(time.Minute); handOver(kept) != nil; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); forward(kept) != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("a gateway on the list got %v", handOver(kept))
+			t.Fatalf("a gateway on the list got %v", forward(kept))
 		}
 	}
-	if err := handOver(removed); rpc.CodeOf(err) != rpc.NotMember {
+	if err := forward(removed); rpc.CodeOf(err) != rpc.NotMember {
 		t.Errorf("got %v", err)
 	}
 }

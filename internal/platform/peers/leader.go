@@ -24,13 +24,18 @@ const (
 // ends. The call must be safe to repeat. ambiguous reports that an unanswered copy
 // of the request may have run, or may yet.
 func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, ambiguous bool, err error) {
+	return askLeader(ctx, n, method, request, func() {})
+}
+
+// askLeader calls sent each time that a copy of the request has left.
+func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request, sent func()) (reply *Reply, ambiguous bool, err error) {
 	for {
 		sequencers, guess := n.WithRole(cluster.Sequencer), n.leader.Load()
 		if len(sequencers) == 0 {
 			return nil, ambiguous, rpc.Errorf(rpc.NotReady, "there is no sequencer")
 		}
 		i := max(slices.Index(sequencers, guess), 0)
-		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request)
+		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
 		switch rpc.CodeOf(err) {
 		case 0, rpc.Invalid, rpc.Denied:
 			return reply, ambiguous, err
@@ -51,9 +56,10 @@ func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 
 // askWhileLeader waits for m's answer until another seems to lead. A time-out
 // would send a slow leader the request again, and wait twice for a frozen one.
-func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Member, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Member, method *rpc.Method[Request, Reply], request *Request, sent func()) (*Reply, error) {
 	answers := make(chan func() (*Reply, error), 1)
 	method.Go(m.Peer, request, func(reply *Reply, err error) { answers <- func() (*Reply, error) { return reply, err } })
+	sent()
 	timer := time.NewTimer(leaderPatience)
 	defer timer.Stop()
 	for {

@@ -56,6 +56,7 @@ type Network struct {
 	directory    atomic.Pointer[directory]
 	placement    atomic.Pointer[placement.Map]
 	leader       atomic.Pointer[Member]
+	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
 	heads        heads
 	healthChecks healthChecks
 	code         codeUploads

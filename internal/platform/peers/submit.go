@@ -8,22 +8,48 @@ import (
 
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 // Submit is AskLeader for a request of any size. A large one goes in pieces, each after the one
 // before has been applied. Unless the context has ended, an error is permanent: don't send the request again.
-func (n *Network) Submit(ctx context.Context, request *protocol.SubmitRequest) (whole *protocol.SubmitReply, doubt bool, err error) {
-	for i, piece := range request.Pieces() {
-		reply, unanswered, err := AskLeader(ctx, n, protocol.Submit, piece)
-		if doubt = doubt || unanswered; err != nil {
-			return nil, doubt || i > 0, err
+func (n *Network) Submit(ctx context.Context, request *protocol.SubmitRequest) (reply *protocol.SubmitReply, ambiguous bool, err error) {
+	return n.submit(ctx, request, func() {})
+}
+
+// GoSubmit is Submit with a callback. Requests leave in the order of the calls, without waiting for replies.
+func (n *Network) GoSubmit(ctx context.Context, request *protocol.SubmitRequest, done func(reply *protocol.SubmitReply, ambiguous bool, err error)) {
+	left := make(chan struct{})
+	earlier := n.lastSubmit.Swap(&left)
+	workers.Go(func() {
+		if earlier != nil {
+			<-*earlier
+		}
+		sent := sync.OnceFunc(func() { close(left) })
+		reply, ambiguous, err := n.submit(ctx, request, sent)
+		sent()
+		done(reply, ambiguous, err)
+	})
+}
+
+// submit calls sent once the last piece has left.
+func (n *Network) submit(ctx context.Context, request *protocol.SubmitRequest, sent func()) (whole *protocol.SubmitReply, ambiguous bool, err error) {
+	pieces := request.Pieces()
+	for i, piece := range pieces {
+		reply, unanswered, err := askLeader(ctx, n, protocol.Submit, piece, func() {
+			if i == len(pieces)-1 {
+				sent()
+			}
+		})
+		if ambiguous = ambiguous || unanswered; err != nil {
+			return nil, ambiguous || i > 0, err
 		}
 		if whole != nil {
 			reply.Leases, reply.Admissions = append(whole.Leases, reply.Leases...), append(whole.Admissions, reply.Admissions...)
 		}
 		whole = reply
 	}
-	return whole, doubt, nil
+	return whole, ambiguous, nil
 }
 
 // SendCode puts in the log the code that the sequencer found missing. It sends full pieces itself,

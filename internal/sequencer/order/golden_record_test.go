@@ -87,14 +87,24 @@ func (r recorder) request() *protocol.SubmitRequest {
 }
 
 func (r recorder) lease(request *protocol.SubmitRequest) {
-	if r.rarely(12) {
-		request.Leases = []protocol.LeaseRequest{{
-			Keys: []entry.Key{r.key(), r.key()}, ForMs: []uint32{0, 0, 10, 150, 5000}[r.IntN(5)], RestMs: uint32(r.IntN(100)), Steal: r.rarely(2),
-		}}
+	if request.Load = uint32(r.IntN(700)); r.rarely(6) {
+		keys := []entry.Key{r.key(), r.key(), protocol.ContractKey(r.key().Address), protocol.SenderKey(goldenSender(r.IntN(goldenSenders)))}
+		request.Leases = []protocol.LeaseRequest{{Key: keys[r.IntN(len(keys))], Action: protocol.LeaseAction(r.IntN(4))}}
+		if r.rarely(2) {
+			request.Leases[0].To = request.Gateway
+		}
 	}
-	leased := r.rarely(2)
 	for i := range request.Submissions {
-		request.Submissions[i].Leased, request.Submissions[i].SpacingMs = leased, uint8(r.IntN(4))
+		s := &request.Submissions[i]
+		if s.Tag, s.Outside = r.Uint64(), r.rarely(8); i > 0 && r.rarely(3) {
+			s.After = []uint64{request.Submissions[i-1].Tag}
+		}
+		if r.rarely(4) {
+			s.Time = r.m.head.Time
+		}
+		if r.rarely(8) {
+			s.Ancestry = r.m.head.Ancestry
+		}
 	}
 }
 

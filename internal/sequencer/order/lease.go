@@ -1,111 +1,184 @@
 package order
 
 import (
+	"maps"
+	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-const maxLeaseMs = 2000
+const (
+	// gatewayLifeMs is how long a gateway counts as alive after its last request. Its leases end with it.
+	gatewayLifeMs = 400
+	// maxLeases bounds the table. A key that gets no lease is only slower.
+	maxLeases = 1 << 18
+	// Two gateways whose leases each take this many thousandths of a core are not merged, since one could not carry both.
+	heavyLoad = 500
+	// mergeAfterVoids is when a transaction merges them all the same.
+	mergeAfterVoids = 2
+	// A contract's lease merges two holders only if one carries less than this.
+	lightLoad = 50
 
-// A lease keeps everyone but its holder from writing a key. It only helps
-// predictions come true: no outcome depends on it.
+	// A key that is this hot, some 60 writes a second, is leased to its last writer's gateway
+	// if another's attempt follows within raceMs: that one can't have seen the write.
+	leaseHeat = 12
+	raceMs    = 10
+)
+
+// A lease sends a key's writers to one gateway, which can then predict each on top of the one before.
 type lease struct {
-	Holder      string
-	UntilMs     int64
-	RestUntilMs int64
+	Holder  string
+	UntilMs int64
 }
 
-func (m *Machine) lease(gateway string, request protocol.LeaseRequest) protocol.LeaseReply {
-	untilMs := m.clockMs + min(int64(request.ForMs), maxLeaseMs)
-	next := lease{gateway, untilMs, untilMs + min(int64(request.RestMs), maxLeaseMs)}
-	if request.ForMs == 0 {
-		for _, k := range request.Keys {
-			if m.leases[k].Holder == gateway {
-				m.leases[k] = next
-			}
-		}
-		return protocol.LeaseReply{}
-	}
-	for _, k := range request.Keys {
-		switch l, ok := m.leases[k]; {
-		case !ok:
-		case m.clockMs < l.UntilMs:
-			if l.Holder != gateway && !request.Steal {
-				return protocol.LeaseReply{Holder: l.Holder}
-			}
-			// Keys change hands only towards the first name. If each gateway could take
-			// them from the other, every theft would cause the voids that call for the next.
-			if l.Holder < next.Holder {
-				next = l
-			}
-		case m.clockMs < l.RestUntilMs:
-			return protocol.LeaseReply{}
-		}
-	}
-	reply := protocol.LeaseReply{Holder: next.Holder}
-	for _, k := range request.Keys {
-		if l := m.leases[k]; l.Holder != next.Holder || l.UntilMs < next.UntilMs {
-			m.leases[k] = next
-		}
-		if next.Holder == gateway {
-			reply.Writers = append(reply.Writers, m.writers.last(k).position)
-		}
-	}
-	return reply
+// A gateway is what the log knows of one.
+type gateway struct {
+	HeardMs int64
+	Load    uint32 // as it last said
+	// Heat counts its attempts under leases, as a key's heat counts writes. It knows sooner than Load who is busiest.
+	Heat uint32
 }
 
-// checkLeases turns down a write to a leased key, unless it was predicted in the lane of
-// the holder. lane is that gateway, or nothing. No lane could predict a write to the
-// keys of several holders, so that gathers them at the first by name.
-func (m *Machine) checkLeases(claims entry.Claims, lane string) protocol.Admission {
-	if len(m.leases) == 0 {
-		return protocol.Admission{}
+func (m *Machine) hear(request *protocol.SubmitRequest) {
+	g := m.gateways[request.Gateway]
+	g.Heat >>= min(m.clockMs/heatMs-g.HeardMs/heatMs, 32)
+	if g.HeardMs = m.clockMs; request.Load != 0 {
+		g.Load = request.Load
 	}
-	var first lease
-	var keys []entry.Key
-	several := false
-	for i := range claims {
-		if !claims[i].Write {
-			continue
-		}
-		if l := m.leases[claims[i].Key]; m.clockMs < l.UntilMs {
-			several = several || keys != nil && l.Holder != first.Holder
-			if keys = append(keys, claims[i].Key); len(keys) == 1 || l.Holder < first.Holder {
-				first = l
-			}
-		}
-	}
-	if keys == nil || !several && first.Holder == lane {
-		return protocol.Admission{}
-	}
-	for _, k := range keys {
-		if m.leases[k].Holder != first.Holder {
-			m.leases[k] = first
-		}
-	}
-	return protocol.Admission{Status: protocol.Leased, Holder: first.Holder, Keys: keys}
+	m.gateways[request.Gateway] = g
 }
 
-// A lane is one request's submissions that were predicted in order under leases. If one
-// of them gets no position, those that counted on its writes would only be void.
-type lane struct {
-	gateway string
-	spoiled map[entry.Key]bool
+func (m *Machine) alive(name string) bool {
+	g, known := m.gateways[name]
+	return known && m.clockMs-g.HeardMs <= gatewayLifeMs
 }
 
-func (l *lane) spoil(claims entry.Claims) {
-	if l.spoiled == nil {
-		l.spoiled = map[entry.Key]bool{}
+func (m *Machine) liveGateways() (names []string, loads []uint32) {
+	names = slices.DeleteFunc(slices.Sorted(maps.Keys(m.gateways)), func(name string) bool { return !m.alive(name) })
+	for _, name := range names {
+		loads = append(loads, m.gateways[name].Load)
 	}
-	for i := range claims {
-		if claims[i].Write {
-			l.spoiled[claims[i].Key] = true
-		}
+	return names, loads
+}
+
+// forgetLeases drops the leases and gateways that have ended.
+func (m *Machine) forgetLeases() {
+	maps.DeleteFunc(m.leases, func(k entry.Key, _ lease) bool { return m.holder(k) == "" })
+	maps.DeleteFunc(m.gateways, func(name string, _ gateway) bool { return !m.alive(name) })
+}
+
+func (m *Machine) holder(k entry.Key) string {
+	if l, ok := m.leases[k]; ok && m.clockMs < l.UntilMs && m.alive(l.Holder) {
+		return l.Holder
+	}
+	return ""
+}
+
+func (m *Machine) grant(k entry.Key, holder string) {
+	m.leases[k] = lease{holder, m.clockMs + protocol.LeaseTerm.Milliseconds()}
+}
+
+func (m *Machine) describeLease(k entry.Key) protocol.Lease {
+	w := m.writers.last(k)
+	return protocol.Lease{Key: k, Holder: m.holder(k), Busy: w.heatAt(m.clockMs) >= busyHeat, Writer: w.position}
+}
+
+func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.Lease {
+	switch holder := m.holder(r.Key); {
+	case r.Action == protocol.TakeLease && holder == "" && len(m.leases) < maxLeases:
+		m.grant(r.Key, caller)
+	case r.Action == protocol.AskLease || holder != caller:
+	case r.Action == protocol.GiveLease:
+		m.grant(r.Key, r.To)
+	default:
+		m.grant(r.Key, caller)
+	}
+	return m.describeLease(r.Key)
+}
+
+// gatewayID stands for a gateway's name in the window of writers.
+func gatewayID(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
+
+// leaseOnRace grants the lease on a key for which two gateways are racing, before that makes a storm of voids.
+func (m *Machine) leaseOnRace(k entry.Key, w writer, caller uint32) {
+	if w.gateway == caller || m.clockMs-w.atMs > raceMs || w.heatAt(m.clockMs) < leaseHeat || m.holder(k) != "" || len(m.leases) >= maxLeases {
+		return
+	}
+	names, _ := m.liveGateways()
+	if i := slices.IndexFunc(names, func(name string) bool { return gatewayID(name) == w.gateway }); i >= 0 {
+		m.grant(k, names[i])
 	}
 }
 
-func (l *lane) spoils(claims entry.Claims) bool {
-	return l.spoiled != nil && slices.ContainsFunc(claims, func(c entry.Claim) bool { return l.spoiled[c.Key] })
+// A meeting is the leases that one attempt falls under.
+type meeting struct {
+	keys    []entry.Key
+	winner  string // the busiest holder
+	lighter uint32 // the most that another of them carries
+}
+
+func (m *Machine) meet(k entry.Key, unlessBothCarry uint32) {
+	met, holder := &m.meeting, m.holder(k)
+	if holder == "" {
+		return
+	}
+	if met.winner != "" && holder != met.winner {
+		other, winner := m.gateways[holder], m.gateways[met.winner]
+		if min(other.Load, winner.Load) >= unlessBothCarry {
+			return
+		}
+		if met.lighter = max(met.lighter, min(other.Load, winner.Load)); other.Heat <= winner.Heat {
+			holder = met.winner
+		}
+	}
+	met.keys, met.winner = append(met.keys, k), holder
+}
+
+// passesLeases reports whether the caller may submit an attempt. The leases that count are those of its sender, of
+// the keys and contracts that it writes, and of the keys that it reads if they are busy or it must be exact.
+//
+// No gateway can predict an attempt that falls under the leases of several. So these
+// merge, at the busiest holder: fewer transactions have to move that way.
+func (m *Machine) passesLeases(caller string, a *entry.Attempt, voids int, reply *protocol.SubmitReply) bool {
+	met, id := &m.meeting, gatewayID(caller)
+	*met = meeting{keys: met.keys[:0]}
+	m.meet(protocol.SenderKey(a.Sender), math.MaxUint32)
+	for i := range a.Claims {
+		c, w := &a.Claims[i], m.lastWriters[i]
+		if c.Write && w.position > c.AsOf {
+			m.leaseOnRace(c.Key, w, id)
+		}
+		if c.AsOf != entry.Forever && (c.Write || voids >= maxVoids || w.heatAt(m.clockMs) >= busyHeat) {
+			m.meet(c.Key, math.MaxUint32)
+		}
+	}
+	var last *common.Address
+	for i := range a.Claims {
+		if c := &a.Claims[i]; c.Write && c.Kind == entry.Storage && (last == nil || *last != c.Address) {
+			last = &c.Address
+			m.meet(protocol.ContractKey(c.Address), lightLoad)
+		}
+	}
+	merge := met.lighter < heavyLoad || voids >= mergeAfterVoids
+	if met.winner == "" || !merge && slices.ContainsFunc(met.keys, func(k entry.Key) bool { return m.holder(k) == caller }) {
+		return true
+	}
+	for _, k := range met.keys {
+		moves := merge && m.holder(k) != met.winner
+		if moves {
+			m.grant(k, met.winner)
+		}
+		if moves || met.winner != caller {
+			reply.Leases = append(reply.Leases, m.describeLease(k))
+		}
+	}
+	g := m.gateways[met.winner]
+	g.Heat++
+	m.gateways[met.winner] = g
+	return met.winner == caller
 }

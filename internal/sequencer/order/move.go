@@ -127,7 +127,8 @@ func (m *Machine) checkPage(s *protocol.MoveState, page *protocol.MovePage) erro
 // addStep gives a step its position. It is settled at once, since it is void whatever it finds.
 func (m *Machine) addStep(s *protocol.MoveState, step entry.Move, claims entry.Claims, participant entry.Group, batch *entry.Batch) *entry.Entry {
 	e := m.place(&entry.Attempt{Claims: claims})
-	m.stamp(e)
+	m.findWriters(claims)
+	m.stamp(e, 0)
 	step.Range, step.To = s.Range, s.To
 	e.Groups, e.Moves, s.Last = []entry.Group{participant}, []entry.Move{step}, e.Position
 	batch.Entries = append(batch.Entries, e)

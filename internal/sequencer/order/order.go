@@ -9,7 +9,6 @@
 package order
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,8 +26,8 @@ const (
 	// maxStepMs bounds what one proposal adds to the machine's clock, so that a
 	// jump of the leader's clock does not expire everything at once.
 	maxStepMs = 200
-	// gatewayLifeMs is how long a gateway counts as alive after its last request.
-	gatewayLifeMs = 700
+	// maxVoids bounds a transaction's void attempts. After that many only an exact one gets a position, and that can't be void.
+	maxVoids = 8
 )
 
 // A Machine is the replicated state. It is not safe for concurrent use.
@@ -45,8 +44,12 @@ type Machine struct {
 	senders   senders
 	leases    map[entry.Key]lease
 	code      codeHashes
-	gateways  map[string]int64 // when each was last heard
+	gateways  map[string]gateway
 	teams     *teams.Registry
+
+	// For the attempt at hand:
+	lastWriters []writer // of its claims
+	meeting     meeting
 }
 
 // New returns the machine at genesis.
@@ -54,9 +57,9 @@ func New(file *cluster.File) *Machine {
 	m := &Machine{
 		placement: placement.New(file.Groups),
 		writers:   window{young: map[entry.Key]writer{}},
-		senders:   senders{pending: map[common.Address][]*attempt{}},
+		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}},
 		leases:    map[entry.Key]lease{},
-		gateways:  map[string]int64{},
+		gateways:  map[string]gateway{},
 		teams:     teams.New(file.AnonymousQuota()),
 	}
 	m.setTable(memory{})
@@ -89,14 +92,13 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	batch.Last = m.head.Position
 	m.seal(batch)
 	if len(replies) > 0 {
-		gateways := m.liveGateways()
+		gateways, loads := m.liveGateways()
 		for _, reply := range replies {
-			reply.Head, reply.WallMs, reply.Gateways = m.head, m.wallMs, gateways
+			reply.Head, reply.WallMs, reply.Floor, reply.Gateways, reply.Loads = m.head, m.wallMs, m.writers.floor, gateways, loads
 		}
 	}
 	if m.writers.age(m.clockMs, m.head.Position) {
-		maps.DeleteFunc(m.leases, func(_ entry.Key, l lease) bool { return l.RestUntilMs <= m.clockMs })
-		maps.DeleteFunc(m.gateways, func(_ string, heardMs int64) bool { return m.clockMs-heardMs > gatewayLifeMs })
+		m.forgetLeases()
 	}
 	return batch, replies
 }
@@ -124,21 +126,17 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 		}
 		return &protocol.SubmitReply{Move: reply}
 	}
-	m.gateways[request.Gateway] = m.clockMs
+	m.hear(request)
 	m.addCode(request.Code, batch)
 	for _, s := range request.Settled {
 		m.senders.settle(s, batch)
 	}
 	reply := &protocol.SubmitReply{Admissions: make([]protocol.Admission, len(request.Submissions))}
-	for _, l := range request.Leases {
-		reply.Leases = append(reply.Leases, m.lease(request.Gateway, l))
+	for i := range request.Leases {
+		reply.Leases = append(reply.Leases, m.changeLease(request.Gateway, &request.Leases[i]))
 	}
-	l := lane{gateway: request.Gateway}
 	for i := range request.Submissions {
-		s := &request.Submissions[i]
-		if reply.Admissions[i] = m.admit(s, &l, batch); s.Leased && reply.Admissions[i].Status != protocol.Placed {
-			l.spoil(s.Attempt.Claims)
-		}
+		reply.Admissions[i] = m.admit(request.Gateway, &request.Submissions[i], reply, batch)
 	}
 	return reply
 }
@@ -153,32 +151,33 @@ func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
 	}
 }
 
-func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) protocol.Admission {
+func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.SubmitReply, batch *entry.Batch) protocol.Admission {
 	a := &s.Attempt
 	if s.Replaces != 0 {
 		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void}, batch)
 	}
-	previous, denial := m.senders.turn(a)
+	previous, voids, answer := m.senders.turn(s)
+	if answer.Status != 0 {
+		return answer
+	}
+	m.findWriters(a.Claims)
 	switch {
-	case denial.Status != 0:
-	case m.full && indexOf(m.senders.pending[a.Sender], a.Nonce) < 0: // a logged transaction must still run
-		denial.Status = protocol.Full
-	case !s.Leased:
-		denial = m.checkLeases(a.Claims, "")
+	case m.full && voids == 0: // a logged transaction must still run
+		answer.Status = protocol.Full
+	case !m.senders.hasAll(s.After):
+		answer.Status = protocol.Spoiled
+	case !s.Outside && !m.passesLeases(gateway, a, voids, reply):
+		answer.Status = protocol.Leased
+	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry:
+		answer.Status = protocol.OtherBlock
 	default:
-		denial = m.checkLeases(a.Claims, l.gateway)
+		answer = m.checkWitnesses(a.Claims)
 	}
-	if denial.Status == 0 {
-		denial = m.checkWitnesses(a.Claims)
+	if answer.Status == 0 && voids >= maxVoids {
+		answer = m.checkExact(a.Claims, previous)
 	}
-	if denial.Status == 0 && s.Leased && l.spoils(a.Claims) {
-		denial.Status = protocol.Spoiled
-	}
-	if denial.Status == 0 && s.SpacingMs > 0 && m.wouldStall(a.Claims, previous, int64(s.SpacingMs)) {
-		denial.Status = protocol.TooSoon
-	}
-	if denial.Status != 0 {
-		return denial
+	if answer.Status != 0 {
+		return answer
 	}
 
 	e := m.place(a)
@@ -186,12 +185,52 @@ func (m *Machine) admit(s *protocol.Submission, l *lane, batch *entry.Batch) pro
 		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
 		e.Anchor = m.senders.pending[a.Sender][0].Entry.Position
 	}
-	m.stamp(e)
+	m.stamp(e, gatewayID(gateway))
 	m.mirror(e)
-	m.senders.add(e, m.clockMs)
+	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag})
 	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
-	return protocol.Admission{Status: protocol.Placed, Place: e.Place, Exact: e.Exact()}
+	return placed(e)
+}
+
+// placed tells a gateway where its attempt is, and where each input comes from.
+func placed(e *entry.Entry) protocol.Admission {
+	admission := protocol.Admission{Status: protocol.Placed, Place: e.Place, Previous: e.Previous}
+	for i := range e.Claims {
+		if writer := e.Claims[i].Writer; writer != 0 {
+			if admission.Writers == nil {
+				admission.Writers = make([]entry.Position, len(e.Claims))
+			}
+			admission.Writers[i] = writer
+		}
+	}
+	return admission
+}
+
+// findWriters fills lastWriters.
+func (m *Machine) findWriters(claims entry.Claims) {
+	m.lastWriters = m.lastWriters[:0]
+	for i := range claims {
+		var w writer
+		if claims[i].AsOf != entry.Forever {
+			w = m.writers.last(claims[i].Key)
+		}
+		m.lastWriters = append(m.lastWriters, w)
+	}
+}
+
+// checkExact turns down an attempt that needs more than its own witnesses.
+func (m *Machine) checkExact(claims entry.Claims, previous *attempt) protocol.Admission {
+	writers, exact := make([]entry.Position, len(claims)), previous == nil
+	for i, w := range m.lastWriters {
+		if w.position > claims[i].AsOf {
+			writers[i], exact = w.position, false
+		}
+	}
+	if exact {
+		return protocol.Admission{}
+	}
+	return protocol.Admission{Status: protocol.Inexact, Writers: writers}
 }
 
 // place gives an attempt the next position.
@@ -227,11 +266,10 @@ func (m *Machine) checkWitnesses(claims entry.Claims) protocol.Admission {
 	return protocol.Admission{}
 }
 
-// stamp gives each claim its group and writer, and the entry its participants.
-func (m *Machine) stamp(e *entry.Entry) {
+// stamp gives each claim its group and writer, and the entry its participants. It follows findWriters.
+func (m *Machine) stamp(e *entry.Entry, gateway uint32) {
 	var main *entry.Claim // the input that the entry is likeliest to wait for: the busiest, or else the latest
 	var mainHeat uint16
-	heats := make([]uint16, 0, 32)
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		if i > 0 && c.Address == e.Claims[i-1].Address {
@@ -239,10 +277,7 @@ func (m *Machine) stamp(e *entry.Entry) {
 		} else {
 			c.Group = m.placement.GroupOf(c.Address)
 		}
-		var w writer
-		if c.AsOf != entry.Forever {
-			w = m.writers.last(c.Key)
-		}
+		w := m.lastWriters[i]
 		if c.Writer, c.Lead = 0, 0; w.position > c.AsOf {
 			c.Writer, c.Lead = w.position, w.lead
 		}
@@ -250,7 +285,6 @@ func (m *Machine) stamp(e *entry.Entry) {
 			e.Groups = append(e.Groups, c.Group)
 		}
 		heat := w.heatAt(m.clockMs)
-		heats = append(heats, heat)
 		if heat < busyHeat || c.Writer == 0 {
 			heat = 0
 		}
@@ -270,25 +304,11 @@ func (m *Machine) stamp(e *entry.Entry) {
 		if i < 0 || main.Writer == 0 {
 			i = max(slices.Index(e.Groups, main.Group), 0)
 		}
-		if home := e.Claims.Find(entry.Key{Address: e.Sender, Kind: entry.Logs}); home != nil && mainHeat == 0 {
-			i = slices.Index(e.Groups, home.Group) // it runs the whole of this sender's chain
-		}
 		e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]
 	}
 	for i := range e.Claims {
 		if e.Claims[i].Write {
-			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0], min(heats[i], 1<<15) + 1, m.clockMs}
+			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0], min(m.lastWriters[i].heatAt(m.clockMs), 1<<15) + 1, gateway, m.clockMs}
 		}
 	}
-}
-
-func (m *Machine) liveGateways() []string {
-	var names []string
-	for name, heardMs := range m.gateways {
-		if m.clockMs-heardMs <= gatewayLifeMs {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }

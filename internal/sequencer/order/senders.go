@@ -13,19 +13,16 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-const (
-	// maxPending bounds a sender's attempts that are not yet settled.
-	maxPending = 1024
-	maxOrphans = 4096
-)
+const maxOrphans = 4096
 
 // An attempt is the latest one at a nonce that has not been passed.
 type attempt struct {
 	Entry    *entry.Entry
 	Verdict  entry.Verdict // 0 until it is settled
 	PlacedMs int64
-	SavedMs  int64 // when the transaction's first attempt was placed
-	Retries  int   // how many came before this one
+	SavedMs  int64  // when the transaction's first attempt was placed
+	Retries  int    // how many came before this one
+	Tag      uint64 // of its submission
 }
 
 // senders makes each nonce run once, and in order.
@@ -36,38 +33,62 @@ type attempt struct {
 type senders struct {
 	nonces  nonces
 	pending map[common.Address][]*attempt
+	tags    map[uint64]struct{} // of those that have no verdict
 }
 
-// turn says why a may not have a position now, or else what it must be chained to.
-func (s *senders) turn(a *entry.Attempt) (previous *attempt, denial protocol.Admission) {
-	first, pending := s.nonces.get(a.Sender), s.pending[a.Sender]
-	live := len(pending)
-	for live > 0 && pending[live-1].Verdict == entry.Void {
-		live--
+// live counts the first attempts, up to any that is known to be void.
+func live(pending []*attempt) int {
+	n := len(pending)
+	for n > 0 && pending[n-1].Verdict == entry.Void {
+		n--
 	}
-	next := first + uint64(live)
-	i := a.Nonce - first
+	return n
+}
+
+// turn answers a submission whose nonce may not have a new position now. Otherwise it says
+// what the attempt must be chained to, and how many void ones its transaction has had.
+func (s *senders) turn(submission *protocol.Submission) (previous *attempt, voids int, answer protocol.Admission) {
+	a := &submission.Attempt
+	first, pending := s.nonces.get(a.Sender), s.pending[a.Sender]
+	n := live(pending)
+	next, i := first+uint64(n), a.Nonce-first
 	switch {
 	// A void attempt keeps its nonce: once logged, a transaction must run.
 	case a.Nonce < first, first == protocol.ContractNonce, i < uint64(len(pending)) && pending[i].Entry.Hash != a.Hash:
-		return nil, protocol.Admission{Status: protocol.NonceUsed, Next: next}
+		return nil, 0, protocol.Admission{Status: protocol.NonceUsed, Next: next}
+	case a.Nonce < next && submission.Tag != 0 && submission.Tag == pending[i].Tag:
+		return nil, 0, placed(pending[i].Entry)
 	case a.Nonce < next:
-		return nil, protocol.Admission{Status: protocol.Duplicate, Place: pending[i].Entry.Place}
-	case a.Nonce > next || live >= maxPending:
-		return nil, protocol.Admission{Status: protocol.NonceGap, Next: next}
-	case live > 0 && pending[live-1].Verdict == 0:
-		return pending[live-1], protocol.Admission{}
+		return nil, 0, protocol.Admission{Status: protocol.Duplicate, Place: pending[i].Entry.Place}
+	case a.Nonce > next || n >= protocol.MaxPending:
+		return nil, 0, protocol.Admission{Status: protocol.NonceGap, Next: next}
 	}
-	return nil, protocol.Admission{}
+	if n > 0 && pending[n-1].Verdict == 0 {
+		previous = pending[n-1]
+	}
+	if n < len(pending) {
+		voids = pending[n].Retries + 1
+	}
+	return previous, voids, protocol.Admission{}
 }
 
-func (s *senders) add(e *entry.Entry, clockMs int64) {
-	pending, a := s.pending[e.Sender], &attempt{Entry: e, PlacedMs: clockMs, SavedMs: clockMs}
-	if i := indexOf(pending, e.Nonce); i >= 0 {
+func (s *senders) hasAll(tags []uint64) bool {
+	return !slices.ContainsFunc(tags, func(tag uint64) bool {
+		_, found := s.tags[tag]
+		return !found
+	})
+}
+
+func (s *senders) add(a *attempt) {
+	sender, pending := a.Entry.Sender, s.pending[a.Entry.Sender]
+	if i := indexOf(pending, a.Entry.Nonce); i >= 0 {
 		a.SavedMs, a.Retries = pending[i].SavedMs, pending[i].Retries+1
 		pending[i] = a
 	} else {
-		s.pending[e.Sender] = append(pending, a)
+		s.pending[sender] = append(pending, a)
+	}
+	if a.Verdict == 0 && a.Tag != 0 {
+		s.tags[a.Tag] = struct{}{}
 	}
 }
 
@@ -85,10 +106,12 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	if i < 0 || pending[i].Entry.Position != note.Position || pending[i].Verdict != 0 || note.Verdict == 0 {
 		return
 	}
+	delete(s.tags, pending[i].Tag)
 	if note.Verdict == entry.Void {
 		pending[i].Verdict, batch.Settled = entry.Void, append(batch.Settled, note)
 		for _, a := range pending[i+1:] {
 			if a.Verdict == 0 {
+				delete(s.tags, a.Tag)
 				a.Verdict = entry.Void
 				batch.Settled = append(batch.Settled, entry.Settlement{Position: a.Entry.Position, Sender: note.Sender, Nonce: a.Entry.Nonce, Verdict: entry.Void})
 			}
@@ -109,11 +132,16 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	}
 }
 
-// Nonces returns the first nonce of each sender that no transaction has taken.
+// Nonces says how far each sender has come.
 func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply {
-	reply := &protocol.NoncesReply{Seq: m.head.Seq, Free: make([]uint64, len(request.Senders))}
+	reply := &protocol.NoncesReply{Seq: m.head.Seq, Nonces: make([]protocol.SenderNonces, len(request.Senders))}
 	for i, sender := range request.Senders {
-		reply.Free[i] = m.senders.nonces.get(sender) + uint64(len(m.senders.pending[sender]))
+		first, pending := m.senders.nonces.get(sender), m.senders.pending[sender]
+		n, answer := live(pending), &reply.Nonces[i]
+		answer.Free, answer.Next, answer.Holder = first+uint64(len(pending)), first+uint64(n), m.holder(protocol.SenderKey(sender))
+		if n > 0 {
+			answer.Last = pending[n-1].Entry.Position
+		}
 	}
 	return reply
 }
@@ -123,7 +151,7 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	orphaned := func(a *attempt) bool {
 		return (a.Verdict == 0 || a.Verdict == entry.Void) && m.clockMs-a.PlacedMs >= int64(request.AgeMs)
 	}
-	gateways := m.liveGateways()
+	gateways, _ := m.liveGateways()
 	var addresses []common.Address
 	for address, pending := range m.senders.pending {
 		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || placement.Home(address, gateways) == request.Gateway) {

@@ -2,7 +2,6 @@ package order
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple writerImage valueImage leaseImage attemptImage
+//msgp:tuple writerImage valueImage leaseImage gatewayImage attemptImage
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
@@ -30,7 +29,7 @@ type image struct {
 	Table           []valueImage // empty once the table has been moved
 	Pending         []attemptImage
 	Leases          []leaseImage
-	Gateways        map[string]int64
+	Gateways        map[string]gatewayImage
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
 	Teams           teams.State
@@ -41,6 +40,7 @@ type writerImage struct {
 	Position entry.Position
 	Lead     entry.Group
 	Heat     uint16
+	Gateway  uint32
 	AtMs     int64
 }
 
@@ -55,12 +55,19 @@ type attemptImage struct {
 	PlacedMs int64
 	SavedMs  int64
 	Retries  int
+	Tag      uint64
 }
 
 type leaseImage struct {
-	Key                  entry.Key
-	Holder               string
-	UntilMs, RestUntilMs int64
+	Key     entry.Key
+	Holder  string
+	UntilMs int64
+}
+
+type gatewayImage struct {
+	HeardMs int64
+	Load    uint32
+	Heat    uint32
 }
 
 // Snapshot returns a function, safe to call from any goroutine, that encodes the
@@ -72,7 +79,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	}
 	im := &image{
 		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor,
-		Gateways:   maps.Clone(m.gateways),
+		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 	}
 	for _, pending := range m.senders.pending {
@@ -81,7 +88,10 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		}
 	}
 	for k, l := range m.leases {
-		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.RestUntilMs})
+		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs})
+	}
+	for name, g := range m.gateways {
+		im.Gateways[name] = gatewayImage(g)
 	}
 	held, _ := m.code.Table.(memory)
 	for key, value := range held {
@@ -92,7 +102,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		im := *im
 		im.Writers = make([]writerImage, 0, len(writers))
 		for k, w := range writers {
-			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
+			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.gateway, w.atMs})
 		}
 		data, _ := im.MarshalMsg(nil) // nothing in an image can fail to encode
 		return data
@@ -110,19 +120,21 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
 	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
 	for _, w := range im.Writers {
-		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.AtMs}
+		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.Gateway, w.AtMs}
 	}
 	m.setTable(memory{}) // without the genesis, whose nonces may have moved on
 	for _, v := range im.Table {
 		m.code.Set(v.Key, v.Value)
 	}
 	for _, a := range im.Pending {
-		m.senders.pending[a.Entry.Sender] = append(m.senders.pending[a.Entry.Sender], (*attempt)(&a))
+		m.senders.add((*attempt)(&a))
 	}
 	for _, l := range im.Leases {
-		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.RestUntilMs}
+		m.leases[l.Key] = lease{l.Holder, l.UntilMs}
 	}
-	maps.Copy(m.gateways, im.Gateways)
+	for name, g := range im.Gateways {
+		m.gateways[name] = gateway(g)
+	}
 	m.teams = teams.Restore(im.Teams)
 	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
 	return m, nil

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -26,6 +26,7 @@ func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.PlacedMs)
 	o = msgp.AppendInt64(o, z.SavedMs)
 	o = msgp.AppendInt(o, z.Retries)
+	o = msgp.AppendUint64(o, z.Tag)
 	return
 }
 
@@ -37,8 +38,8 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -81,6 +82,11 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Retries")
 		return
 	}
+	z.Tag, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tag")
+		return
+	}
 	o = bts
 	return
 }
@@ -93,7 +99,55 @@ func (z *attemptImage) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.HeardMs)
+	o = msgp.AppendUint32(o, z.Load)
+	o = msgp.AppendUint32(o, z.Heat)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HeardMs")
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Heat, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Heat")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z gatewayImage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -150,18 +204,26 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
 	for za0005 := range z.Leases {
-		o, err = z.Leases[za0005].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Leases[za0005].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0005)
+			err = msgp.WrapError(err, "Leases", za0005, "Key")
 			return
 		}
+		o = msgp.AppendString(o, z.Leases[za0005].Holder)
+		o = msgp.AppendInt64(o, z.Leases[za0005].UntilMs)
 	}
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
 	for za0006, za0007 := range z.Gateways {
 		o = msgp.AppendString(o, za0006)
-		o = msgp.AppendInt64(o, za0007)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt64(o, za0007.HeardMs)
+		o = msgp.AppendUint32(o, za0007.Load)
+		o = msgp.AppendUint32(o, za0007.Heat)
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
@@ -324,51 +386,91 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Leases = make([]leaseImage, zb0007)
 			}
 			for za0005 := range z.Leases {
-				bts, err = z.Leases[za0005].UnmarshalMsg(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leases", za0005)
 					return
 				}
+				if zb0008 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0008}
+					return
+				}
+				bts, err = z.Leases[za0005].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leases", za0005, "Key")
+					return
+				}
+				z.Leases[za0005].Holder, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leases", za0005, "Holder")
+					return
+				}
+				z.Leases[za0005].UntilMs, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leases", za0005, "UntilMs")
+					return
+				}
 			}
 		case "Gateways":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]int64, zb0008)
+				z.Gateways = make(map[string]gatewayImage, zb0009)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0008 > 0 {
-				var za0007 int64
-				zb0008--
+			for zb0009 > 0 {
+				var za0007 gatewayImage
+				zb0009--
 				var za0006 string
 				za0006, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				za0007, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways", za0006)
+					return
+				}
+				if zb0010 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0010}
+					return
+				}
+				za0007.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gateways", za0006, "HeardMs")
+					return
+				}
+				za0007.Load, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gateways", za0006, "Load")
+					return
+				}
+				za0007.Heat, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gateways", za0006, "Heat")
 					return
 				}
 				z.Gateways[za0006] = za0007
 			}
 		case "Placements":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0009) {
-				z.Placements = (z.Placements)[:zb0009]
+			if cap(z.Placements) >= int(zb0011) {
+				z.Placements = (z.Placements)[:zb0011]
 			} else {
-				z.Placements = make([]entry.Placement, zb0009)
+				z.Placements = make([]entry.Placement, zb0011)
 			}
 			for za0008 := range z.Placements {
 				bts, err = z.Placements[za0008].UnmarshalMsg(bts)
@@ -378,16 +480,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0010) {
-				z.Moves = (z.Moves)[:zb0010]
+			if cap(z.Moves) >= int(zb0012) {
+				z.Moves = (z.Moves)[:zb0012]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0010)
+				z.Moves = make([]protocol.MoveState, zb0012)
 			}
 			for za0009 := range z.Moves {
 				bts, err = z.Moves[za0009].UnmarshalMsg(bts)
@@ -426,13 +528,13 @@ func (z *image) Msgsize() (s int) {
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0005 := range z.Leases {
-		s += z.Leases[za0005].Msgsize()
+		s += 1 + z.Leases[za0005].Key.Msgsize() + msgp.StringPrefixSize + len(z.Leases[za0005].Holder) + msgp.Int64Size
 	}
 	s += 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
 		for za0006, za0007 := range z.Gateways {
 			_ = za0007
-			s += msgp.StringPrefixSize + len(za0006) + msgp.Int64Size
+			s += msgp.StringPrefixSize + len(za0006) + 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
@@ -450,8 +552,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -459,7 +561,6 @@ func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendInt64(o, z.UntilMs)
-	o = msgp.AppendInt64(o, z.RestUntilMs)
 	return
 }
 
@@ -471,8 +572,8 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -490,18 +591,13 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UntilMs")
 		return
 	}
-	z.RestUntilMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RestUntilMs")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *leaseImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size
 	return
 }
 
@@ -550,8 +646,8 @@ func (z *valueImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -560,6 +656,7 @@ func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint16(o, uint16(z.Lead))
 	o = msgp.AppendUint16(o, z.Heat)
+	o = msgp.AppendUint32(o, z.Gateway)
 	o = msgp.AppendInt64(o, z.AtMs)
 	return
 }
@@ -572,8 +669,8 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -604,6 +701,11 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Heat")
 		return
 	}
+	z.Gateway, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gateway")
+		return
+	}
 	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "AtMs")
@@ -615,6 +717,6 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writerImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }

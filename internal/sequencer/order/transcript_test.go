@@ -18,18 +18,20 @@ import (
 
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
-//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P] [leased] [spacing=MS]
+//	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P]
+//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [outside]
 //	              each line below it is one more submission in the same request
 //	heat keys=(K,…) times=N
 //	              that many writes at once, whose answers are not shown
 //	settle at=P from=S nonce=N [void]
-//	lease keys=(K,…) ms=N [rest=N] [steal]
+//	lease (take|renew|ask|give=G) [keys=(K,…)] [senders=(S,…)] [contracts=(K,…)]
+//	hear          a heartbeat
 //	wait ms=N
 //	jump ms=N     the leader's clock jumps
 //	orphans age=N
 //	restart       waits for a snapshot, and goes on from that
 //
-// Any of them takes gateway=G.
+// Any of them takes gateway=G and load=N.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		file := &cluster.File{Groups: 7}
@@ -75,16 +77,16 @@ func (p *player) pass(ms int64) {
 }
 
 func (p *player) play(t *testing.T, c command) {
-	request := &protocol.SubmitRequest{Gateway: cmp.Or(c.word("gateway"), "g1")}
+	request := &protocol.SubmitRequest{Gateway: cmp.Or(c.word("gateway"), "g1"), Load: uint32(c.number("load"))}
 	switch c.Cmd {
 	case "submit":
-		request.Submissions = []protocol.Submission{submission(c)}
+		request.Submissions = []protocol.Submission{p.submission(c)}
 		for line := range strings.Lines(c.Input) {
 			_, args, err := datadriven.ParseLine(line)
 			if err != nil {
 				t.Fatal(err)
 			}
-			request.Submissions = append(request.Submissions, submission(command{&datadriven.TestData{CmdArgs: args}}))
+			request.Submissions = append(request.Submissions, p.submission(command{&datadriven.TestData{CmdArgs: args}}))
 		}
 		if c.HasArg("code") {
 			request.Code = [][]byte{[]byte(c.word("code"))}
@@ -93,7 +95,7 @@ func (p *player) play(t *testing.T, c command) {
 		for i := range c.number("times") {
 			name := []string{fmt.Sprint(c.word("keys"), i)}
 			args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}}
-			request.Submissions = append(request.Submissions, submission(command{&datadriven.TestData{CmdArgs: args}}))
+			request.Submissions = append(request.Submissions, p.submission(command{&datadriven.TestData{CmdArgs: args}}))
 		}
 		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 		return
@@ -104,11 +106,8 @@ func (p *player) play(t *testing.T, c command) {
 		}
 		request.Settled = []entry.Settlement{s}
 	case "lease":
-		l := protocol.LeaseRequest{ForMs: uint32(c.number("ms")), RestMs: uint32(c.number("rest")), Steal: c.HasArg("steal")}
-		for _, k := range c.words("keys") {
-			l.Keys = append(l.Keys, entry.Key{Address: address(k)})
-		}
-		request.Leases = []protocol.LeaseRequest{l}
+		request.Leases = leaseRequests(c)
+	case "hear":
 	case "wait":
 		for range c.number("ms") / 10 {
 			p.pass(10)
@@ -139,7 +138,20 @@ func (p *player) play(t *testing.T, c command) {
 	p.report(batch, replies[0])
 }
 
-func submission(c command) protocol.Submission {
+func leaseRequests(c command) (requests []protocol.LeaseRequest) {
+	actions := map[string]protocol.LeaseAction{"take": protocol.TakeLease, "renew": protocol.RenewLease, "give": protocol.GiveLease}
+	add := func(names string, key func(common.Address) entry.Key) {
+		for _, name := range c.words(names) {
+			requests = append(requests, protocol.LeaseRequest{Key: key(address(name)), Action: actions[c.CmdArgs[0].Key], To: c.word("give")})
+		}
+	}
+	add("keys", func(a common.Address) entry.Key { return entry.Key{Address: a} })
+	add("senders", protocol.SenderKey)
+	add("contracts", protocol.ContractKey)
+	return requests
+}
+
+func (p *player) submission(c command) protocol.Submission {
 	a := entry.Attempt{Hash: crypto.Keccak256Hash([]byte(c.word("tx"))), Sender: address(c.word("from")), Nonce: c.number("nonce")}
 	witness := entry.Witness{AsOf: entry.Position(c.number("asof"))}
 	for _, use := range []string{"read", "write"} {
@@ -154,7 +166,14 @@ func submission(c command) protocol.Submission {
 		witness = entry.Witness{Value: crypto.Keccak256Hash([]byte(c.word("calls"))), AsOf: entry.Forever}
 		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
 	}
-	return protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Leased: c.HasArg("leased"), SpacingMs: uint8(c.number("spacing"))}
+	s := protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Tag: c.number("tag"), Time: c.number("time"), Outside: c.HasArg("outside")}
+	if c.HasArg("after") {
+		s.After = []uint64{c.number("after")}
+	}
+	if head := p.machine.Head(); c.HasArg("ahead") {
+		s.Ancestry = head.Ancestry.Toward(head.Block+c.number("ahead"), head.Time)
+	}
+	return s
 }
 
 func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
@@ -162,7 +181,8 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 		p.say("%d is noted as %s", s.Position, map[entry.Verdict]string{entry.Committed: "committed", entry.Void: "void"}[s.Verdict])
 	}
 	for _, l := range reply.Leases {
-		p.say("held by %s, last writers %v", cmp.Or(l.Holder, "nobody"), l.Writers)
+		what := map[entry.Key]string{protocol.SenderKey(l.Key.Address): "sender ", protocol.ContractKey(l.Key.Address): "contract "}[l.Key]
+		p.say("%s%s is held by %s%s, last writer %d", what, nameOf(l.Key.Address), cmp.Or(l.Holder, "nobody"), map[bool]string{true: ", busy"}[l.Busy], l.Writer)
 	}
 	for _, e := range batch.Entries {
 		p.say("placed at %d, for groups %v", e.Position, e.Groups)
@@ -177,6 +197,10 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 	}
 	for _, a := range reply.Admissions {
 		switch a.Status {
+		case protocol.Placed:
+			if len(batch.Entries) == 0 {
+				p.say("an earlier copy was placed at %d, writers %v", a.Place.Position, a.Writers)
+			}
 		case protocol.Duplicate:
 			p.say("already at %d", a.Place.Position)
 		case protocol.NonceUsed:
@@ -191,12 +215,14 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			p.say("stale witness")
 		case protocol.UnknownCode:
 			p.say("unknown code")
-		case protocol.TooSoon:
-			p.say("too soon")
+		case protocol.OtherBlock:
+			p.say("other block")
+		case protocol.Inexact:
+			p.say("must be exact; writers %v", a.Writers)
 		case protocol.Spoiled:
 			p.say("spoiled")
 		case protocol.Leased:
-			p.say("%s is leased by %s", nameOf(a.Keys[0].Address), a.Holder)
+			p.say("leased")
 		}
 	}
 }

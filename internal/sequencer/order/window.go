@@ -12,6 +12,7 @@ type writer struct {
 	position entry.Position
 	lead     entry.Group // its first participant
 	heat     uint16      // the key's, just after it
+	gateway  uint32      // see gatewayID
 	atMs     int64
 }
 
@@ -41,4 +42,14 @@ func (w *window) age(clockMs int64, last entry.Position) bool {
 		w.floor, w.turn, w.turnedMs = w.turn, last, clockMs
 	}
 	return w.fresh
+}
+
+// A key's heat counts its writes, and halves every heatMs.
+const (
+	heatMs   = 128
+	busyHeat = 6 // some 30 writes a second
+)
+
+func (w writer) heatAt(clockMs int64) uint16 {
+	return w.heat >> min(clockMs/heatMs-w.atMs/heatMs, 16)
 }

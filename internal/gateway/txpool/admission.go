@@ -1,0 +1,271 @@
+package txpool
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// Admission goes by age, so nothing needs to be known about a transaction in advance, and
+// one that does not have to wait is never turned away for the sake of those that do.
+const (
+	// backlogAge is when a job begins to give way to newer ones. Twice the target for a whole wait.
+	backlogAge = 200 * time.Millisecond
+	// shedAge is when it is refused, unless there is room for it to stay. It outlasts a change of leader.
+	shedAge = time.Second
+
+	jobBytes = 1536 // what a waiting job takes besides its transaction
+	// youngBytes is the room for jobs below shedAge, on top of the operator's room for older ones.
+	youngBytes = 256 << 20
+	// maxSenderJobs keeps one sender from taking all of a client's room.
+	maxSenderJobs = 8192
+
+	// maxUnfinished bounds the attempts in the overlay. If the log or the hosts are slow, more would only slow them further.
+	maxUnfinished = 4096
+	// The sequencer holds them too, so a client's attempts that are larger than smallAttempt may come to maxLargeBytes.
+	smallAttempt  = 16 << 10
+	maxLargeBytes = 8 << 20
+	// The backlog may have a window of jobs under way. That shrinks while attempts take longer than slowAttempt.
+	leastWindow = 64
+	slowAttempt = 50 * time.Millisecond
+)
+
+var errFull = errors.New("the gateway is full")
+
+type admission struct {
+	clients map[string]*client
+	bytes   int // of all jobs
+
+	room           int // for jobs that stay
+	stayingBytes   int
+	stayingClients int
+	backlog        int
+	troubledAt     time.Duration // when a job that was not itself waiting for a nonce last reached shedAge
+
+	window, backlogActive int
+	quick, slow           int // attempts that ended since the last tick
+}
+
+// A client is an API key, or else an IP address. It is forgotten with its last job.
+type client struct {
+	name                string
+	id                  uint64
+	bytes, stayingBytes int
+	largeBytes          int           // of its attempts in the overlay
+	cost                time.Duration // of its recent runs
+
+	slow      line // its jobs that need a long run
+	slowTaken bool // it has a turn for one of them coming, under way, or just behind it
+}
+
+func newAdmission(waiting int) admission {
+	return admission{clients: map[string]*client{}, room: waiting * (jobBytes + 512), window: maxUnfinished / 4, troubledAt: -time.Hour}
+}
+
+func (j *job) bytes() int { return jobBytes + len(j.tx.Raw) }
+
+// largeBytes estimates the size of the attempt that a job's run makes, unless that is small.
+func (j *job) largeBytes() int {
+	if size := len(j.tx.Raw) + 100*len(j.run.cells); size > smallAttempt {
+		return size
+	}
+	return 0
+}
+
+// fits reports whether a client may add to a total: while that is within its limit, or while the client has less than an equal share.
+func fits(total, limit, own, clients int) bool {
+	return total < limit || own < limit/(clients+1) && total < 2*limit
+}
+
+func (p *Pool) makeRoom(j *job, name string) bool {
+	a := &p.admission
+	c := a.clients[name]
+	if c == nil {
+		c = &client{name: name, id: p.nextSerial()}
+	}
+	if !fits(a.bytes, a.room+youngBytes, c.bytes, len(a.clients)) {
+		return false
+	}
+	j.client, a.clients[name] = c, c
+	a.bytes, c.bytes = a.bytes+j.bytes(), c.bytes+j.bytes()
+	return true
+}
+
+func (p *Pool) freeRoom(j *job) {
+	a, c := &p.admission, j.client
+	if a.bytes, c.bytes = a.bytes-j.bytes(), c.bytes-j.bytes(); c.bytes == 0 {
+		delete(a.clients, c.name)
+	}
+	if j.backlog {
+		a.backlog--
+	}
+	if j.stays {
+		if a.stayingBytes, c.stayingBytes = a.stayingBytes-j.bytes(), c.stayingBytes-j.bytes(); c.stayingBytes == 0 {
+			a.stayingClients--
+		}
+	}
+}
+
+// age deals with the jobs that have reached backlogAge or shedAge, and adjusts the backlog's window.
+func (p *Pool) age() {
+	for l := &p.jobs; l.fresh != nil && p.now-l.fresh.timeline.Arrived >= backlogAge; l.fresh = l.fresh.newer {
+		p.toBacklog(l.fresh)
+	}
+	for l := &p.jobs; l.young != nil && p.now-l.young.timeline.Arrived >= shedAge; {
+		j := l.young
+		l.young = j.newer
+		p.keepOrShed(j)
+	}
+	switch a := &p.admission; {
+	case a.slow > a.quick/8:
+		a.window = max(a.window*3/4, leastWindow)
+	case a.backlogActive >= a.window/2 || a.backlog == 0:
+		a.window = min(a.window+leastWindow/2, maxUnfinished/2)
+	}
+	p.admission.quick, p.admission.slow = 0, 0
+}
+
+func (p *Pool) toBacklog(j *job) {
+	if j.backlog {
+		return
+	}
+	line := j.line
+	if line != nil {
+		line.remove(j)
+	}
+	p.count(j, -1)
+	j.backlog = true
+	p.count(j, +1)
+	if p.admission.backlog++; line != nil {
+		line.push(j, j.flow)
+	}
+}
+
+func (p *Pool) keepOrShed(j *job) {
+	a, c := &p.admission, j.client
+	if j.state != awaitingNonce {
+		a.troubledAt = p.now
+	}
+	why := p.reasonForWait(j)
+	if why != "" {
+		j.run = nil // it would be out of date anyway, and takes more room than the job
+	}
+	switch {
+	case why == "" || j.exposure == saved:
+	case j.sender != nil && j.tx.Nonce-j.sender.jobs[0].tx.Nonce >= maxSenderJobs:
+		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
+		return
+	case fits(a.stayingBytes, a.room, c.stayingBytes, a.stayingClients):
+	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
+		p.end(j, errFull)
+		return
+	default:
+		p.refuse(j, &protocol.Refusal{Message: why + ": try again later", Retry: true})
+		return
+	}
+	if c.stayingBytes == 0 {
+		a.stayingClients++
+	}
+	j.stays, a.stayingBytes, c.stayingBytes = true, a.stayingBytes+j.bytes(), c.stayingBytes+j.bytes()
+}
+
+// reasonForWait returns nothing if the job is under way, and can't be taken back.
+func (p *Pool) reasonForWait(j *job) string {
+	switch {
+	case j.holding:
+	case j.state == awaitingGroup:
+		return fmt.Sprintf("group %d is down and too many transactions wait for it", j.group.id)
+	case j.state == awaitingNonce && j.sender.jobs[0].state == awaitingGroup:
+		return p.reasonForWait(j.sender.jobs[0])
+	case j.state == awaitingNonce:
+		return fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", j.tx.From)
+	case j.state == inLine:
+		return "a contract that this transaction uses is overloaded"
+	case j.state == queued || j.state == resting:
+		return "the gateway is overloaded"
+	}
+	return ""
+}
+
+// refuse is the only way to a refusal, but for that of a nonce which another transaction has taken.
+//
+// A duplicate must get its original's answer, and a refused submission must never execute. So the log is asked
+// about the nonce after the requests have come, and a job that may have reached the log gets an error that promises nothing.
+func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
+	p.wait(j, checking)
+	for _, r := range j.requests {
+		r.asked = true
+	}
+	ref := j.ref()
+	p.probes.confirmed.add(j.sender, func(err error) {
+		switch {
+		case ref.job() == nil:
+			return
+		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
+			p.advance(j)
+			return
+		case err == nil && j.exposure == unsent:
+			err = refusal
+		case err == nil:
+			err = fmt.Errorf("an earlier attempt went unanswered, and now: %s", refusal.Message)
+		}
+		if p.answerSome(j, func(r *Request) bool { return r.asked }, err); len(j.requests) > 0 {
+			p.refuse(j, refusal)
+		} else {
+			p.end(j, nil)
+		}
+	})
+}
+
+// mayRun reports whether a job that is ready for its attempt is allowed one. If not, it has dealt with the job.
+func (p *Pool) mayRun(j *job) bool {
+	result := j.run.result
+	switch {
+	case j.largeBytes() > 0 && j.client.largeBytes >= maxLargeBytes:
+		p.rest(j, retryAfter)
+		return false
+	case j.exposure != unsent:
+	case errors.Is(result.Err, evm.ErrTooMuchCode):
+		p.refuse(j, &protocol.Refusal{Message: result.Err.Error()})
+		return false
+	case errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.funded:
+		p.checkFunds(j)
+		return false
+	case j.charge == nil && p.config.Admit != nil:
+		var refusal *protocol.Refusal
+		if j.charge, refusal = p.config.Admit(j.client.name, result); refusal != nil {
+			p.refuse(j, refusal)
+			return false
+		}
+	}
+	return true
+}
+
+// checkFunds refuses a transfer that the sender can't afford at the end of the log. A witness may be out of date.
+func (p *Pool) checkFunds(j *job) {
+	if j.sender.jobs[0].tx.Nonce < j.tx.Nonce { // an earlier transaction may yet bring the money
+		p.rest(j, retryAfter)
+		return
+	}
+	p.wait(j, checking)
+	ref := j.ref()
+	p.world.Balance(j.tx.From, func(value common.Hash, err error) {
+		balance := new(uint256.Int).SetBytes32(value[:])
+		switch {
+		case ref.job() == nil:
+		case err != nil:
+			p.rest(j, retryAfter)
+		case balance.Lt(&j.tx.Value):
+			p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, balance, &j.tx.Value)})
+		default:
+			j.funded, j.after = true, p.log.head.Position
+			p.advance(j)
+		}
+	})
+}

@@ -1,0 +1,255 @@
+package txpool
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// overdueAfter, with a few round trips, is how long a fetch may hold up jobs that do not need it themselves.
+	overdueAfter = 15 * time.Millisecond
+	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else it answers.
+	// A group whose keys are written from the cache is asked as often, so that it can't fall behind unnoticed.
+	suspectAfter = 250 * time.Millisecond
+)
+
+type fetchState struct {
+	fetching   bool
+	overdue    bool
+	fetchedAt  time.Duration
+	unfinished entry.Position // a writer that its host had not finished then, or 0
+	waiters    []jobRef
+}
+
+type groups struct {
+	all       []*group
+	wanted    []*group // those with something to fetch
+	suspected int
+	code      map[common.Hash][]jobRef // being fetched
+	missing   []*cell                  // spare memory for a review
+}
+
+type group struct {
+	id entry.Group
+	// A fetch that needs a recent position may have to wait for an entry, so it travels apart.
+	plain, recent *fetch
+	askedAt       time.Duration
+	suspected     bool
+	parked        int
+}
+
+type fetch struct {
+	cells    []*cell
+	wants    []protocol.Want
+	answered bool
+}
+
+func (p *Pool) groupOf(address common.Address) *group {
+	id, all := p.world.GroupOf(address), &p.groups.all
+	for int(id) >= len(*all) {
+		*all = append(*all, nil)
+	}
+	if (*all)[id] == nil {
+		(*all)[id] = &group{id: id}
+	}
+	return (*all)[id]
+}
+
+// want has a key's witness fetched, unless that is under way. The job may be nil.
+func (p *Pool) want(c *cell, j *job) {
+	if c.fetching {
+		return
+	}
+	after := p.log.recent
+	if j != nil && c.last == nil {
+		after = max(after, p.mustReach(j, c))
+	}
+	c.fetching, c.group = true, p.groupOf(c.key.Address)
+	g := c.group
+	if g.plain == nil && g.recent == nil {
+		p.groups.wanted = append(p.groups.wanted, g)
+	}
+	f := &g.plain
+	if after > p.log.recent {
+		f = &g.recent
+	}
+	if *f == nil {
+		*f = new(fetch)
+	}
+	(*f).cells, (*f).wants = append((*f).cells, c), append((*f).wants, protocol.Want{Key: c.key, After: after})
+	if len((*f).cells) == limits.Claims {
+		p.sendFetch(g, *f, f == &g.plain)
+		*f = nil
+	}
+}
+
+// checkOn makes sure that a group has been asked lately.
+func (p *Pool) checkOn(c *cell) {
+	if p.now-c.group.askedAt > suspectAfter && c.group.plain == nil {
+		p.want(c, nil)
+	}
+}
+
+func (p *Pool) flushFetches() {
+	for _, g := range p.groups.wanted {
+		if g.plain != nil {
+			p.sendFetch(g, g.plain, true)
+		}
+		if g.recent != nil {
+			p.sendFetch(g, g.recent, false)
+		}
+		g.plain, g.recent = nil, nil
+	}
+	p.groups.wanted = p.groups.wanted[:0]
+}
+
+func (p *Pool) sendFetch(g *group, f *fetch, plain bool) {
+	if plain {
+		g.askedAt = p.now
+	}
+	p.world.Witness(g.id, f.wants, func(reply *protocol.WitnessReply, err error) {
+		if err != nil { // a key has moved
+			p.after(retryAfter/4, func() { p.fetched(g, f, nil) })
+		} else {
+			p.fetched(g, f, reply)
+		}
+	})
+	p.after(overdueAfter+3*p.log.roundTrip, func() {
+		if f.answered {
+			return
+		}
+		for _, c := range f.cells {
+			c.overdue = true
+			p.release(c)
+		}
+		p.after(suspectAfter, func() { p.suspect(g, f, plain) })
+	})
+}
+
+func (p *Pool) suspect(g *group, f *fetch, plain bool) {
+	switch {
+	case f.answered:
+		return
+	case !plain && !g.suspected: // it may only be waiting for an entry, so put a question that needs none
+		probe := &fetch{wants: []protocol.Want{{Key: f.wants[0].Key, After: p.log.recent}}}
+		if p.now-g.askedAt > suspectAfter {
+			p.sendFetch(g, probe, true)
+		}
+		p.after(suspectAfter, func() { p.suspect(g, f, plain) })
+		return
+	case !g.suspected:
+		g.suspected = true
+		p.groups.suspected++
+	}
+	for _, c := range f.cells {
+		p.release(c)
+	}
+}
+
+// release has all who wait for a key reconsider.
+func (p *Pool) release(c *cell) {
+	for _, ref := range c.waiters {
+		if j := ref.job(); j != nil && j.state == predicted {
+			p.withdraw(j.attempt)
+		} else {
+			p.runnable.push(ref)
+		}
+	}
+	c.waiters = nil
+}
+
+func (p *Pool) fetched(g *group, f *fetch, reply *protocol.WitnessReply) {
+	if f.answered = true; g.suspected {
+		g.suspected, p.admission.troubledAt = false, p.now
+		p.groups.suspected--
+		for j := p.jobs.first; j != nil; j = j.newer {
+			if j.group == g {
+				p.refresh(j)
+			}
+		}
+	}
+	for i, c := range f.cells {
+		if c.fetching, c.overdue = false, false; reply == nil {
+			p.release(c)
+			continue
+		}
+		if c.unfinished = 0; reply.Witnesses[i].AsOf < reply.Watermark {
+			c.unfinished = reply.Witnesses[i].AsOf + 1
+		}
+		p.witness(c, reply.Witnesses[i])
+		for _, ref := range c.waiters {
+			j := ref.job()
+			if j == nil {
+				continue
+			}
+			if j.missing--; j.missing == 0 && j.state == predicted {
+				p.sendable.push(j.attempt)
+			} else if j.missing == 0 {
+				p.wake(j)
+			}
+		}
+		c.waiters = nil
+	}
+	f.cells, f.wants = nil, nil
+}
+
+// witness takes a host's word on a key.
+func (p *Pool) witness(c *cell, w entry.Witness) {
+	switch {
+	case !c.witnessed:
+		p.cache.train(c, w.Value)
+	case w.AsOf > c.valueAt && w.Value != c.value && c.last == nil:
+		c.changedAt, c.contract.changedAt = p.now, p.now
+	}
+	if c.key.Kind == entry.Code && w.Value != (common.Hash{}) {
+		w.AsOf = entry.Forever
+		p.fetchCode(Code{c.key.Address, w.Value})
+	}
+	c.fetchedAt = p.now
+	p.learn(c, w, true)
+}
+
+func (p *Pool) awaitCells(j *job, cells []*cell) {
+	for _, c := range cells {
+		c.waiters = append(c.waiters, j.ref())
+	}
+	j.missing = len(cells)
+}
+
+func (p *Pool) hasCode(hash common.Hash) bool {
+	_, ok := p.cache.codes.Get(hash)
+	return ok
+}
+
+func (p *Pool) fetchCode(code Code) {
+	if _, under := p.groups.code[code.Hash]; under || p.hasCode(code.Hash) {
+		return
+	}
+	p.groups.code[code.Hash] = nil
+	p.world.Code(code, func(err error) {
+		waiters := p.groups.code[code.Hash]
+		delete(p.groups.code, code.Hash)
+		for _, ref := range waiters {
+			if j := ref.job(); j != nil && err != nil {
+				p.awaitGroup(j, p.groupOf(code.Address))
+			} else {
+				p.runnable.push(ref)
+			}
+		}
+	})
+}
+
+func (p *Pool) awaitCode(j *job, code Code) {
+	p.awaitFetch(j, false)
+	p.fetchCode(code)
+	if waiters, under := p.groups.code[code.Hash]; under {
+		p.groups.code[code.Hash] = append(waiters, j.ref())
+	} else {
+		p.wake(j)
+	}
+}

@@ -1,0 +1,241 @@
+package txpool
+
+import (
+	"slices"
+	"time"
+)
+
+// Runs that would spoil each other take turns. A job queues for all its contended keys at once,
+// and runs when it is first in every queue. All queues have the same order, so nothing can
+// deadlock, and jobs with no key in common run on different cores.
+const (
+	// maxQueue bounds a key's queue. Further jobs wait in its line, which is fair, and lets as many through at a time.
+	maxQueue = 32
+	// A key that is only read is worth locking if it has been written within writtenLately.
+	writtenLately = time.Second
+)
+
+// locks is a job's part in that.
+type locks struct {
+	list      []lock // nil unless it is inLine, locking or holding
+	rank      int64  // its place in the queues; negative if it goes first, having been in the overlay
+	via       *cell  // whose line it came through
+	holding   bool
+	grantedAt time.Duration
+}
+
+type lock struct {
+	cell  *cell
+	write bool
+}
+
+// lockState is a cell's part.
+type lockState struct {
+	queue   []queuedJob
+	readers int32
+	writing bool
+	// repairs counts the attempts that write the key and are to be run again. Until they have been, its value is in doubt.
+	repairs int32
+	line    *keyLine
+}
+
+type queuedJob struct {
+	job   *job
+	write bool
+}
+
+type keyLine struct {
+	line
+	admitted int
+}
+
+func (s *lockState) locked() bool {
+	return len(s.queue) > 0 || s.readers > 0 || s.writing || s.line != nil
+}
+
+// blocks reports whether a job that has no locks must take its turn on the key.
+func (s *lockState) blocks(write bool) bool {
+	return len(s.queue) > 0 || s.line != nil || s.heldAgainst(write)
+}
+
+func (s *lockState) heldAgainst(write bool) bool {
+	return s.writing || s.repairs > 0 || write && s.readers > 0
+}
+
+func (p *Pool) locksFor(j *job) []lock {
+	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
+	for i, c := range j.run.cells {
+		if c == nil || c.immutable() {
+			continue
+		}
+		if write := isWrite(&j.run.result.Accesses[i]); write || j.exact || c.locked() || p.now-c.writtenAt < writtenLately {
+			list = append(list, lock{c, write})
+		}
+	}
+	return list
+}
+
+// lock has a job take its turn on the keys of its last run.
+func (p *Pool) lock(j *job) {
+	p.unlock(j)
+	j.list = p.locksFor(j)
+	// Jobs that find the same keys full are one flow, so one that shares only a fee account
+	// with an overloaded pool does not wait behind that pool's backlog.
+	var fullest *cell
+	var flow uint64
+	for _, l := range j.list {
+		if c := l.cell; len(c.queue) >= maxQueue || c.line != nil {
+			if flow += mix(c.serial, 0); fullest == nil || c.waiting() > fullest.waiting() {
+				fullest = c
+			}
+		}
+	}
+	if fullest == nil || j.rank < 0 {
+		p.enqueue(j)
+		return
+	}
+	if fullest.line == nil {
+		fullest.line = new(keyLine)
+	}
+	p.setState(j, inLine)
+	if j.via = fullest; j.stays {
+		j.run = nil
+	}
+	fullest.line.push(j, flow)
+	p.admitFromLine(fullest)
+}
+
+func (c *cell) waiting() int {
+	if c.line == nil {
+		return 0
+	}
+	return c.line.len()
+}
+
+func (p *Pool) admitFromLine(c *cell) {
+	l := c.line
+	for l.admitted < maxQueue && l.len() > 0 {
+		j := l.pop(true)
+		l.admitted++
+		p.enqueue(j)
+	}
+	if l.admitted == 0 {
+		c.line = nil
+	}
+}
+
+func (p *Pool) enqueue(j *job) {
+	p.setState(j, locking)
+	if j.rank == 0 {
+		j.rank = int64(p.nextSerial())
+	}
+	if j.run != nil {
+		j.run.locked = false
+	}
+	for i := range j.list {
+		l := &j.list[i]
+		l.cell = p.listed(l.cell)
+		queue, at := l.cell.queue, len(l.cell.queue)
+		for at > 0 && queue[at-1].job.rank > j.rank {
+			at--
+		}
+		l.cell.queue = slices.Insert(queue, at, queuedJob{j, l.write})
+	}
+	if p.tryGrant(j); len(j.sender.jobs) > 1 {
+		p.wakeAt(j.sender, j.tx.Nonce+1)
+	}
+}
+
+func (p *Pool) tryGrant(j *job) bool {
+	for _, l := range j.list {
+		if l.cell.heldAgainst(l.write) {
+			return false
+		}
+		for _, before := range l.cell.queue {
+			if before.job == j {
+				break
+			}
+			if l.write || before.write {
+				return false
+			}
+		}
+	}
+	for _, l := range j.list {
+		if l.cell.dequeue(j); l.write {
+			l.cell.writing = true
+		} else {
+			l.cell.readers++
+		}
+	}
+	j.holding, j.grantedAt = true, p.now
+	p.wake(j)
+	return true
+}
+
+func (c *cell) dequeue(j *job) {
+	i := slices.IndexFunc(c.queue, func(q queuedJob) bool { return q.job == j })
+	c.queue = slices.Delete(c.queue, i, i+1)
+}
+
+// grantNext offers a key to the first in its queue, and to the readers right behind a reader.
+func (p *Pool) grantNext(c *cell) {
+	for i := 0; i < len(c.queue) && !c.writing && c.repairs == 0; {
+		next := c.queue[i]
+		if p.tryGrant(next.job) {
+			continue
+		}
+		if i++; next.write {
+			return
+		}
+	}
+}
+
+// letGo gives up a job's locks or its place in the queues, and returns the keys.
+func (j *job) letGo() []lock {
+	list := j.list
+	for _, l := range list {
+		switch {
+		case !j.holding:
+			l.cell.dequeue(j)
+		case l.write:
+			l.cell.writing = false
+		default:
+			l.cell.readers--
+		}
+	}
+	j.list, j.holding = nil, false
+	return list
+}
+
+// unlock ends a job's part in the queues, if it has one.
+func (p *Pool) unlock(j *job) {
+	if j.list == nil {
+		return
+	}
+	via, queued := j.via, j.rank != 0
+	if j.via, j.rank = nil, 0; !queued {
+		j.list = nil
+	} else if via != nil {
+		via.line.admitted--
+	}
+	p.passOn(j.letGo())
+	if via != nil {
+		p.admitFromLine(via)
+	}
+}
+
+// relock exchanges a job's locks for those that its last run needed, keeping its place.
+func (p *Pool) relock(j *job) {
+	old := j.letGo()
+	j.list = p.locksFor(j)
+	p.enqueue(j)
+	p.passOn(old)
+}
+
+func (p *Pool) passOn(freed []lock) {
+	for _, l := range freed {
+		if queue := l.cell.queue; l.write || len(queue) > 0 && queue[0].write { // a reader keeps out only writers
+			p.grantNext(l.cell)
+		}
+	}
+}

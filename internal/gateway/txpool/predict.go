@@ -1,0 +1,337 @@
+package txpool
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// A job may hold up the other users of its keys for firstPatience without getting its
+	// attempt. Then it steps aside, for ever longer. Only a saved one is given more patience each time.
+	firstPatience = 25 * time.Millisecond
+	longestAside  = 4 * time.Second
+	maxAsides     = 20
+	// A key that another gateway has written within volatileFor is fetched anew for each transaction.
+	volatileFor = 10 * time.Second
+	// retryAfter is the pause before something that failed is tried again.
+	retryAfter = 20 * time.Millisecond
+)
+
+// A prediction is a job's search for the keys that it will use.
+type prediction struct {
+	run    *run          // the last; nil if it is of no more use
+	rounds int           // runs that met unknown keys
+	cost   time.Duration // of the last whole run
+	slow   bool          // it needs more than gasBudget
+
+	since time.Duration  // a volatile key's witness must have come after this
+	after entry.Position // and any key's must reach this
+	// wary is set once a run has failed. That may come of a cached value, or of reading one pool at two
+	// positions, and asking again is cheaper than a void. So every key counts as volatile.
+	wary bool
+	head entry.Position // the end of the log at since
+
+	// needed has the unknown keys that the last run was sure to need. If the next
+	// run does without one, the job's keys move with the state, and waiting for them is futile.
+	needed []*cell
+	moving bool
+
+	held, patience time.Duration
+	asides         int
+	asideUntil     time.Duration
+
+	missedBlocks int
+	sawGap       bool // its nonce has been too high
+	funded       bool // its sender was seen to have the value
+	exact        bool // the sequencer takes only an exact attempt
+}
+
+// ran takes a job's new run.
+func (p *Pool) ran(j *job, r *run, took time.Duration) {
+	id := p.nextSerial()
+	for i, c := range r.cells {
+		if c != nil {
+			r.cells[i] = p.listed(c)
+			r.cells[i].mark = id
+		}
+	}
+	for _, c := range [...]*cell{r.leased, r.overflow} {
+		if c != nil {
+			p.listed(c)
+		}
+	}
+	if r.result.OverBudget {
+		j.run, j.slow = nil, true
+		p.unlock(j)
+		p.advance(j)
+		return
+	}
+	r.guessed = make([]bool, len(r.cells))
+	for i, c := range r.cells {
+		r.guessed[i] = c != nil && c.last == nil && (!p.isKnown(j, c, isWrite(&r.result.Accesses[i])) || c.fetchedAt > r.started)
+	}
+	if slices.Contains(r.guessed, true) {
+		j.rounds++
+	}
+	if !r.result.Aborted {
+		j.cost, j.moving = took, j.moving || slices.ContainsFunc(j.needed, func(c *cell) bool { return c.mark != id })
+	}
+	j.run, j.needed = r, j.needed[:0]
+	p.advance(j)
+}
+
+// isKnown reports whether the overlay's value of a key is good enough for a job, and has a witness behind it.
+//
+// A key that nobody else has been seen to change is taken from the cache. If that is wrong, the sequencer says so.
+func (p *Pool) isKnown(j *job, c *cell, write bool) bool {
+	switch {
+	case c.immutable():
+		return true
+	case !c.witnessed || c.witness.AsOf < p.log.horizon:
+		return false
+	case c.last != nil:
+		return true
+	case c.valueAt < p.mustReach(j, c) || j.exact && c.witness.AsOf < c.valueAt:
+		return false
+	case c.fetchedAt >= j.since || p.holds(c) || p.holds(c.contract):
+		return true
+	}
+	return !p.isVolatile(c) && !(write && p.isVolatile(c.contract)) && !(j.wary && c.valueAt < j.head)
+}
+
+// mustReach returns the position as of which a job needs a key's value, at least.
+func (p *Pool) mustReach(j *job, c *cell) entry.Position {
+	at := c.foreign
+	if j.exact {
+		at = max(at, c.writer)
+	}
+	switch {
+	case p.holds(c):
+	case p.holds(c.contract):
+		at = max(at, c.contract.foreign)
+	case j.wary && c.unfinished <= j.head:
+		at = max(at, j.after, c.unfinished)
+	default:
+		at = max(at, j.after)
+	}
+	return at
+}
+
+func (p *Pool) isVolatile(c *cell) bool { return p.now-c.changedAt < volatileFor }
+
+// A review compares a run with what is known now.
+type review struct {
+	missing []*cell // keys to wait for, which have been asked for
+	odds    odds    // the worst, of the guesses among those
+	overdue bool    // one of them is
+	absent  *group  // the run leads into a group that is suspected to be down
+
+	stale     bool // an input has changed, so the run does not stand
+	astray    bool // a guess was wrong, so the keys after it may be of no use
+	contended bool // it writes a key that others are writing
+	blocked   bool // it must queue for a key
+}
+
+func (p *Pool) review(j *job) review {
+	r, v := j.run, review{missing: p.groups.missing[:0], odds: certain}
+	j.needed = j.needed[:0]
+	for i, c := range r.cells {
+		if c == nil {
+			continue
+		}
+		c = p.listed(c)
+		access := &r.result.Accesses[i]
+		if r.cells[i] = c; c.group.suspected && !c.immutable() {
+			v.absent = c.group
+			break
+		}
+		if r.guessed[i] && !v.astray {
+			j.needed = append(j.needed, c)
+		}
+		write := isWrite(access)
+		if c.current() != access.Before {
+			v.stale, v.astray = true, v.astray || r.guessed[i] && c.last == nil
+		}
+		v.contended = v.contended || write && p.now-c.writtenAt < backlogAge
+		v.blocked = v.blocked || c.blocks(write) || j.exact && c.last != nil
+		if p.isKnown(j, c, write) {
+			continue
+		}
+		if p.want(c, j); c.overdue && v.astray {
+			continue
+		}
+		v.missing, v.overdue = append(v.missing, c), v.overdue || c.overdue
+		switch {
+		case c.last != nil:
+		case !c.witnessed:
+			v.odds = min(v.odds, p.cache.oddsOf(c))
+		case p.isVolatile(c) && !p.holds(c.contract) || c.valueAt < c.foreign:
+			v.odds = min(v.odds, evenOdds)
+		}
+	}
+	p.groups.missing = v.missing
+	return v
+}
+
+// advance decides what a job that is not in the overlay does next. Whatever it waited for has come, or may have.
+func (p *Pool) advance(j *job) {
+	s := j.sender
+	switch {
+	case s == nil:
+		p.schedule(j)
+		return
+	case s.passed(j):
+		p.findOriginal(j)
+		return
+	case p.forwardIfLeased(j):
+		return
+	case s.isFarAhead(j):
+		j.run = nil
+		p.awaitNonce(j)
+		return
+	case j.run == nil:
+		p.schedule(j)
+		return
+	}
+
+	r, v := j.run, p.review(j)
+	turn, previous := s.turnOf(j, v.contended || r.result.Err != nil && j.tx.Nonce > 0)
+	if turn == notYet && len(v.missing) > 0 && j == s.jobs[0] && !j.sawGap {
+		p.probeWithin(s, 0) // beside the fetch
+	}
+	fits, early := p.fitsAim(r)
+	whole := !r.result.Aborted && v.absent == nil
+	stands := whole && !v.stale && (fits || early)
+	switch {
+	case j.holding && turn != mayGo:
+		p.awaitNonce(j)
+	case j.holding && !r.locked && (v.stale || r.result.Aborted || !fits && !early):
+		p.schedule(j)
+	case len(v.missing) > 0 && stands && fits && p.mayGuess(j, &v):
+		p.enter(j, previous, v.missing)
+	case len(v.missing) > 0:
+		p.awaitWitnesses(j, &v)
+	case v.absent != nil && !v.astray:
+		p.awaitGroup(j, v.absent)
+	case r.lacks != Code{} && !v.astray && !p.hasCode(r.lacks.Hash):
+		p.awaitCode(j, r.lacks)
+	case stands && r.result.Err != nil && (!j.wary || j.after < s.last):
+		j.wary, j.after = true, max(j.after, s.last)
+		p.advance(j)
+	case !stands:
+		p.runAgain(j, &v, turn)
+	case turn == notYet:
+		p.awaitNonce(j)
+	case !j.holding && (v.blocked || turn == mayQueue):
+		p.lock(j)
+	case early:
+		p.setState(j, resting)
+		p.wakeAfter(j, p.untilNextAim())
+	case j.exact && v.blocked && p.followsAWrite(j):
+		p.setState(j, resting)
+		p.wakeAfter(j, soonestProbe)
+	default:
+		p.enter(j, previous, nil)
+	}
+}
+
+func (p *Pool) followsAWrite(j *job) bool {
+	for _, c := range j.run.cells {
+		if c != nil && c.last != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// mayGuess reports whether a job is to enter the overlay before all its witnesses have come. That keeps a contended key busy.
+func (p *Pool) mayGuess(j *job, v *review) bool {
+	if !j.holding || v.overdue || j.exact || p.now < j.asideUntil || errors.Is(j.run.result.Err, evm.ErrTooMuchCode) {
+		return false
+	}
+	return v.odds >= safeOdds || j.moving && v.odds >= evenOdds
+}
+
+// runAgain has a job whose run does not stand make another: under locks, if others would spoil that one too.
+func (p *Pool) runAgain(j *job, v *review, turn turn) {
+	spoiled := v.stale && !v.astray || v.blocked || j.moving || j.rank < 0
+	switch {
+	case j.holding && p.mayHold(j):
+		p.relock(j)
+	case p.now < j.asideUntil && !v.astray && !j.run.result.Aborted:
+		p.rest(j, j.asideUntil-p.now)
+	case j.asides > maxAsides && j.exposure != saved:
+		p.refuse(j, &protocol.Refusal{Message: "the keys that this transaction uses keep changing: try again later", Retry: true})
+	case !spoiled || p.now < j.asideUntil || j.run.result.Aborted && !j.moving:
+		p.unlock(j)
+		p.schedule(j)
+	case turn == notYet:
+		p.awaitNonce(j)
+	default:
+		p.lock(j)
+	}
+}
+
+// mayHold reports whether a job that has its locks, but no attempt yet, may keep others waiting any longer.
+func (p *Pool) mayHold(j *job) bool {
+	j.held, j.grantedAt = j.held+p.now-j.grantedAt, p.now
+	if j.held <= j.patience {
+		return true
+	}
+	j.asides++
+	j.asideUntil, j.held = p.now+min(j.held<<min(j.asides, 16), max(longestAside, 4*j.held)), 0
+	if j.exposure == saved {
+		j.patience *= 2
+	}
+	return false
+}
+
+// awaitFetch puts a job in the state of fetching. One whose keys move keeps its locks meanwhile, or it would never catch up with them.
+func (p *Pool) awaitFetch(j *job, overdue bool) {
+	p.Counts.RoundTrips++
+	if p.setState(j, fetching); j.holding && p.mayHold(j) && j.moving && !overdue {
+		p.wakeAfter(j, j.patience)
+	} else {
+		p.unlock(j)
+	}
+}
+
+func (p *Pool) awaitWitnesses(j *job, v *review) {
+	p.awaitFetch(j, v.overdue)
+	p.awaitCells(j, v.missing)
+}
+
+// awaitGroup parks a job until a group returns. State led it there, and that may change, so it is also run again now and then.
+func (p *Pool) awaitGroup(j *job, g *group) {
+	direct := true
+	for _, c := range j.run.cells {
+		if c != nil && !c.immutable() {
+			direct = c.group == g
+			break
+		}
+	}
+	p.wait(j, awaitingGroup)
+	j.run, j.group = nil, g
+	g.parked++
+	waited, ref := p.now-j.timeline.Arrived, j.ref()
+	if !direct || !g.suspected {
+		p.after(min(max(waited/2, 2*retryAfter), longGapPatience/4), func() {
+			if ref.job() != nil {
+				p.refresh(j)
+			}
+		})
+	}
+	p.probeWithin(j.sender, min(waited/2, rarestProbe))
+}
+
+// refresh wakes a job that has waited for long, to start again on recent values.
+func (p *Pool) refresh(j *job) {
+	j.since, j.head, j.rounds = p.now, p.log.head.Position, 0
+	j.wary = j.wary || j.group != nil && j.group.suspected
+	p.wake(j)
+}

@@ -1,0 +1,359 @@
+package txpool
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
+)
+
+const (
+	// A run is stopped once it has used gasBudget, and goes on in the slow class. Few ordinary calls use as much.
+	gasBudget = 1_500_000
+	// usualCost is charged for a job until one of its runs has been measured.
+	usualCost  = 150 * time.Microsecond
+	slowestGas = 20 * time.Nanosecond
+	// A client whose runs take slowRun on average is in the slow class too, whatever their gas.
+	// There it has one core at a time, and after a run that long it rests for as long again.
+	slowRun = 3 * time.Millisecond
+	// A run is cut short after this many new keys, four times as many each round, so
+	// that a wrong guess at the length of an array does not fetch thousands of them.
+	firstGuesses = 128
+)
+
+// work holds what waits for a core.
+type work struct {
+	repairs   repairs
+	repairing bool
+	urgent    fifo[jobRef]   // jobs that hold locks
+	answers   fifo[*attempt] // exact ones, whose outcome is computed here
+	fast      line
+	slow      fifo[*client] // whose turn it is for a slow run
+	evicted   []*cell       // to forget
+	slowCores int           // in use
+}
+
+// A Task is work for a core: a signature check, a prediction, the run of an attempt, or clearing the cache.
+type Task struct {
+	job     jobRef
+	tx      *evm.Tx
+	cache   *cache
+	evicted []*cell
+
+	// For a prediction:
+	check   bool
+	slow    *client // whose turn it takes
+	defers  bool    // it stops at a key that another gateway has leased
+	guesses int
+	run     *run
+	invalid error
+
+	// For an attempt:
+	attempt *attempt
+	version uint32
+	work    entry.Work
+	answers bool
+	outcome *entry.Outcome
+}
+
+// A run is one execution of a job's transaction on the overlay.
+type run struct {
+	env     evm.Env
+	aimMs   int64
+	started time.Duration
+	locked  bool // it was made under the locks that the job holds now
+
+	result  *evm.Result
+	cells   []*cell // for each access; nil for a first transaction's "has sent"
+	guessed []bool
+	order   []int32      // of the accesses that have cells, with each contract's together
+	extra   entry.Claims // those that need no witness
+
+	// Why it was cut short, if it was:
+	leased   *cell
+	lacks    Code
+	overflow *cell
+}
+
+// Work returns the next task, or nil.
+func (p *Pool) Work() *Task {
+	w := &p.work
+	if !p.log.heard {
+		return nil
+	}
+	for !w.repairing && len(w.repairs) > 0 {
+		if a := heap.Pop(&w.repairs).(*attempt); a.stale {
+			w.repairing = true
+			return p.attemptTask(a, false)
+		}
+	}
+	for w.urgent.len() > 0 {
+		if j := w.urgent.pop().job(); j != nil {
+			return p.predictionTask(j)
+		}
+	}
+	if w.answers.len() > 0 {
+		return p.attemptTask(w.answers.pop(), true)
+	}
+	if evicted := w.evicted; evicted != nil {
+		w.evicted = nil
+		return &Task{evicted: evicted}
+	}
+	if p.inState[predicted]+p.inState[submitted]+p.inState[ordered] >= maxUnfinished {
+		return nil
+	}
+	for w.slow.len() > 0 && w.slowCores < max(p.config.Cores/2, 1) {
+		c := w.slow.pop()
+		j := c.slow.pop(true)
+		if c.slowTaken = j != nil; j != nil {
+			w.slowCores++
+			t := p.predictionTask(j)
+			t.slow = c
+			return t
+		}
+	}
+	if j := w.fast.pop(p.admission.backlogActive < p.admission.window); j != nil {
+		return p.predictionTask(j)
+	}
+	return nil
+}
+
+// schedule has a job run, at once if it holds locks.
+func (p *Pool) schedule(j *job) {
+	p.setState(j, queued)
+	switch c := j.client; {
+	case j.holding:
+		p.work.urgent.push(j.ref())
+	case j.slow || c.cost > slowRun:
+		if c.slow.push(j, flowOf(j.tx.To)); !c.slowTaken {
+			c.slowTaken = true
+			p.work.slow.push(c)
+		}
+	default:
+		p.work.fast.push(j, flowOf(j.tx.To))
+	}
+}
+
+func (p *Pool) predictionTask(j *job) *Task {
+	p.setState(j, running)
+	r := &run{started: p.now, locked: j.holding}
+	r.env, r.aimMs = p.aim(j.extraLead())
+	if r.env.Budget = gasBudget; j.slow {
+		r.env.Budget = evm.NoLimit
+	}
+	return &Task{
+		job: j.ref(), tx: j.tx, cache: p.cache, run: r,
+		check: j.sender == nil, defers: p.mayDefer(j), guesses: firstGuesses << min(2*j.rounds, 10),
+	}
+}
+
+func (p *Pool) attemptTask(a *attempt, answers bool) *Task {
+	e := &entry.Entry{Place: a.place, Attempt: entry.Attempt{Claims: a.claims}}
+	t := &Task{tx: a.job.tx, cache: p.cache, attempt: a, version: a.version, answers: answers}
+	t.work = entry.Work{Entry: e, Inputs: make([]common.Hash, len(a.claims)), Doomed: a.doomed()}
+	for i := range a.uses {
+		if t.work.Inputs[i] = a.uses[i].in; answers {
+			t.work.Inputs[i] = a.claims[i].Value
+		}
+	}
+	return t
+}
+
+// Done takes a task that has been run, and the time that it took.
+func (p *Pool) Done(t *Task, took time.Duration) {
+	if t.evicted != nil {
+		return
+	}
+	if t.attempt != nil {
+		p.Counts.Runs++
+		p.attemptRan(t)
+		return
+	}
+	j := t.job.j // nothing else moves a job that is running
+	// A run that lost its core must not look heavy: little gas can't take long, whatever the code.
+	gas, _ := t.Gas()
+	took = min(took, usualCost+time.Duration(gas)*slowestGas)
+	c := j.client
+	if c.cost += (took - c.cost) / 8; took > 2*j.cost {
+		p.work.fast.queueOf(j).Charge(c.id, int64(took-j.cost))
+	}
+	if t.slow != nil {
+		p.work.slowCores--
+		if took < slowRun {
+			p.work.slow.push(c)
+		} else {
+			p.after(took, func() { p.work.slow.push(c) })
+		}
+	}
+	if t.invalid != nil {
+		p.end(j, Invalid{t.invalid})
+		return
+	}
+	if t.check {
+		j.tx = t.tx
+		p.joinSender(j)
+	}
+	p.Counts.Runs++
+	p.ran(j, t.run, took)
+}
+
+// Gas returns what the task's run used, for a simulation to charge.
+func (t *Task) Gas() (gas uint64, checkedSignature bool) {
+	switch {
+	case t.outcome != nil:
+		gas = t.outcome.GasUsed
+	case t.run == nil || t.run.result == nil:
+	case t.run.result.OverBudget:
+		gas = gasBudget
+	case t.run.result.Aborted: // it does not say, but each key costs at least this
+		gas = uint64(len(t.run.cells)) * 2100
+	default:
+		gas = t.run.result.PeakGas
+	}
+	return gas, t.check
+}
+
+// IsSlow reports whether the task may take milliseconds.
+func (t *Task) IsSlow() bool { return t.slow != nil || t.run != nil && t.run.env.Budget == evm.NoLimit }
+
+// A Worker runs one task at a time.
+type Worker struct {
+	chainID  uint64
+	machine  *evm.Machine
+	executor *execute.Executor
+	task     *Task
+	cells    []*cell
+	codes    map[common.Address]uint64 // the start of the hash of each contract's code that the run has met
+	siteOf   func(*entry.Key) uint32
+}
+
+// NewWorker returns a worker.
+func NewWorker(chainID uint64) *Worker {
+	w := &Worker{chainID: chainID, machine: evm.NewMachine(chainID), executor: execute.New(chainID), codes: map[common.Address]uint64{}}
+	w.siteOf = w.site
+	return w
+}
+
+// Run does a task's work. It may be called on any goroutine, while the pool steps.
+func (w *Worker) Run(t *Task) {
+	if t.evicted != nil {
+		for _, c := range t.evicted {
+			c.forget()
+		}
+		return
+	}
+	if t.attempt != nil {
+		t.outcome = w.executor.Run(&t.work, &t.tx.Message, t.cache.codes.Get)
+		return
+	}
+	if t.check {
+		if t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID); t.invalid != nil {
+			return
+		}
+	}
+	r := t.run
+	w.task = t
+	r.result = w.machine.Run(r.env, &t.tx.Message, (*overlayState)(w))
+	r.cells = slices.Clone(w.cells)
+	clear(w.cells)
+	clear(w.codes)
+	if w.task, w.cells = nil, w.cells[:0]; !r.result.Aborted && !r.result.OverBudget {
+		r.prepareClaims()
+	}
+	for _, code := range r.result.Code {
+		t.cache.codes.Add(crypto.Keccak256Hash(code), code)
+	}
+}
+
+// overlayState is the state of a run that never waits.
+type overlayState Worker
+
+func (s *overlayState) Get(k entry.Key) (common.Hash, bool) {
+	t := s.task
+	// A sender's "has sent" is 0 until its first transaction, which so needs no word from the sender's group.
+	if k.Kind == entry.Nonce && t.tx.Nonce == 0 && k.Address == t.tx.From {
+		s.cells = append(s.cells, nil)
+		return common.Hash{}, true
+	}
+	c, value, elsewhere, isNew := t.cache.read(&k, s.siteOf)
+	if isNew {
+		t.guesses--
+	}
+	switch {
+	case elsewhere && t.defers:
+		t.run.leased = c
+	case t.guesses < 0:
+		t.run.overflow = c
+	default:
+		if s.cells = append(s.cells, c); k.Kind == entry.Code {
+			s.codes[k.Address] = binary.LittleEndian.Uint64(value[:])
+		}
+		return value, true
+	}
+	return common.Hash{}, false
+}
+
+func (s *overlayState) Code(address common.Address, hash common.Hash) ([]byte, bool) {
+	code, ok := s.task.cache.codes.Get(hash)
+	if !ok {
+		s.task.run.lacks = Code{address, hash}
+	}
+	return code, ok
+}
+
+func (w *Worker) site(k *entry.Key) uint32 {
+	var selector [8]byte
+	copy(selector[:4], w.task.tx.Data)
+	contract, nth := binary.LittleEndian.Uint64(k.Address[12:]), uint64(0)
+	if code, ok := w.codes[k.Address]; ok {
+		contract = code
+	}
+	for _, c := range w.cells[max(len(w.cells)-firstGuesses, 0):] {
+		if c != nil && c.key.Address == k.Address {
+			nth++
+		}
+	}
+	return uint32(mix(mix(binary.LittleEndian.Uint64(selector[:])|uint64(k.Kind)<<32, contract), nth))
+}
+
+// prepareClaims does the part of making an attempt that needs no lock.
+func (r *run) prepareClaims() {
+	accesses := r.result.Accesses
+	r.order = make([]int32, 0, len(accesses))
+	for i, c := range r.cells {
+		if c != nil {
+			r.order = append(r.order, int32(i))
+		} else {
+			r.extra = append(r.extra, entry.Claim{Key: accesses[i].Key, Write: true, Witness: entry.Witness{AsOf: entry.Forever}})
+		}
+	}
+	// Claims on one address encode smaller side by side.
+	slices.SortStableFunc(r.order, func(a, b int32) int { return accesses[a].Key.Address.Cmp(accesses[b].Key.Address) })
+
+	// A contract that logs takes part, so that its group has all its events. A key that was set back,
+	// as a reentrancy guard is, counts as only read: otherwise all a router's users would be in one line.
+	logs := r.result.Logs
+	for i := range logs {
+		address := logs[i].Address
+		if i > 0 && address == logs[i-1].Address {
+			continue
+		}
+		first, _ := slices.BinarySearchFunc(r.order, address, func(i int32, a common.Address) int { return accesses[i].Key.Address.Cmp(a) })
+		writes := false
+		for ; !writes && first < len(r.order) && accesses[r.order[first]].Key.Address == address; first++ {
+			writes = isWrite(&accesses[r.order[first]])
+		}
+		if k := (entry.Key{Address: address, Kind: entry.Logs}); !writes && r.extra.Find(k) == nil {
+			r.extra = append(r.extra, entry.Claim{Key: k, Witness: entry.Witness{AsOf: entry.Forever}})
+		}
+	}
+}
+
+func isWrite(a *evm.Access) bool { return a.After != a.Before }
