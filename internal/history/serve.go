@@ -17,8 +17,6 @@ const (
 	answerTimeout = 10 * time.Second
 	// Questions that read many records take turns, which bounds their memory and leaves room for receipts.
 	largeAtOnce = 4
-	// recordsAtOnce of a block are in memory together.
-	recordsAtOnce = 512
 )
 
 var errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
@@ -138,20 +136,19 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 		return nil, err
 	}
 	reply := &protocol.BlockReply{Number: b.Number, Time: b.Time, Ancestry: b.Ancestry, First: b.First, Last: b.Last}
-	for first, size := b.First, 0; request.List && first <= b.Last; first += recordsAtOnce {
-		records, err := h.catalog.Range(ctx, first, min(first+recordsAtOnce-1, b.Last))
-		if err != nil {
-			return nil, err
-		}
-		for _, r := range records {
-			h.env.FollowRules(r.Entry.Rules)
-			s := protocol.Summarize(r.Entry, request.Raw)
-			if size += len(s.Raw); size > limits.ListBytes {
-				return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)
-			}
-			s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
-			reply.Entries = append(reply.Entries, s)
-		}
+	if !request.List {
+		return reply, nil
 	}
-	return reply, nil
+	size := 0
+	err = h.catalog.EachIn(ctx, b.First, b.Last, func(r *segment.Record) bool {
+		h.env.FollowRules(r.Entry.Rules)
+		s := protocol.Summarize(r.Entry, request.Raw)
+		s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
+		reply.Entries, size = append(reply.Entries, s), size+len(s.Raw)
+		return size <= limits.ListBytes
+	})
+	if size > limits.ListBytes {
+		return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)
+	}
+	return reply, err
 }

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
@@ -165,6 +166,25 @@ func TestNoneIsSaidOnlyIfItIsCertain(t *testing.T) {
 	}
 	if want := []catalog.Gap{{First: 1, Last: 10}, {First: 41, Last: 50}}; !slices.Equal(c.Gaps(), want) {
 		t.Errorf("the gaps are %v", c.Gaps())
+	}
+}
+
+func TestHugeRecordsComeInPages(t *testing.T) {
+	c, builder, block := open(t, newStore(t)), segment.NewBuilder(), log{perBlock: 40}.block(1)
+	var records []*segment.Record
+	for p := block.First; p <= block.Last; p++ {
+		r := small.record(p)
+		r.Entry.Groups, r.Logs[0].Data = []entry.Group{7}, make([]byte, limits.LogBytes)
+		records = append(records, r)
+	}
+	builder.Add(block, records, nil)
+	ref, data := builder.Finish()
+	must(t, c.Put(t.Context(), ref, data))
+	if page, err := c.Events(t.Context(), &protocol.LogsRequest{First: 1, Last: block.Last}); err != nil || len(page.Events) != 1 || page.Next != 2 {
+		t.Errorf("the first page of events has %d: %v", len(page.Events), err)
+	}
+	if share, through, err := c.Share(t.Context(), 7, 0); err != nil || through >= block.Last || len(share) != int(through) {
+		t.Errorf("the first share has %d records, through %d: %v", len(share), through, err)
 	}
 }
 

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// A search takes about this many positions from each index at a time, and reads so many records at a time.
+	// A search takes about this many positions from each index at a time.
 	stepPositions = 8192
-	stepRecords   = 512
 	// After this long a search ends its page, however empty. So one whose client has left ends soon.
 	searchTime = 200 * time.Millisecond
 )
@@ -61,22 +60,16 @@ func (c *Catalog) step(ctx context.Context, s *contents, p *eventPage, last entr
 	if err != nil {
 		return err
 	}
-	for some := range slices.Chunk(positions, stepRecords) {
-		records, err := c.Records(ctx, some)
-		if err != nil {
-			return err
-		}
-		for _, r := range records {
-			if p.add(r); p.bytes >= limits.PageBytes {
-				break
-			}
-		}
-		if p.full() {
-			return nil
-		}
+	more := true
+	err = c.Each(ctx, positions, func(r *segment.Record) bool {
+		p.add(r)
+		more = !p.full()
+		return more
+	})
+	if more {
+		p.Next = through + 1
 	}
-	p.Next = through + 1
-	return nil
+	return err
 }
 
 // Share returns the next records of a group's entries after a position, and the position that they cover.
@@ -87,9 +80,16 @@ func (c *Catalog) Share(ctx context.Context, g entry.Group, after entry.Position
 		}
 		return positions, err
 	})
-	if err == nil {
-		records, err = c.Records(ctx, positions)
+	if err != nil {
+		return nil, 0, err
 	}
+	size := 0
+	err = c.Each(ctx, positions, func(r *segment.Record) bool {
+		if records, size = append(records, r), size+r.Msgsize(); size > limits.ListBytes {
+			through = r.Entry.Position
+		}
+		return size <= limits.ListBytes
+	})
 	return records, through, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -12,12 +13,17 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
 	// readsAtOnce hides the latency of a remote store from one question.
 	readsAtOnce = 32
+	// pagesAhead are read together, and must fit the cache several times over, unless one is large.
+	pagesAhead     = 128
+	recordsPerPage = 64
+	largePageBytes = 512 << 10
 	// maxCandidates bounds the places that one hash leads to in one index.
 	maxCandidates = 1 << 12
 )
@@ -73,26 +79,52 @@ func (c *Catalog) Record(ctx context.Context, p entry.Position) (*segment.Record
 	return inSegment(ctx, c, (*contents).withPosition, (*segment.File).Record, p)
 }
 
-// Records returns those at some positions, which are best given in order.
-func (c *Catalog) Records(ctx context.Context, positions []uint64) ([]*segment.Record, error) {
-	records := make([]*segment.Record, len(positions))
-	// Neighbours share a page, so each reader takes a run of them.
-	each := (len(positions) + readsAtOnce - 1) / readsAtOnce
-	group, ctx := errgroup.WithContext(ctx)
-	for start := 0; start < len(positions); start += each {
-		group.Go(func() (err error) {
-			for i := start; i < min(start+each, len(positions)) && err == nil; i++ {
-				records[i], err = c.Record(ctx, entry.Position(positions[i]))
+// Each visits the records at some positions, which are in order, until visit returns false. A record
+// may have megabytes, so only the one at hand is decoded; the pages of the next wait in the cache.
+func (c *Catalog) Each(ctx context.Context, positions []uint64, visit func(*segment.Record) bool) error {
+	for len(positions) > 0 {
+		var ahead []uint64
+		ahead, positions = nextPages(positions)
+		c.prefetch(ctx, ahead)
+		for _, p := range ahead {
+			if r, err := c.Record(ctx, entry.Position(p)); err != nil || !visit(r) {
+				return err
 			}
-			return err
-		})
+		}
 	}
-	return records, group.Wait()
+	return nil
 }
 
-// Range returns the records from first to last.
-func (c *Catalog) Range(ctx context.Context, first, last entry.Position) ([]*segment.Record, error) {
-	return c.Records(ctx, consecutive(uint64(first), uint64(last)))
+// EachIn is Each for the positions from first to last.
+func (c *Catalog) EachIn(ctx context.Context, first, last entry.Position, visit func(*segment.Record) bool) error {
+	return c.Each(ctx, consecutive(uint64(first), uint64(last)), visit)
+}
+
+// nextPages splits off the positions that lie in about pagesAhead pages.
+func nextPages(positions []uint64) (ahead, rest []uint64) {
+	n := 1
+	for span := uint64(0); n < len(positions) && span < pagesAhead*recordsPerPage; n++ {
+		span += min(positions[n]-positions[n-1], recordsPerPage)
+	}
+	return positions[:n], positions[n:]
+}
+
+// prefetch leaves any failure to the read that follows. Neighbours share a page, so each reader takes a run of them.
+func (c *Catalog) prefetch(ctx context.Context, positions []uint64) {
+	if len(positions) == 1 {
+		return
+	}
+	var readers sync.WaitGroup
+	for run := range slices.Chunk(positions, (len(positions)+readsAtOnce-1)/readsAtOnce) {
+		readers.Go(func() {
+			for _, p := range run {
+				if bytes, err := inSegment(ctx, c, (*contents).withPosition, (*segment.File).Prefetch, entry.Position(p)); err != nil || bytes > largePageBytes {
+					return
+				}
+			}
+		})
+	}
+	readers.Wait()
 }
 
 func consecutive(first, last uint64) (all []uint64) {
@@ -156,20 +188,21 @@ func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, ta
 	return err
 }
 
-// Attempts returns a transaction's, oldest first. Unless one of them has run, it fails if a block up to through is missing.
+// Attempts returns a transaction's, oldest first, or the latest that fit in a reply.
+// Unless one of them has run, it fails if a block up to through is missing.
 func (c *Catalog) Attempts(ctx context.Context, hash common.Hash, through uint64) (attempts []*entry.Entry, _ error) {
-	err := c.lookUp(ctx, segment.Transaction(hash), through, func(positions []uint64) (ran bool, err error) {
-		records, err := c.Records(ctx, positions)
-		if err != nil {
-			return false, err
-		}
-		for _, r := range records {
+	size, ran := 0, false
+	err := c.lookUp(ctx, segment.Transaction(hash), through, func(positions []uint64) (bool, error) {
+		err := c.Each(ctx, positions, func(r *segment.Record) bool {
 			if r.Entry.Hash == hash && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
-				attempts = append(attempts, r.Entry)
+				attempts, size, ran = append(attempts, r.Entry), size+r.Entry.Msgsize(), r.Verdict != entry.Void
 			}
-			ran = ran || r.Entry.Hash == hash && r.Verdict != entry.Void
-		}
-		return ran, nil
+			for ; size > limits.ListBytes && len(attempts) > 1; attempts = slices.Delete(attempts, 0, 1) {
+				size -= attempts[0].Msgsize()
+			}
+			return true
+		})
+		return ran, err
 	})
 	return attempts, err
 }

@@ -96,17 +96,22 @@ func (f *File) page(ctx context.Context, p page) ([]byte, error) {
 	})
 }
 
+// pageWith returns the page of a table that has an item, and the number of its first.
+func (f *File) pageWith(ctx context.Context, table []page, number uint64) (plain []byte, first uint64, err error) {
+	if i := sort.Search(len(table), func(i int) bool { return table[i].Key > number }) - 1; i >= 0 {
+		plain, err = f.page(ctx, table[i])
+		first = table[i].Key
+	}
+	return plain, first, err
+}
+
 // item decodes the one with a number, which the table must hold.
 func (f *File) item(ctx context.Context, table []page, number uint64, into msgp.Unmarshaler) error {
-	i := sort.Search(len(table), func(i int) bool { return table[i].Key > number }) - 1
-	if i < 0 {
-		return fmt.Errorf("%w: it lacks item %d", ErrDamaged, number)
-	}
-	plain, err := f.page(ctx, table[i])
+	plain, first, err := f.pageWith(ctx, table, number)
 	if err != nil {
 		return err
 	}
-	for n := table[i].Key; len(plain) > 0; n++ {
+	for n := first; len(plain) > 0; n++ {
 		length, size := binary.Uvarint(plain)
 		if size <= 0 || length > uint64(len(plain)-size) {
 			break
@@ -136,6 +141,12 @@ func (f *File) Code(ctx context.Context, number uint64) ([][]byte, error) {
 func (f *File) Record(ctx context.Context, p entry.Position) (*Record, error) {
 	r := new(Record)
 	return r, f.item(ctx, f.footer.Records, uint64(p), r)
+}
+
+// Prefetch brings the page with a position's record into the source's cache, and returns its size.
+func (f *File) Prefetch(ctx context.Context, p entry.Position) (int, error) {
+	plain, _, err := f.pageWith(ctx, f.footer.Records, uint64(p))
+	return len(plain), err
 }
 
 // Search returns a term's values from first to last, in order, up to a limit.
