@@ -9,6 +9,7 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [Changing nodes, and telling logs apart](nodes.md)
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
 - [The log's time](time.md), when clocks are wrong.
+- [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
 
 ## Execution and state
@@ -27,6 +28,7 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [Predicting claims](prediction.md) without holding any state.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): admission control.
 - [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group.
+- [Teams and quotas](teams.md); also the largest contracts, full disks, and the release.
 - [Serving JSON-RPC](json-rpc.md)
 - [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
 - [A design for EIP-7702](eip-7702.md), which is not built.

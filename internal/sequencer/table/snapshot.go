@@ -45,7 +45,7 @@ func (t *Table) Freeze() (save func(context.Context) (Files, error)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	values, restores := t.young, t.restores
-	t.frozen, t.young = values, make(map[common.Hash]uint64, len(values))
+	t.frozen, t.young = values, map[common.Hash]uint64{} // to make it large at once would stop the log
 	return func(ctx context.Context) (files Files, err error) {
 		var fresh []*run
 		if len(values) > 0 {

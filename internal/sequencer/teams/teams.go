@@ -180,6 +180,7 @@ func (r *Registry) Read(request *protocol.TeamsRequest, clockMs int64) *protocol
 		}
 		return reply
 	}
+	reply.Accounts = make([]protocol.Account, 0, len(r.state.Teams))
 	for i := range r.state.Teams {
 		t := &r.state.Teams[i]
 		if t.Changed > request.After {

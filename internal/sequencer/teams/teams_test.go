@@ -79,3 +79,21 @@ func TestReadsGiveWhatChangedOrTheTop(t *testing.T) {
 		t.Errorf("the latest: %s", got)
 	}
 }
+
+// BenchmarkExchange is the leader's work for one gateway's report and read, with 9,000 teams all active.
+func BenchmarkExchange(b *testing.B) {
+	r, report := New(cluster.NoQuota), &protocol.UsageReport{Life: 1}
+	for i := range 9000 {
+		name := fmt.Sprint("team-", i)
+		r.Change(&protocol.TeamChange{Name: name, Add: true}, 0)
+		report.Teams = append(report.Teams, protocol.TeamUsage{Team: name, Usage: protocol.Usage{Transactions: 1, Gas: 100_000}})
+	}
+	var reply []byte
+	for b.Loop() {
+		report.Number++
+		known := r.state.Version
+		r.Report(report, int64(report.Number))
+		reply, _ = r.Read(&protocol.TeamsRequest{After: known}, int64(report.Number)).MarshalMsg(reply[:0])
+	}
+	b.ReportMetric(float64(len(reply)), "reply-B")
+}
