@@ -19,7 +19,7 @@ goroutine that applies the log, so at 50,000 tx/s Pebble would take 44% of it. T
 What decided it was the snapshot. At full rate the leader takes one every few seconds and keeps little log before it, while a copy of
 the table takes half a minute. A follower that fetches whole snapshots never catches up. So the transfer has to be incremental, and the table has to
 be exactly as of the snapshot's record. With Pebble that means a checkpoint for each snapshot, a second manifest to keep in step with
-Raft's, and reopening the database on each restore. With plain files the Raft snapshot *is* the manifest. The price is 700 lines of our own.
+Raft's, and reopening the database on each restore. With plain files the Raft snapshot *is* the manifest. The price is 870 lines of our own.
 
 - **A failed read is never an answer.** `Get` unwinds the applier and the node stops. At the next start every file is read through,
   and damage counts as damage to the snapshot, so the other sequencers supply both.
@@ -48,6 +48,9 @@ each with its relay and a retention of a minute. The benchmark plays the gateway
 | Most memory of the process | 1,477 MiB at 5 million senders, 1,724 MiB at 100 million |
 | A second sequencer joins under 25,000 tx/s | in 37 s, and within 1,600 MiB. Its first snapshot was 2.27 GB in 27 s, and its second 40 MB in 0.2 s |
 | Then the first is removed, and the second is asked for every sender, and for a million that never sent | all right |
+
+The usual case did not get worse that we could measure. With three sequencers, a million senders and 25,000 tx/s for 70 s (`BenchmarkOpenLoad`),
+p50 went from 1.2 to 1.4 ms and p99 from 14.7 to 10.8 ms: one run each, on a busy machine.
 
 **What still grows.** The filters and indexes take 1.85 bytes a sender, and twice that while the largest files are merged. So 2 GiB will
 not hold a billion. A start reads the whole table. The relay has its own count for each sender, in Pebble, which takes more disk than the table.
