@@ -2,6 +2,7 @@ package teamadmin_test
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"io"
 	"strings"
 	"sync"
@@ -122,3 +123,45 @@ func TestWithoutAQuorumTheOperatorIsToldWhy(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "sequencer-0 does not answer\n  sequencer-1 says: waiting to hear from [sequencer-0]")
 	})
 }
+
+func TestABurstStopsAtTheQuotaOfState(t *testing.T) {
+	n := start(t)
+	const fits, senders = 50, 300 // each adds its nonce and a slot
+	key := n.addTeam(protocol.TeamChange{Name: "a", StateBytes: new(int64(fits * 200)), Deploy: new(false)})
+	team, stranger := n.dial("ws", 0, key), n.dial("http", 1, "")
+	contract := n.runs(stranger, sign(newSender(), 0, nil, setter)).ContractAddress
+	factory := common.HexToAddress("0x4e59b44847b379578588920cA78FbF26c0B4956C")
+	n.refuses(team, sign(newSender(), 0, &factory, append(make([]byte, 32), setter...)), "may not deploy")
+
+	ran := make([]*ecdsa.PrivateKey, senders)
+	var sends sync.WaitGroup
+	for i := range senders {
+		sender := newSender()
+		sends.Go(func() {
+			if _, err := send(team, sign(sender, 0, &contract, store(slotOf(i), 1))); err == nil {
+				ran[i] = sender
+			} else if !refused(err) || !strings.Contains(err.Error(), "no room") {
+				t.Error(err)
+			}
+		})
+	}
+	sends.Wait()
+	count, last := 0, 0
+	for i, sender := range ran {
+		var value common.Hash
+		if err := stranger.Call(&value, "eth_getStorageAt", contract, slotOf(i), "latest"); err != nil || (value[0] == 1) != (sender != nil) {
+			t.Errorf("slot %d holds %x (%v), and its transaction ran: %v", i, value, err, sender != nil)
+		}
+		if sender != nil {
+			count, last = count+1, i
+		}
+	}
+	if count != fits {
+		t.Fatalf("%d ran, want %d", count, fits)
+	}
+	// At its quota the team can still clear a slot, and then use that room.
+	n.runs(team, sign(ran[last], 1, &contract, store(slotOf(last), 0)))
+	n.runs(team, sign(ran[last], 2, &contract, store(slotOf(senders), 1)))
+}
+
+func slotOf(i int) common.Hash { return common.Hash{byte(i), byte(i >> 8)} }
