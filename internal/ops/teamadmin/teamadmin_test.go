@@ -165,3 +165,30 @@ func TestABurstStopsAtTheQuotaOfState(t *testing.T) {
 }
 
 func slotOf(i int) common.Hash { return common.Hash{byte(i), byte(i >> 8)} }
+
+func TestADuplicateIsNotCharged(t *testing.T) {
+	n := start(t)
+	key := n.addTeam(protocol.TeamChange{Name: "a"})
+	clients := []*rpc.Client{n.dial("ws", 0, key), n.dial("ws", 1, key)}
+	const senders = 40
+	var sends sync.WaitGroup
+	for range senders {
+		raw := sign(newSender(), 0, &common.Address{1}, nil)
+		for _, client := range clients { // at both gateways at once, and at each again after its receipt
+			sends.Go(func() {
+				for range 2 {
+					if _, err := send(client, raw); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+	}
+	sends.Wait()
+	for range 2 { // a gateway reports its charges before it reads a change, but the first report may have left already
+		n.change(protocol.TeamChange{Name: "a"})
+	}
+	if got, want := n.total("a"), (protocol.Usage{Transactions: senders, Gas: senders * 21_000, StateBytes: senders * 100}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
