@@ -63,6 +63,7 @@ type job struct {
 	backlog  bool           // it has waited for long, and gives way to new jobs
 	stays    bool           // it has been given room to wait for as long as it takes
 	charge   func(*entry.Outcome)
+	pays     bool // this gateway's submission may be the one that got it into the log; a duplicate is free
 	timeline Timeline
 
 	prediction
@@ -269,7 +270,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	for _, r := range j.requests {
 		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
 	}
-	if j.requests = nil; j.charge != nil {
+	if j.requests = nil; j.charge != nil && j.pays {
 		j.charge(outcome)
 		j.charge = nil
 	}
@@ -280,7 +281,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
 	p.wait(j, ended)
-	if j.charge != nil && j.exposure == unsent {
+	if j.charge != nil && !j.pays {
 		j.charge(nil)
 	}
 	delete(p.byHash, j.tx.Hash)

@@ -158,6 +158,9 @@ func (p *Pool) takeReply(b *batch) {
 	}
 	for i, a := range b.attempts {
 		j := a.job
+		if j.exposure == unsent {
+			j.pays = b.ambiguous || b.err != nil || b.reply.Admissions[i].Status == protocol.Placed
+		}
 		if b.ambiguous || b.err != nil {
 			j.exposure = max(j.exposure, ambiguous)
 		}
