@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -57,12 +58,14 @@ type Runner struct {
 	code     *lru.SizeConstrainedCache[common.Hash, []byte]
 	// readCores keeps clients' calls, whose gas is free, to half the cores. The rest predict.
 	readCores *semaphore.Weighted
+	waiting   *share.Pool // of waitingRuns
 }
 
 // On returns a runner that reads from the source.
 func On(source Source, chainID uint64) *Runner {
 	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
 	r.readCores = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	r.waiting = share.NewPool(waitingRuns)
 	r.tracker.progress = make(chan struct{}, 1)
 	started := time.Now()
 	r.Clock = func() time.Duration { return time.Since(started) }

@@ -88,25 +88,25 @@ func (h *Hosts) answers(g entry.Group) bool {
 	return err == nil
 }
 
-// A share is the part of a fetch that goes to one group.
-type share struct {
+// A part is the piece of a fetch that goes to one group.
+type part struct {
 	group   entry.Group
 	indices []int
 	values  []entry.Witness
 	err     error
 }
 
-func split(m *placement.Map, at entry.Position, n int, key func(int) *entry.Key) []*share {
-	var shares []*share
+func split(m *placement.Map, at entry.Position, n int, key func(int) *entry.Key) []*part {
+	var parts []*part
 	for i := range n {
 		g, _ := m.At(key(i).Address, at)
-		j := slices.IndexFunc(shares, func(s *share) bool { return s.group == g })
+		j := slices.IndexFunc(parts, func(s *part) bool { return s.group == g })
 		if j < 0 {
-			j, shares = len(shares), append(shares, &share{group: g})
+			j, parts = len(parts), append(parts, &part{group: g})
 		}
-		shares[j].indices = append(shares[j].indices, i)
+		parts[j].indices = append(parts[j].indices, i)
 	}
-	return shares
+	return parts
 }
 
 // placed fetches by the placement, and again by a newer one if a host says that there is one.
@@ -129,11 +129,11 @@ func (h *Hosts) placed(ctx context.Context, fetch func(*placement.Map) ([]Answer
 // Witness implements Source.
 func (h *Hosts) Witness(ctx context.Context, wants []protocol.Want) ([]Answer, error) {
 	return h.placed(ctx, func(m *placement.Map) ([]Answer, error) {
-		shares := split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key })
-		if first := shares[0].group; h.Down(first) != nil {
+		parts := split(m, entry.Forever, len(wants), func(i int) *entry.Key { return &wants[i].Key })
+		if first := parts[0].group; h.Down(first) != nil {
 			return nil, Blocked{first}
 		}
-		return h.witness(ctx, m, wants, shares[:1], shares[1:])
+		return h.witness(ctx, m, wants, parts[:1], parts[1:])
 	})
 }
 
@@ -146,9 +146,9 @@ func (h *Hosts) whatever(ctx context.Context, wants []protocol.Want) (answers []
 	return answers, ctx.Err() == nil
 }
 
-func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.Want, needed, others []*share) ([]Answer, error) {
-	others = slices.DeleteFunc(others, func(s *share) bool { return h.Down(s.group) != nil })
-	return h.gather(ctx, len(wants), needed, others, true, func(ctx context.Context, s *share, done chan<- *share) {
+func (h *Hosts) witness(ctx context.Context, m *placement.Map, wants []protocol.Want, needed, others []*part) ([]Answer, error) {
+	others = slices.DeleteFunc(others, func(s *part) bool { return h.Down(s.group) != nil })
+	return h.gather(ctx, len(wants), needed, others, true, func(ctx context.Context, s *part, done chan<- *part) {
 		request := &protocol.WitnessRequest{Wants: make([]protocol.Want, len(s.indices))}
 		for j, i := range s.indices {
 			request.Wants[j] = wants[i]
@@ -172,8 +172,8 @@ func (h *Hosts) Read(ctx context.Context, at entry.Position, keys []entry.Key) (
 }
 
 func (h *Hosts) read(ctx context.Context, m *placement.Map, at entry.Position, keys []entry.Key) ([]Answer, error) {
-	shares := split(m, at, len(keys), func(i int) *entry.Key { return &keys[i] })
-	return h.gather(ctx, len(keys), shares[:1], shares[1:], false, func(ctx context.Context, s *share, done chan<- *share) {
+	parts := split(m, at, len(keys), func(i int) *entry.Key { return &keys[i] })
+	return h.gather(ctx, len(keys), parts[:1], parts[1:], false, func(ctx context.Context, s *part, done chan<- *part) {
 		request := &protocol.ReadRequest{At: at, Keys: make([]entry.Key, len(s.indices))}
 		for j, i := range s.indices {
 			request.Keys[j] = keys[i]
@@ -189,13 +189,13 @@ func (h *Hosts) read(ctx context.Context, m *placement.Map, at entry.Position, k
 	})
 }
 
-// gather asks for shares, of which at most one is sure to be needed. The others may
+// gather asks for parts, of which at most one is sure to be needed. The others may
 // follow from a wrong guess, so a silent group among them must hold nothing up.
-func (h *Hosts) gather(parent context.Context, keys int, needed, others []*share, giveUp bool, ask func(context.Context, *share, chan<- *share)) ([]Answer, error) {
+func (h *Hosts) gather(parent context.Context, keys int, needed, others []*part, giveUp bool, ask func(context.Context, *part, chan<- *part)) ([]Answer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	open := slices.Concat(needed, others)
-	done := make(chan *share, len(open))
+	done := make(chan *part, len(open))
 	for _, s := range open {
 		ask(ctx, s, done)
 	}
@@ -206,7 +206,7 @@ func (h *Hosts) gather(parent context.Context, keys int, needed, others []*share
 	for late := false; len(needed) > 0 || len(open) > 0 && !late; {
 		select {
 		case s := <-done:
-			open = slices.DeleteFunc(open, func(o *share) bool { return o == s })
+			open = slices.DeleteFunc(open, func(o *part) bool { return o == s })
 			if s.err == nil && len(s.values) != len(s.indices) {
 				s.err = errors.New("a host gave the wrong number of values")
 			}
@@ -219,7 +219,7 @@ func (h *Hosts) gather(parent context.Context, keys int, needed, others []*share
 				answers[s.indices[j]] = Answer{s.values[j], true}
 			}
 		case <-timer.C:
-			late = !thorough || !slices.ContainsFunc(open, func(s *share) bool { return h.Down(s.group) == nil })
+			late = !thorough || !slices.ContainsFunc(open, func(s *part) bool { return h.Down(s.group) == nil })
 			timer.Reset(stragglers)
 			if giveUp && len(needed) > 0 && h.Down(needed[0].group) != nil {
 				return nil, Blocked{needed[0].group}

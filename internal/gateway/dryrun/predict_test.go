@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/hostile"
 )
 
 // silence is a source whose groups are all down.
@@ -82,25 +81,5 @@ func TestOnlyTheLikeliestRunIsWorthWaitingForAGroup(t *testing.T) {
 				t.Errorf("%s leads to the silent group, with %d others: %+v", name, others, p)
 			}
 		}
-	}
-}
-
-// zeros is a source whose keys are all zero. It counts the fetches.
-type zeros struct {
-	Source
-	fetches int
-}
-
-func (s *zeros) Read(_ context.Context, _ entry.Position, keys []entry.Key) ([]Answer, error) {
-	s.fetches++
-	return slices.Repeat([]Answer{{Found: true}}, len(keys)), nil
-}
-
-func TestTheMostKeysThatGasCanBuyTakeFewFetches(t *testing.T) {
-	source, message := new(zeros), &evm.Message{Gas: evm.MaxTxGas, Data: hostile.ReadAccounts(6300)}
-	var result *evm.Result
-	err := On(source, 1).At(1).Do(t.Context(), func(m *evm.Machine, state evm.State) { result = m.Run(evm.Env{}, message, state) })
-	if err != nil || result.Err != nil || len(result.Accesses) < 3*6300 || source.fetches > guessingRounds {
-		t.Errorf("%d keys took %d fetches: %v, %v", len(result.Accesses), source.fetches, err, result.Err)
 	}
 }

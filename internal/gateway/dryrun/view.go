@@ -6,6 +6,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -18,6 +20,11 @@ const (
 	// A call that chases pointers gains one key a round. After this many rounds it
 	// fetches as it goes instead of starting again each time.
 	guessingRounds = 8
+	// Such a run keeps its memory while it waits, and gas can buy tens of megabytes.
+	// So only this many wait at once, and the others go on starting again.
+	waitingRuns = 32
+	// keyBytes is about what a view keeps of a key.
+	keyBytes = 128
 )
 
 // A View is a state that fills in as it is read. It is not safe for concurrent use.
@@ -61,7 +68,8 @@ func (v *View) Do(ctx context.Context, run func(*evm.Machine, evm.State)) error 
 	for round := 0; ; round++ {
 		v.startRound()
 		v.startRun(round, nil)
-		if round >= guessingRounds {
+		if client := identity.Of(ctx); round >= guessingRounds && v.runner.waiting.Take(client, 1) {
+			defer v.runner.waiting.Return(client, 1)
 			state := &patient{ctx: ctx, view: v}
 			v.withMachine(func(m *evm.Machine) { run(m, state) })
 			return state.err
@@ -207,6 +215,9 @@ func (v *View) confirm(ctx context.Context) (right bool, err error) {
 
 func (v *View) fetch(ctx context.Context) ([]Answer, error) {
 	if v.exact {
+		if err := share.Reserve(ctx, keyBytes*len(v.guesses)); err != nil {
+			return nil, err
+		}
 		keys := make([]entry.Key, len(v.guesses))
 		for i, g := range v.guesses {
 			keys[i] = g.key

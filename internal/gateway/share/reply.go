@@ -88,7 +88,7 @@ func WithReply(ctx context.Context, r *Reply) context.Context {
 	return context.WithValue(ctx, replyKey{}, r)
 }
 
-// Reserve makes room for so many more bytes of JSON in the context's reply, if it has one.
+// Reserve makes room for so many more bytes in the context's reply, if it has one: of its JSON, or of the state that it is made from.
 // Whatever may be large calls it before it builds that, and stops at its error.
 func Reserve(ctx context.Context, bytes int) error {
 	r, ok := ctx.Value(replyKey{}).(*Reply)
