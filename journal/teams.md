@@ -30,11 +30,15 @@ transaction waits for that, and the batches do not depend on it.
 | 23 processes on a busy machine, TLS, two gateways, a quota of 20M gas a second, five times that offered | 20.1M a second, and 19.7M over a stretch in which the leader was killed. Another team's 300 tx/s had p99 30 ms and no failure |
 | The leader's work for one gateway's exchange, with 9,000 teams all active | 1.1 ms and a reply of 250 KB |
 
-Those runs were with the gateway's first pipeline, which checked a quota before the prediction and charged only afterwards.
+The run with TLS had the gateway's first pipeline, which checked a quota before the prediction and charged only afterwards. With the
+second, two teams ran `hot-pool` through two gateways, and the leader was killed. The one with a quota of 20M got 19.0M and 19.2M a second.
+The other had p99 30 ms, and was charged for exactly its 20,161 transactions. The first was charged for 25,263 and ran 25,262, probably
+because a submission that goes unanswered is taken to be the one that got the position.
 
-**A wrong guess.** The charge for state was first worked out from an outcome's changes. The tests passed, because they sent
+**Two wrong guesses.** The charge for state was first worked out from an outcome's changes. The tests passed, because they sent
 one transaction at a time, and the gateway computes those outcomes itself. Under load a team added 100 MB and was charged
 34: hosts leave the changes out of a receipt. Now the outcome carries the sum, and a test makes the hosts answer.
+And a transaction that was sent to two gateways at once was charged by both. Now only the submission that got the position pays.
 
 ## The largest contracts
 
