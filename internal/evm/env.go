@@ -6,7 +6,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 )
 
 // Env is the block that a message runs in, and how much work the caller will wait for.
@@ -24,12 +23,6 @@ const NoLimit = math.MaxUint64
 
 // EnvOf returns the Env in which an entry runs.
 func EnvOf(p *entry.Place) Env { return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry} }
-
-// Expect returns the Env of the head's block or of a later one, which is expected to have the
-// given time. If there are blocks in between, their times are a guess that only BLOCKHASH can see.
-func Expect(head *protocol.Head, block, time uint64) Env {
-	return Env{Block: block, Time: time, Ancestry: head.Ancestry.Toward(block, time)}
-}
 
 // ancestors answers BLOCKHASH. It computes hashes only once a run asks for one.
 type ancestors struct {

@@ -54,17 +54,8 @@ type engine struct {
 
 	mu       sync.Mutex
 	graph    *schedule.Graph
-	watchers map[entry.Position][]watcher
-	advanced chan struct{} // closed when the watermark or the store moves; nil if nobody waits
-}
-
-// A watcher waits for an outcome. It is told nil if that takes too long.
-type watcher struct {
-	since time.Time
-	tell  func(*entry.Outcome)
-	// assumed, if set, lets a speculative run answer it.
-	assumed *entry.Assumptions
-	run     *schedule.Task
+	watchers schedule.Watchers // one is told nil if its outcome takes too long
+	advanced chan struct{}     // closed when the watermark or the store moves; nil if nobody waits
 }
 
 // A signal wakes one goroutine, and never blocks.
@@ -86,7 +77,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		unstored: make(signal, 1), storeNow: make(signal, 1),
 		fetcher:  fetcher{wake: make(signal, 1), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
 		graph:    schedule.New(h.env.Self.Group, stored),
-		watchers: map[entry.Position][]watcher{},
+		watchers: schedule.Watchers{},
 	}
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
@@ -168,7 +159,7 @@ func (e *engine) execute(t *schedule.Task) {
 
 		e.lockEagerly()
 		e.graph.Finish(t, outcome)
-		watchers := e.answeredBy(t)
+		watchers := e.watchers.AnsweredBy(t)
 		ready = e.graph.Ready(ready[:0])
 		t = nil
 		chains := 0
@@ -185,7 +176,7 @@ func (e *engine) execute(t *schedule.Task) {
 			}
 		}
 		for _, w := range watchers {
-			chores = append(chores, chore{tell: w.tell, outcome: outcome})
+			chores = append(chores, chore{tell: w.Tell, outcome: outcome})
 		}
 		// Waking another thread takes as long as half a swap, so a chain does it once for several links.
 		if links++; t == nil {
@@ -323,57 +314,24 @@ func (e *engine) forget() error {
 }
 
 func (e *engine) dismissWatchers(dismiss func(awaited entry.Position, since time.Time) bool) {
-	var dismissed []watcher
+	var dismissed []schedule.Watcher
 	e.mu.Lock()
 	for p, watchers := range e.watchers {
-		if dismiss(p, watchers[0].since) {
+		if dismiss(p, watchers[0].Since) {
 			dismissed = append(dismissed, watchers...)
 			delete(e.watchers, p)
 		}
 	}
 	e.mu.Unlock()
 	for _, w := range dismissed {
-		w.tell(nil)
+		w.Tell(nil)
 	}
 }
 
 // watch is called with the lock held.
-func (e *engine) watch(p entry.Position, w watcher) {
-	w.since = time.Now()
+func (e *engine) watch(p entry.Position, w schedule.Watcher) {
+	w.Since = time.Now()
 	e.watchers[p] = append(e.watchers[p], w)
-}
-
-// startFor gets a task going for those who watch it. The lock is held.
-func (e *engine) startFor(t *schedule.Task) {
-	watchers := e.watchers[t.Entry.Position]
-	for i := range watchers {
-		w := &watchers[i]
-		if w.assumed != nil && w.run == nil {
-			w.run = e.graph.Speculate(t, w.assumed)
-		}
-		if w.run == nil {
-			e.graph.Urge(t)
-		}
-	}
-}
-
-// answeredBy removes and returns the watchers that a finished task answers. The lock is held.
-func (e *engine) answeredBy(t *schedule.Task) []watcher {
-	p := t.Entry.Position
-	watchers := e.watchers[p]
-	if t.Speculative() {
-		i := slices.IndexFunc(watchers, func(w watcher) bool { return w.run == t })
-		if i < 0 {
-			return nil
-		}
-		if len(watchers) > 1 {
-			answered := watchers[i]
-			e.watchers[p] = slices.Delete(watchers, i, i+1)
-			return []watcher{answered}
-		}
-	}
-	delete(e.watchers, p)
-	return watchers
 }
 
 // announce is called with the lock held.
@@ -399,7 +357,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 		var progress <-chan struct{}
 		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)
-			e.watch(missing, watcher{tell: func(*entry.Outcome) { finished.raise() }})
+			e.watch(missing, schedule.Watcher{Tell: func(*entry.Outcome) { finished.raise() }})
 			e.graph.Urge(t)
 			progress = finished
 		} else {

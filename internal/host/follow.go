@@ -192,7 +192,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 				settleUpTo(en.Position)
 				if t != nil {
 					got++
-					e.startFor(t)
+					e.watchers.Start(e.graph, t)
 				}
 			}
 		})

@@ -56,13 +56,10 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 			if missing := e.arriving(placed, want.Key.Address, entry.Forever); missing != 0 {
 				return missing
 			}
-			if g, since := placed.At(want.Key.Address, entry.Forever); g != e.env.Self.Group || since >= want.Near {
-				want.Near = 0 // it has moved since, so only the newest is of use
-			}
-			v, missing := e.version(placed, want)
+			v, missing := e.graph.Answer(placed, want.Key, want.After, true)
 			if missing != 0 {
 				for ; missing <= e.graph.Watermark() && urged < len(request.Wants); urged++ {
-					e.urgeWriter(request.Wants[urged].Key, max(request.Wants[urged].After, request.Wants[urged].Near))
+					e.urgeWriter(request.Wants[urged].Key, request.Wants[urged].After)
 				}
 				return missing
 			}
@@ -131,17 +128,6 @@ func (e *engine) urgeWriter(k entry.Key, p entry.Position) {
 	}
 }
 
-// version returns what is wanted, or what must arrive or finish first. The lock is held.
-func (e *engine) version(placed *placement.Map, want protocol.Want) (v schedule.Version, missing entry.Position) {
-	// A busy group is about to hear of the position anyway. A quiet one would have
-	// to ask, and has probably missed nothing.
-	at := want.Near
-	if !e.follower.busy.Load() && !e.follower.resting.Load() {
-		at = min(at, e.graph.Watermark())
-	}
-	return e.graph.Answer(placed, want.Key, max(at, want.After), want.Near == 0)
-}
-
 // arriving returns what must be stored before an address that has moved here is
 // known as of p: what a move brings goes only to the store. The lock is held.
 func (e *engine) arriving(placed *placement.Map, address common.Address, p entry.Position) entry.Position {
@@ -183,10 +169,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		}
 		reply(request.Part.Of(whole), nil)
 	}
-	w := watcher{tell: tell}
-	if request.Assumed.Any() {
-		w.assumed = &request.Assumed
-	}
+	w := schedule.Watcher{Tell: tell, Assumed: request.Assumed}
 
 	e.mu.Lock()
 	defer e.unlockAndStart()
@@ -197,7 +180,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		tell(t.Outcome)
 	case t != nil:
 		e.watch(p, w)
-		e.startFor(t)
+		e.watchers.Start(e.graph, t)
 	case request.Recompute:
 		e.watch(p, w)
 		e.fetch(p)

@@ -42,6 +42,44 @@ contract Knot {
         cells[block.timestamp] += block.number;
     }
 
+    /// The previous call and the block's number choose the slot.
+    function drop() public {
+        cells[uint256(keccak256(abi.encode(counter++, block.number)))] = uint160(msg.sender);
+    }
+
+    /// The previous call and the time choose the slot.
+    function stamp() external {
+        cells[uint256(keccak256(abi.encode(counter++, block.timestamp)))] = 1;
+    }
+
+    /// Burns gas, which takes only simulated time, and then does what is hardest to predict.
+    function toil(uint256 amount, bool drops) external {
+        assembly {
+            mstore(0, 1)
+            mstore(32, 1)
+            pop(staticcall(amount, 6, 0, 64, 0, 0)) // (1, 1) is not on the curve, so all its gas is lost
+        }
+        if (drops) drop();
+    }
+
+    /// Each slot chooses the next, and the call changes the way for the next one.
+    function chase(uint256 steps) external {
+        uint256 place = digest;
+        for (uint256 i = 0; i < steps; i++) {
+            place = uint256(keccak256(abi.encode(place, cells[100 + place % 16])));
+        }
+        cells[100 + place % 16] = place;
+    }
+
+    /// Reads many slots, some of which mint writes.
+    function census(uint256 slots) external {
+        uint256 sum;
+        for (uint256 i = 0; i < slots; i++) {
+            sum ^= cells[100 + i];
+        }
+        cells[3] = sum;
+    }
+
     /// Whether it reverts, and whether it writes, depends on another contract.
     function copy(Knot other) external {
         uint256 value = other.digest();

@@ -111,9 +111,9 @@ func askBoth[Request, Reply any](ctx context.Context, s *subject, method *rpc.Me
 	return err
 }
 
-// witness asks in each of a gateway's ways: for the newest, for one after a position, and for one near it.
+// witness asks in both of a gateway's ways: for the newest, and for one after a position.
 func witness(ctx context.Context, s *subject, t *topics) error {
-	request, want := &protocol.WitnessRequest{}, pick([]protocol.Want{{}, {After: t.head}, {Near: t.head}})
+	request, want := &protocol.WitnessRequest{}, pick([]protocol.Want{{}, {After: t.head}})
 	for _, want.Key = range t.keys() {
 		request.Wants = append(request.Wants, want)
 	}

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -16,14 +19,14 @@ import (
 
 // The history is all that nodes have computed and told, in all their lives.
 type history struct {
-	outcomes map[entry.Position]*entry.Outcome
-	receipts []*receipt
-	told     []fact // every witness and every read
+	outcomes    map[entry.Position]*entry.Outcome
+	submissions []*submission
+	told        []fact // every witness and every read
 }
 
-// A fact is a node's word that a key had a value at a position.
+// A fact is somebody's word that a key had a value at a position.
 type fact struct {
-	by    *node
+	by    string // and the promise that is at stake
 	key   entry.Key
 	at    entry.Position
 	value common.Hash
@@ -44,33 +47,60 @@ func (h *history) ran(by *host, o *entry.Outcome) {
 
 // check holds a finished run to the promises.
 func (w *world) check() {
-	states, positions := w.replayOnOracle()
-	w.checkReceipts(positions)
-	w.checkInputs(states)
-	for _, f := range w.history.told {
-		if want := states[f.at][f.key]; f.value != want {
-			failf("P3, P7: %v said that %v was %v at %d, but it was %v", f.by, f.key, f.value, f.at, want)
+	final, positions := w.replayOnOracle(slices.Concat(w.history.told, w.factsInLog()))
+	w.checkAnswers(positions)
+	for _, s := range w.log.settled {
+		if o := w.history.outcomes[s.Position]; s.Verdict != o.Verdict || s.GasUsed != o.GasUsed {
+			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
 		}
 	}
 	for _, h := range slices.Concat(w.groups...) {
-		w.checkStore(h, states[w.log.last()])
+		w.checkStore(h, final)
+	}
+	for _, g := range w.gateways {
+		g.checkEmpty()
 	}
 	if !hasMoves(w.report.Seed) { // a move's steps make sense only for the placement that they were made for
 		for _, groups := range []int{1, 3, 16} {
 			w.replayOnGroups(groups)
 		}
 	}
-	if n := w.report.Marks["host recomputes an entry"]; n > 0 && scenarioOf(w.report.Seed) == healthy {
-		failf("a healthy network recomputed %d entries", n)
-	}
 	if w.report.Depth > maxOutageDepth && scenarioOf(w.report.Seed) == outage {
 		failf("one group's outage led to recomputation %d deep", w.report.Depth)
 	}
 }
 
-// replayOnOracle runs the entries that were not void on plain go-ethereum (P2, P6).
-// It returns the state at each position, and the position of each transaction.
-func (w *world) replayOnOracle() (states []state, positions map[common.Hash]entry.Position) {
+// factsInLog returns what the log's witnesses and settlements say.
+func (w *world) factsInLog() (facts []fact) {
+	for _, e := range w.log.entries {
+		by := fmt.Sprint("P2: a witness of entry ", e.Position)
+		for _, c := range e.Claims {
+			if c.AsOf != entry.Forever {
+				facts = append(facts, fact{by, c.Key, c.AsOf, c.Value})
+			}
+			if c.Writer == 0 {
+				facts = append(facts, fact{by, c.Key, e.Position - 1, c.Value})
+			}
+		}
+	}
+	for _, s := range w.log.settled {
+		e, by := w.log.entries[s.Position-1], fmt.Sprint("P2: the settlement of entry ", s.Position)
+		if _, ok := e.UnpackInputs(s.Inputs); !ok && len(s.Inputs) > 0 {
+			failf("%s has inputs that do not fit", by)
+		}
+		for i, value := range entry.Unpack(s.Inputs, len(e.Claims)) {
+			facts = append(facts, fact{by, e.Claims[i].Key, e.Position - 1, value})
+		}
+		for i, value := range entry.Unpack(s.Outputs, len(e.Claims)) {
+			facts = append(facts, fact{by, e.Claims[i].Key, e.Position, value})
+		}
+	}
+	return facts
+}
+
+// replayOnOracle runs the entries that were not void on plain go-ethereum (P2, P6), and checks each fact at its position.
+// It returns the state at the end, and the position of each transaction.
+func (w *world) replayOnOracle(facts []fact) (final state, positions map[common.Hash]entry.Position) {
 	oracle, accounts := verify.New(chainID), types.GenesisAlloc{}
 	for address, a := range w.file.Genesis {
 		accounts[address] = types.Account{Balance: a.Balance.ToInt(), Nonce: a.Nonce, Code: a.Code}
@@ -80,17 +110,20 @@ func (w *world) replayOnOracle() (states []state, positions map[common.Hash]entr
 	for _, sender := range theCast().senders {
 		senders[sender] = struct{}{}
 	}
-	current := func() state {
-		s := state{}
-		oracle.State(senders, func(k entry.Key, value common.Hash) { s[k] = value })
-		return s
+	slices.SortStableFunc(facts, func(a, b fact) int { return cmp.Compare(a.at, b.at) })
+	checkFacts := func(through entry.Position) {
+		for ; len(facts) > 0 && facts[0].at <= through; facts = facts[1:] {
+			if f, want := facts[0], valueOn(oracle, senders, facts[0].key); f.value != want {
+				failf("%s says that %v was %v at %d, but it was %v", f.by, f.key, f.value, f.at, want)
+			}
+		}
 	}
 
-	states, positions = []state{current()}, map[common.Hash]entry.Position{}
+	final, positions = state{}, map[common.Hash]entry.Position{}
 	for _, e := range w.log.entries {
+		checkFacts(e.Position - 1)
 		o := w.history.outcomes[e.Position]
 		if o.Verdict == entry.Void {
-			states = append(states, states[len(states)-1])
 			continue
 		}
 		if earlier, ran := positions[e.Hash]; ran {
@@ -108,50 +141,60 @@ func (w *world) replayOnOracle() (states []state, positions map[common.Hash]entr
 		if !want.OK {
 			w.mark("entry reverts", e.Position)
 		}
-		states = append(states, current())
 	}
-	return states, positions
+	if checkFacts(w.log.last()); len(facts) > 0 {
+		failf("%s names position %d, which is not in the log", facts[0].by, facts[0].at)
+	}
+	oracle.State(senders, func(k entry.Key, value common.Hash) { final[k] = value })
+	return final, positions
+}
+
+func valueOn(oracle *verify.Oracle, senders map[common.Address]struct{}, k entry.Key) common.Hash {
+	switch db := oracle.StateDB(); k.Kind {
+	case entry.Storage:
+		return oracle.Slot(k.Address, k.Slot)
+	case entry.Balance:
+		return db.GetBalance(k.Address).Bytes32()
+	case entry.Nonce:
+		nonce := db.GetNonce(k.Address)
+		if _, sends := senders[k.Address]; sends {
+			nonce = min(nonce, 1)
+		}
+		return uint256.NewInt(nonce).Bytes32()
+	case entry.Code:
+		if db.GetCodeSize(k.Address) > 0 {
+			return db.GetCodeHash(k.Address)
+		}
+	}
+	return common.Hash{}
 }
 
 func messageOf(m *evm.Message) core.Message {
 	return core.Message{From: m.From, To: m.To, Nonce: m.Nonce, Value: &m.Value, GasLimit: m.Gas, Data: m.Data}
 }
 
-func (w *world) checkReceipts(positions map[common.Hash]entry.Position) {
-	for _, r := range w.history.receipts {
-		at := positions[r.tx.Hash]
-		switch {
-		case r.outcome == nil && at != 0:
-			failf("P4: a refused transaction ran at %d", at)
-		case r.outcome == nil:
-		case r.outcome.Position != at:
-			failf("P1: a receipt names position %d, but its transaction ran at %d", r.outcome.Position, at)
-		case !sameReceipt(r.outcome, w.history.outcomes[at]):
+// checkAnswers holds each receipt to its outcome, and each refusal to P4.
+func (w *world) checkAnswers(positions map[common.Hash]entry.Position) {
+	owed := map[common.Hash]bool{} // to a submission that came before the transaction was saved, and was not refused
+	for _, s := range w.history.submissions {
+		switch hash, at := s.tx.Hash, positions[s.tx.Hash]; {
+		case s.refusal != nil && s.saved:
+			failf("P4: a duplicate of %v, which ran at %d, was refused: %v", hash, at, s.refusal)
+		case s.refusal != nil && s.refusal.Used && at != 0:
+			failf("P4: %v ran at %d, but was refused: %v", hash, at, s.refusal)
+		case s.refusal != nil:
+			continue
+		case s.outcome == nil:
+		case s.outcome.Position != at:
+			failf("P1: a receipt names position %d, but its transaction ran at %d", s.outcome.Position, at)
+		case !sameReceipt(s.outcome, w.history.outcomes[at]):
 			failf("P1: the receipt of %d is not its outcome", at)
 		}
+		owed[s.tx.Hash] = owed[s.tx.Hash] || !s.saved
 	}
-	for _, s := range w.log.settled {
-		if o := w.history.outcomes[s.Position]; s.Verdict != o.Verdict || s.GasUsed != o.GasUsed {
-			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
-		}
-	}
-}
-
-// checkInputs demands that the inputs which the log notes were the state just before their entry.
-func (w *world) checkInputs(states []state) {
-	for _, s := range w.log.settled {
-		if len(s.Inputs) == 0 {
-			continue
-		}
-		e := w.log.entries[s.Position-1]
-		inputs, ok := e.UnpackInputs(s.Inputs)
-		if !ok {
-			failf("P2: the inputs that the log notes do not fit position %d", s.Position)
-		}
-		for i, c := range e.Claims {
-			if want := states[s.Position-1][c.Key]; inputs[i] != want {
-				failf("P2: the inputs that the log notes for %d have %v at %v, but it was %v", s.Position, inputs[i], c.Key, want)
-			}
+	for _, s := range w.history.submissions {
+		if hash := s.tx.Hash; positions[hash] != 0 && !owed[hash] {
+			failf("P4: a refused transaction, %v, ran at %d", hash, positions[hash])
 		}
 	}
 }

@@ -2,17 +2,20 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
 )
-
-const clientPatience = 700 * ms
 
 // The clients share one node, which never fails.
 type clients struct {
@@ -22,36 +25,21 @@ type clients struct {
 	latest entry.Position // the highest in any receipt
 }
 
-func (c *clients) start(w *world) {
-	c.node, c.mix = w.newNode("clients", nil), newMix(w)
-	c.up = true
-	crowd := w.between(500*ms, 2*time.Second) // when most senders start
-	for sender := range theCast().senders {
-		// Senders come in bursts, with many nonces in flight. The first keeps it up for a long time.
-		count, gap := 4+w.rand.IntN(12), pick(w, []time.Duration{ms, 20 * ms, 300 * ms})
-		if sender == 0 {
-			count, gap = 20+w.rand.IntN(80), pick(w, []time.Duration{3 * ms, 10 * ms})
-		}
-		at, loyal := crowd+w.between(0, 200*ms), sender == 0 && w.chance(0.5)
-		if sender > 0 && w.chance(0.5) {
-			at = w.between(0, max(busyTime-time.Duration(count)*gap, 0))
-		}
-		for nonce := range uint64(count) {
-			at += w.between(0, 2*gap)
-			tx := c.mix.next(sender, nonce, loyal)
-			c.at(at, func() { c.send(tx) })
-			if w.chance(0.1) { // the same again, perhaps much later
-				c.at(at+pick(w, []time.Duration{0, time.Second}), func() { c.send(tx) })
-			}
-			if w.chance(0.03) {
-				rival := c.mix.next(sender, nonce, loyal)
-				c.at(at, func() { c.send(rival) })
-			}
-		}
-	}
-	for range 20 {
-		c.at(w.between(0, busyTime), c.read)
-	}
+// A sender is an account, and the habits of the client that sends for it.
+type sender struct {
+	account  int
+	client   string
+	gateways []*gateway // that it uses
+	patience time.Duration
+}
+
+// A submission is one arrival of a transaction at a gateway, and the answer if there was one.
+type submission struct {
+	tx      *evm.Tx
+	arrived time.Duration
+	saved   bool // the transaction was in the log by then
+	outcome *entry.Outcome
+	refusal *protocol.Refusal
 }
 
 func (c *clients) at(when time.Duration, request func()) {
@@ -64,26 +52,65 @@ func (c *clients) at(when time.Duration, request func()) {
 	})
 }
 
-// send repeats a transaction until it has an answer. Some clients give up once it is in the log.
-func (c *clients) send(tx *evm.Tx) {
+// submit returns nil if the gateway does not answer in time.
+func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
+	w, g := c.w, pick(c.w, s.gateways)
+	answer, _ := call(c.node, g.node, s.patience, func(reply func(*submission, status)) {
+		sub := &submission{tx: tx, arrived: w.now, saved: w.log.attempts[tx.Hash] != nil}
+		w.history.submissions = append(w.history.submissions, sub)
+		w.note("transaction arrives", g, "sender", s.account, "nonce", tx.Nonce, tx.Hash)
+		unchecked, err := evm.Decode(tx.Raw, common.Address{})
+		must(err)
+		unchecked.Hash = tx.Hash
+		done := false
+		r := &txpool.Request{Tx: unchecked, Client: s.client, Done: func(result txpool.Result, err error) {
+			if done || err == nil && result.Place.Position != result.Outcome.Position || result.Saved && w.log.attempts[tx.Hash] == nil {
+				failf("P1: %v answers twice, or wrongly: %+v, %v", g, result, err)
+			}
+			done, sub.outcome = true, result.Outcome
+			sub.refusal, _ = errors.AsType[*protocol.Refusal](err)
+			w.note("transaction is answered", g, tx.Hash, "after", w.now-sub.arrived, err)
+			reply(sub, answered)
+		}}
+		g.receive(r)
+		g.after(s.patience, func() {
+			if !done {
+				g.step(func() { g.pool.Abandon(r, context.Canceled) })
+			}
+		})
+	})
+	return answer
+}
+
+// send goes on until the transaction's nonce is used. After a refusal it often signs another in its place,
+// so that the refused one must never run. Some clients give up once theirs is in the log.
+func (c *clients) send(s *sender, tx *evm.Tx) {
 	w, fickle := c.w, c.w.chance(0.3)
 	for {
-		g := pick(w, w.gateways)
-		r, s := call(c.node, g.node, clientPatience, func(reply func(*receipt, status)) {
-			j := g.take(tx, nil)
-			j.waiting = append(j.waiting, reply)
-		})
-		if s == answered {
-			if w.history.receipts = append(w.history.receipts, r); r.outcome != nil {
-				c.latest = max(c.latest, r.outcome.Position)
-			}
+		switch sub := c.submit(s, tx); {
+		case sub != nil && sub.outcome != nil:
+			c.latest = max(c.latest, sub.outcome.Position)
 			return
-		}
-		if fickle && w.log.attempt(tx.Hash, w.log.last()) != nil {
+		case sub != nil && sub.refusal != nil:
+			if c.markRefusal(sub.refusal); sub.refusal.Used {
+				return
+			}
+			if c.sleep(w.between(0, 400*ms)); w.chance(0.5) || !sub.refusal.Retry && !sub.refusal.Gap {
+				tx = c.mix.sign(s.account, tx.Nonce, c.mix.stir)
+			}
+		case fickle && w.log.attempts[tx.Hash] != nil:
 			w.mark("client gives up")
 			return
+		default:
+			c.sleep(pollEvery)
 		}
 	}
+}
+
+func (c *clients) markRefusal(r *protocol.Refusal) {
+	reason, _, _ := strings.Cut(r.Message, ":")
+	words := slices.DeleteFunc(strings.Fields(reason), func(word string) bool { return word[0] <= '9' }) // addresses and numbers
+	c.w.mark("refusal: " + strings.Join(words, " "))
 }
 
 // read reads a key at the latest position, which must cover every receipt so far, or at an earlier one.
@@ -98,7 +125,7 @@ func (c *clients) read() {
 	}
 	for {
 		g := pick(w, w.gateways)
-		value, s := call(c.node, g.node, clientPatience, func(reply func(common.Hash, status)) {
+		value, s := call(c.node, g.node, 700*ms, func(reply func(common.Hash, status)) {
 			g.spawn(func() {
 				value, err := g.runner.At(at).Get(context.Background(), key)
 				must(err)
@@ -106,7 +133,7 @@ func (c *clients) read() {
 			})
 		})
 		if s == answered {
-			w.history.told = append(w.history.told, fact{g.node, key, at, value})
+			w.history.told = append(w.history.told, fact{"P3, P7: " + g.name, key, at, value})
 			return
 		}
 	}
@@ -114,18 +141,18 @@ func (c *clients) read() {
 
 // unfinished says what the network still owes, if anything.
 func (w *world) unfinished() string {
+	for _, g := range w.gateways {
+		if s := g.pool.Status(); s.Jobs > 0 || len(g.idle) < w.cores || g.fetches > 0 {
+			return fmt.Sprintf("%v is still at work: %v", g, s.InState)
+		}
+	}
 	switch {
 	case w.clients.open > 0:
 		return "clients are still waiting"
 	case len(w.log.settled) < len(w.log.entries):
 		return "some entries are not settled"
-	case slices.ContainsFunc(w.gateways, func(g *gateway) bool { return len(g.jobs) > 0 }):
-		return "a gateway is still at work"
-	}
-	for _, s := range w.log.settled {
-		if e := w.log.entries[s.Position-1]; s.Verdict == entry.Void && !e.IsStep() && w.log.attempt(e.Hash, w.log.last()) == e {
-			return "a void attempt has not been retried"
-		}
+	case len(w.log.unfinished) > 0:
+		return "a void attempt has not been retried"
 	}
 	for _, s := range w.sequencers {
 		if s.order == nil || s.order.Head().Position < w.log.last() || !s.raft.Status().Recovered {

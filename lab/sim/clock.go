@@ -74,10 +74,15 @@ type node struct {
 	processes  map[*process]struct{}
 	side       int           // of the partition
 	skew       time.Duration // of the wall clock
+	leader     int           // the index of the sequencer that it asks first
+
+	// connects is set if its messages are never repeated without its knowledge, and in most seeds keep their order.
+	connects    bool
+	lastArrival map[*node]time.Duration
 }
 
 func (w *world) newNode(name string, r role) *node {
-	n := &node{w: w, name: name, role: r, processes: map[*process]struct{}{}}
+	n := &node{w: w, name: name, role: r, processes: map[*process]struct{}{}, lastArrival: map[*node]time.Duration{}}
 	if r != nil {
 		w.nodes = append(w.nodes, n)
 	}

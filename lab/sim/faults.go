@@ -36,6 +36,7 @@ func (w *world) planFaults() {
 		kinds := slices.DeleteFunc([]func(){
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
+			w.pauseGateway, w.crashHolder, w.pauseHolder, w.severGateway, w.severGateway, w.fillLog,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -50,6 +51,7 @@ func (w *world) planFaults() {
 // heal ends every fault. Clocks stay as wrong as they are.
 func (w *world) heal() {
 	w.weather = weather{}
+	clear(w.severed)
 	for _, n := range w.nodes {
 		n.side = 0
 		n.resume()
@@ -106,6 +108,59 @@ func (w *world) pauseOne()     { w.pause("a node", pick(w, w.nodes)) }
 func (w *world) pauseLeader()  { w.pause("the leader", w.leader()) }
 func (w *world) pauseGroup()   { w.pause("a group", nodesOf(pick(w, w.groups))...) }
 
+func (w *world) pauseGateway() { w.pause("a gateway", pick(w, w.gateways).node) }
+func (w *world) crashHolder() {
+	w.whenBusy(func(g *gateway) { w.crash("a lease holder at work", g.node) })
+}
+func (w *world) pauseHolder() {
+	w.whenBusy(func(g *gateway) { w.pause("a lease holder at work", g.node) })
+}
+
+// whenBusy waits for a gateway that holds a lease and has attempts on their way.
+func (w *world) whenBusy(strike func(*gateway)) {
+	for _, g := range w.gateways {
+		if s := g.pool.Status(); g.up && !g.paused && s.Leases > 0 && s.InState["submitted"] > 0 && s.InState["ordered"] > 0 {
+			strike(g)
+			return
+		}
+	}
+	if w.now < busyTime-5*ms {
+		w.schedule(5*ms, func() { w.whenBusy(strike) })
+	}
+}
+
+// severGateway cuts a gateway off from the other gateways, the sequencers or a group, while the rest still hear them all.
+func (w *world) severGateway() {
+	var gateways, sequencers []*node
+	for _, g := range w.gateways {
+		gateways = append(gateways, g.node)
+	}
+	for _, s := range w.sequencers {
+		sequencers = append(sequencers, s.node)
+	}
+	g, others := pick(w, gateways), pick(w, [][]*node{gateways, gateways, sequencers, nodesOf(pick(w, w.groups))})
+	sends, hears := w.chance(0.2), w.chance(0.2)
+	w.mark("fault: a gateway is cut off from some nodes", g, others, "sends", sends, "hears", hears)
+	change := func(by int) {
+		for _, n := range others {
+			if !sends {
+				w.severed[[2]*node{g, n}] += by
+			}
+			if !hears {
+				w.severed[[2]*node{n, g}] += by
+			}
+		}
+	}
+	change(+1)
+	w.later(func() { change(-1) })
+}
+
+func (w *world) fillLog() {
+	w.mark("fault: the log is full")
+	w.weather.full = true
+	w.later(func() { w.weather.full = false })
+}
+
 // slowHost lets a host run for a tenth of the time.
 func (w *world) slowHost() {
 	h := pick(w, pick(w, w.groups))
@@ -146,7 +201,7 @@ func (w *world) split(cutOff func(*node) bool) {
 func (w *world) spoilWeather() {
 	w.weather.loss, w.weather.duplication, w.weather.lateness = w.rand.Float64()/5, w.rand.Float64()/5, w.rand.Float64()/5
 	w.mark("fault: lost, repeated and late messages", w.weather)
-	w.later(func() { w.weather = weather{oneWay: w.weather.oneWay, notes: w.weather.notes} })
+	w.later(func() { w.weather.loss, w.weather.duplication, w.weather.lateness = 0, 0, 0 })
 }
 
 func (w *world) spoilSettlements() {
@@ -157,7 +212,7 @@ func (w *world) spoilSettlements() {
 }
 
 func (w *world) jumpClock() {
-	n := pick(w, []*node{w.leader(), pick(w, w.gateways).node})
+	n := pick(w, []*node{w.leader(), pick(w, w.sequencers).node})
 	n.skew += w.between(-time.Minute, time.Minute)
 	w.mark("fault: clock jump", n, n.skew)
 }

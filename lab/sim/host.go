@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +21,9 @@ const (
 	storeEvery  = 50 * ms
 	syncEvery   = 2 * time.Second
 	forgetEvery = 200 * ms
+	hostCores   = 4
+	// A host's cores are never slower than this for each unit of gas, so that it is the gateways that are overloaded.
+	slowestHostGas = 10 * time.Nanosecond
 	// currentFor is how long after it last saw the log's end a host is of use to others.
 	currentFor = time.Second
 )
@@ -34,10 +38,14 @@ type host struct {
 	store        *store.Store
 	graph        *schedule.Graph // nil until the host follows the log
 	placement    *placement.Map  // right up to the watermark
+	watchers     schedule.Watchers
+	advancing    []func()                 // requests that wait for the watermark or the store
+	cores        [hostCores]time.Duration // when each is free
 	code         map[common.Hash][]byte
 	currentUntil time.Duration
-	wantedUntil  time.Duration // somebody has lately waited for it
-	rouse        func()        // ends a rest; nil unless it is resting
+	wantedUntil  time.Duration  // somebody has lately waited for it
+	expected     entry.Position // the highest that somebody has waited for
+	rouse        func()         // ends a rest; nil unless it is resting
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
@@ -54,6 +62,7 @@ func (h *host) boot() {
 		must(h.store.Apply([]protocol.Result{{Outcome: h.w.file.GenesisOutcome(h.group)}}, 0))
 	}
 	h.graph, h.code, h.currentUntil, h.rouse = nil, map[common.Hash][]byte{}, 0, nil
+	h.watchers, h.advancing = schedule.Watchers{}, nil
 	h.spawn(func() {
 		if h.w.chance(0.5) {
 			h.copyResults()
@@ -95,21 +104,37 @@ func (h *host) copyResults() {
 }
 
 func (h *host) execute(t *schedule.Task) {
-	w := h.w
-	h.sleep(w.between(0, ms)) // so that entries finish out of order
-	o := w.execute(t, h.library)
+	w, o := h.w, t.Computed
+	if o == nil {
+		o = w.execute(t, h.library)
+		core := &h.cores[slices.Index(h.cores[:], slices.Min(h.cores[:]))]
+		*core = max(*core, w.now) + time.Duration(o.GasUsed)*min(w.gasTime, slowestHostGas)
+		w.wait(func(wake func()) { h.after(*core-w.now+w.between(0, ms/2), wake) }) // so that entries finish out of order
+	} else {
+		w.mark("host spares a run by its speculation", h, o.Position)
+	}
 	for _, code := range o.Code {
 		h.code[crypto.Keccak256Hash(code)] = code
 	}
 	if t.Depth > 0 {
 		w.mark("host recomputes an entry", h, o.Position, "depth", t.Depth)
+		if t.Depth == 1 && scenarioOf(w.report.Seed) == healthy && !w.log.movedSince(t.Entry) {
+			failf("a healthy network recomputed entry %d", o.Position)
+		}
 		w.report.Depth = max(w.report.Depth, t.Depth)
 	}
 	if t.Doomed {
 		w.mark("host voids an entry because of the sender's previous", h, o.Position)
 	}
-	w.history.ran(h, o)
+	if t.Speculative() {
+		w.mark("host speculates", h, o.Position)
+	} else {
+		w.history.ran(h, o)
+	}
 	h.graph.Finish(t, o)
+	for _, watcher := range h.watchers.AnsweredBy(t) {
+		watcher.Tell(o)
+	}
 	h.work()
 }
 
@@ -150,91 +175,5 @@ func (h *host) storeResults() {
 	}
 	must(h.store.Apply(results, through))
 	h.graph.Stored(len(tasks))
-}
-
-// The rest answers other nodes.
-
-func (h *host) current() bool { return h.w.now < h.currentUntil }
-
-// outcome is whole while it is in memory, and then only the group's part.
-func (h *host) outcome(p entry.Position) (*entry.Outcome, status) {
-	if !h.current() {
-		return nil, silent
-	}
-	h.called()
-	t := h.graph.Task(p)
-	if t != nil && t.Depth == 0 && p <= h.stored() && h.w.chance(h.w.amnesia) {
-		t = nil
-	}
-	if t != nil && t.Outcome != nil {
-		return t.Outcome, answered
-	}
-	if t != nil || p > h.stored() {
-		h.urge(p)
-		return nil, busy
-	}
-	result, err := h.store.Result(p)
-	must(err)
-	if result == nil {
-		return nil, silent // the group had no part in it
-	}
-	h.w.mark("host tells an outcome from its disk", h, p)
-	return result.Outcome, answered
-}
-
-// recompute is outcome for a host that is no participant.
-func (h *host) recompute(p entry.Position) (*entry.Outcome, status) {
-	if !h.current() {
-		return nil, silent
-	}
-	if h.graph.Task(p) != nil {
-		return h.outcome(p)
-	}
-	h.spawn(func() { h.rerun(h.fetchSettled(p)) })
-	return nil, busy
-}
-
-func (h *host) witness(wants []protocol.Want) ([]entry.Witness, status) {
-	return h.versions(wants, false)
-}
-
-// read takes each After as the exact position.
-func (h *host) read(wants []protocol.Want) ([]entry.Witness, status) {
-	return h.versions(wants, true)
-}
-
-func (h *host) versions(wants []protocol.Want, exact bool) (witnesses []entry.Witness, _ status) {
-	if !h.current() {
-		return nil, silent
-	}
-	h.called()
-	for _, want := range wants {
-		v, missing := h.graph.Answer(h.placement, want.Key, want.After, !exact)
-		if missing != 0 {
-			h.urge(missing)
-			return nil, busy
-		}
-		if g, _ := h.placement.At(want.Key.Address, v.AsOf); g != h.group {
-			h.w.mark("host is asked for a key that has moved", h)
-			return nil, silent
-		}
-		if v.Stored {
-			var err error
-			v.Value, err = h.store.Get(want.Key, v.AsOf)
-			must(err)
-		}
-		witnesses = append(witnesses, entry.Witness{Value: v.Value, AsOf: v.AsOf})
-		h.w.history.told = append(h.w.history.told, fact{h.node, want.Key, v.AsOf, v.Value})
-	}
-	return witnesses, answered
-}
-
-func (h *host) ownCode(hash common.Hash) ([]byte, status) {
-	if code, ok := h.code[hash]; ok {
-		return code, answered
-	}
-	if code, err := h.store.Code(hash); err == nil {
-		return code, answered
-	}
-	return nil, silent
+	h.announce()
 }

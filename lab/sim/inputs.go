@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
@@ -35,11 +37,10 @@ func (h *host) follow() {
 			if !e.Exact() {
 				h.settle(h.w.log.settlement(e.Position, head))
 			}
-			if e.Groups[0] == h.group && !h.standingBy() {
-				h.graph.Urge(t)
-			}
+			h.watchers.Start(h.graph, t)
 		}
 		h.graph.Advance(head.Position)
+		h.announce()
 		h.work()
 	}
 }
@@ -48,22 +49,38 @@ func (h *host) standingBy() bool { return !h.first && h.w.now >= h.wantedUntil }
 
 // rest waits until it is time to ask a relay again.
 func (h *host) rest() {
-	if !h.standingBy() || !h.current() {
-		h.sleep(h.w.followEvery)
-		return
+	least, most := h.w.followEvery/2, h.w.followEvery*3/2
+	if h.standingBy() && h.current() {
+		h.w.report.Marks["host stands by"]++ // too often for the trace
+		least, most = shortestRest, longestRest
+	} else if !h.w.hostsLag && h.expected > h.graph.Watermark() {
+		least, most = 0, ms
 	}
-	h.w.report.Marks["host stands by"]++ // too often for the trace
 	h.w.wait(func(wake func()) {
 		h.rouse = wake
-		h.after(h.w.between(shortestRest, longestRest), wake)
+		h.after(h.w.between(least, most), wake)
 	})
 	h.rouse = nil
 }
 
 // called notes that somebody is waiting for this host.
 func (h *host) called() {
-	if h.wantedUntil = h.w.now + standbyAfter; h.rouse != nil {
+	if h.standingBy() && h.rouse != nil {
 		h.w.mark("host that stands by is called", h)
+		h.hurry()
+	}
+	h.wantedUntil = h.w.now + standbyAfter
+}
+
+// expect notes that somebody is waiting for a position to arrive.
+func (h *host) expect(p entry.Position) {
+	if h.expected = max(h.expected, p); !h.w.hostsLag && p > h.graph.Watermark() {
+		h.hurry()
+	}
+}
+
+func (h *host) hurry() {
+	if h.rouse != nil {
 		h.after(0, h.rouse)
 		h.rouse = nil
 	}
@@ -89,18 +106,11 @@ func (h *host) settle(note *entry.Settlement) {
 	}
 }
 
-// urge hurries the entry at p or, if that has run or is not the group's, all before it.
-func (h *host) urge(p entry.Position) {
-	if t := h.graph.Task(p); t != nil && t.Outcome == nil {
-		h.graph.Urge(t)
-	} else if p <= h.graph.Watermark() {
-		h.graph.UrgeThrough(p)
-	}
-	h.work()
-}
-
 func (h *host) forget() {
 	h.graph.Forget()
+	maps.DeleteFunc(h.watchers, func(_ entry.Position, all []schedule.Watcher) bool {
+		return h.w.now-all[0].Since.Sub(time.Time{}) > time.Second
+	})
 	if _, urged := h.work(); len(urged) > 0 {
 		h.w.mark("host gives up on the log", h, urged[0].Entry.Position)
 	}
@@ -122,7 +132,7 @@ func (h *host) work() (ready, urged []*schedule.Task) {
 }
 
 func (h *host) askOutcome(g entry.Group, p entry.Position) (*entry.Outcome, bool) {
-	return askGroup(h.node, g, func(peer *host) (*entry.Outcome, status) { return peer.outcome(p) })
+	return askOutcome(h.node, g, &protocol.AwaitRequest{Position: p})
 }
 
 func (h *host) askLead(t *schedule.Task) {

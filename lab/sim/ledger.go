@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -22,6 +23,19 @@ type ledger struct {
 	notes      map[entry.Position]note // those of settled that are not lost
 	placements []*placement.Map        // after 0, 1, … switches
 	code       map[common.Hash][]byte
+
+	attempts   map[common.Hash][]*entry.Entry // by transaction
+	unfinished map[common.Hash]bool           // saved, and not known to have run
+}
+
+// maxAttempts is how many entries one transaction may take. The last is exact, so it can't be void.
+const maxAttempts = 9
+
+func newLedger(groups int) ledger {
+	return ledger{
+		placements: []*placement.Map{placement.New(groups)}, notes: map[entry.Position]note{}, code: map[common.Hash][]byte{},
+		attempts: map[common.Hash][]*entry.Entry{}, unfinished: map[common.Hash]bool{},
+	}
 }
 
 // A note is a settlement, with the batch that holds it.
@@ -44,6 +58,9 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	l.proposals, l.batches = append(l.proposals, proposal), append(l.batches, encoded)
 	l.entries, l.settled = append(l.entries, b.Entries...), append(l.settled, b.Settled...)
 	for _, s := range b.Settled {
+		if s.Verdict != entry.Void {
+			delete(l.unfinished, l.entries[s.Position-1].Hash)
+		}
 		if w.chance(w.weather.notes.lost) {
 			w.mark("settlement is lost", s.Position)
 		} else {
@@ -51,13 +68,13 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 		}
 	}
 	for _, code := range b.Code {
-		if l.code == nil {
-			l.code = map[common.Hash][]byte{}
-		}
 		l.code[crypto.Keccak256Hash(code)] = code
 	}
 	for _, e := range b.Entries {
-		w.mark("entry", e.Position, "nonce", e.Nonce, "of", e.Sender, "groups", e.Groups)
+		w.mark("entry", e.Position, "nonce", e.Nonce, "of", e.Sender, "groups", e.Groups, e.Hash)
+		if !e.IsStep() {
+			w.attempted(e)
+		}
 		if p, ok := e.Placement(); ok {
 			w.mark("move switches", p.Range, "to", p.Group)
 			l.placements = append(l.placements, l.placement().With(p))
@@ -70,7 +87,28 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	}
 }
 
+func (w *world) attempted(e *entry.Entry) {
+	l := &w.log
+	if l.attempts[e.Hash] == nil {
+		l.unfinished[e.Hash] = true
+	}
+	switch l.attempts[e.Hash] = append(l.attempts[e.Hash], e); len(l.attempts[e.Hash]) {
+	case maxAttempts:
+		w.mark("transaction needs its last attempt", e.Position)
+	case maxAttempts + 1:
+		failf("a livelock: position %d is attempt %d at %v", e.Position, maxAttempts+1, e.Hash)
+	}
+}
+
 func (l *ledger) placement() *placement.Map { return l.placements[len(l.placements)-1] }
+
+// movedSince reports whether a key that an entry writes has changed its group since. The new group has no record of the entry.
+func (l *ledger) movedSince(e *entry.Entry) bool {
+	return slices.ContainsFunc(e.Claims, func(c entry.Claim) bool {
+		_, since := l.placement().At(c.Address, entry.Forever)
+		return c.Write && since > e.Position
+	})
+}
 
 func (l *ledger) last() entry.Position { return entry.Position(len(l.entries)) }
 
@@ -84,8 +122,8 @@ func (l *ledger) settlement(p entry.Position, head protocol.Head) *entry.Settlem
 
 // attempt returns a transaction's latest attempt, or nil.
 func (l *ledger) attempt(hash common.Hash, upTo entry.Position) *entry.Entry {
-	for p := upTo; p > 0; p-- {
-		if e := l.entries[p-1]; e.Hash == hash {
+	for _, e := range slices.Backward(l.attempts[hash]) {
+		if e.Position <= upTo {
 			return e
 		}
 	}
@@ -100,8 +138,4 @@ func relay[T any](p entry.Position, answer func(head protocol.Head) T) func(*seq
 		}
 		return answer(s.order.Head()), answered
 	}
-}
-
-func (n *node) fetchEntry(p entry.Position) *entry.Entry {
-	return insist(n, n.w.sequencers, relay(p, func(protocol.Head) *entry.Entry { return n.w.log.entries[p-1] }))
 }

@@ -17,7 +17,7 @@ func (w *world) planMoves() {
 		return
 	}
 	c := &w.clients
-	busiest, sender := c.mix.knots[0], pick(w, theCast().senders)
+	busiest, sender := c.mix.knots[0], pick(w, theCast().senders[:regulars])
 	ranges := []entry.Range{
 		{First: busiest, Last: busiest}, {First: busiest, Last: c.mix.knot()},
 		{First: sender, Last: sender}, {First: common.Address{byte(w.rand.IntN(256))}, Last: common.MaxAddress},
@@ -37,9 +37,10 @@ func (w *world) planMoves() {
 }
 
 func (n *node) requestMove(request protocol.MoveRequest) (taken bool) {
-	return askLeader(n, func(s *sequencer, reply func(*protocol.SubmitReply, status)) {
+	reply, _ := askLeader(n, func(s *sequencer, reply func(*protocol.SubmitReply, status)) {
 		s.submit(&protocol.SubmitRequest{Move: &request}, reply)
-	}).Move.Refusal == ""
+	})
+	return reply.Move.Refusal == ""
 }
 
 // driveMoves runs on every gateway at once, so that movers meet.
@@ -61,7 +62,8 @@ func (h *host) page(move protocol.MoveState, head protocol.Head) (*protocol.Move
 		return nil, silent
 	}
 	if h.called(); h.stored() < head.Position {
-		h.urge(head.Position)
+		h.graph.UrgeThrough(head.Position)
+		h.work()
 		return nil, busy
 	}
 	found, err := h.store.Scan(&protocol.ScanRequest{At: head.Position, Start: move.Next})

@@ -11,7 +11,8 @@ const (
 	longestDelay           = 400 * ms
 	// patience is how long a node may take to answer from memory before the next is asked.
 	patience = 10 * ms
-	// pollEvery stands in for the requests that real nodes keep open.
+	// holdFor is how long a request that a host keeps open is waited for before it is sent again.
+	holdFor   = 100 * ms
 	pollEvery = 5 * ms
 )
 
@@ -19,6 +20,7 @@ const (
 type weather struct {
 	loss, duplication, lateness float64
 	notes                       spoilage
+	full                        bool // the log takes no new transactions
 	oneWay                      bool // the partition stops only what goes from a lower side to a higher
 }
 
@@ -26,25 +28,27 @@ type weather struct {
 // for it, is held back in one reply, or comes from a gateway that was not told the inputs.
 type spoilage struct{ lost, late, bare float64 }
 
-// send runs deliver on another node, in whichever life that is by then.
-func (n *node) send(to *node, deliver func()) {
+// send runs deliver on another node, in whichever life that is by then. It returns false if the message is lost on the way.
+func (n *node) send(to *node, deliver func()) bool {
 	w := n.w
-	if n.side < to.side || n.side > to.side && !w.weather.oneWay {
-		return
+	if n.side < to.side || n.side > to.side && !w.weather.oneWay || w.severed[[2]*node{n, to}] > 0 || w.chance(w.weather.loss) {
+		return false
 	}
 	copies := 1
-	if w.chance(w.weather.loss) {
-		copies = 0
-	} else if w.chance(w.weather.duplication) {
+	if !n.connects && w.chance(w.weather.duplication) {
 		copies = 2
 	}
 	for range copies {
 		delay := w.between(leastDelay, usualDelay)
 		if w.chance(w.weather.lateness) {
 			delay = w.between(usualDelay, longestDelay)
+		} else if n.connects && w.inOrder {
+			delay = max(delay, n.lastArrival[to]-w.now)
+			n.lastArrival[to] = w.now + delay
 		}
 		w.schedule(delay, func() { to.run(deliver) })
 	}
+	return true
 }
 
 // A status says how a question went. Higher is better.
@@ -54,17 +58,27 @@ const (
 	silent status = iota // no reply, or a node that is of no use now
 	busy                 // it will have the answer: ask again
 	answered
+	holding // it keeps the request open, and will reply again
 )
 
 // call runs serve on another node, and waits for its reply or the time-out.
 func call[T any](from, to *node, timeout time.Duration, serve func(reply func(T, status))) (value T, s status) {
 	life, over := from.life, false
 	from.w.wait(func(wake func()) {
-		from.after(timeout, wake)
+		from.after(timeout, func() {
+			if s != busy {
+				wake()
+			}
+		})
 		from.send(to, func() {
 			serve(func(v T, got status) {
 				to.send(from, func() {
-					if from.life == life && !over {
+					switch {
+					case from.life != life || over:
+					case got == holding:
+						s = busy
+						from.after(holdFor, wake)
+					default:
 						value, s = v, got
 						wake()
 					}
@@ -103,11 +117,11 @@ func askWhileBusy[S server, T any](from *node, among []S, answer func(S) (T, sta
 }
 
 // askGroup is askWhileBusy in the order of a group's hosts. It seldom passes over one that is busy, so the others can stand by.
-func askGroup[T any](from *node, g entry.Group, answer func(*host) (T, status)) (value T, ok bool) {
+func askGroup[T any](from *node, g entry.Group, serve func(*host, func(T, status))) (value T, ok bool) {
 	for ; ; from.sleep(pollEvery) {
 		best := silent
 		for _, h := range from.w.groups[g] {
-			v, s := call(from, h.node, patience, func(reply func(T, status)) { reply(answer(h)) })
+			v, s := call(from, h.node, patience, func(reply func(T, status)) { serve(h, reply) })
 			if s == answered {
 				return v, true
 			}

@@ -185,7 +185,7 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 }
 
 func (s *sequencer) propose() {
-	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds()}, s.inbox
+	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds(), Full: s.w.weather.full}, s.inbox
 	for _, call := range calls {
 		proposal.Requests = append(proposal.Requests, call.request)
 	}
@@ -200,34 +200,39 @@ func (s *sequencer) propose() {
 
 func (n *node) wall() time.Duration { return epoch + n.w.now + n.skew }
 
-// askLeader calls the sequencers in turn until one that thinks it leads has answered.
-func askLeader[T any](from *node, serve func(s *sequencer, reply func(T, status))) T {
-	for i := from.w.rand.IntN(len(from.w.sequencers)); ; i++ {
-		s := from.w.sequencers[i%len(from.w.sequencers)]
-		timeout := leaderPatience
+// askLeader calls the sequencers in turn until one that thinks it leads has answered. It also reports whether a call went unanswered.
+func askLeader[T any](from *node, serve func(s *sequencer, reply func(T, status))) (_ T, ambiguous bool) {
+	for {
+		i := from.leader
+		s, timeout := from.w.sequencers[i], leaderPatience
 		if !s.up {
 			timeout = patience // the connection is refused
 		}
 		value, got := call(from, s.node, timeout, func(reply func(T, status)) {
 			if s.leads == 0 {
-				reply(*new(T), silent)
+				reply(*new(T), busy)
 			} else {
 				serve(s, reply)
 			}
 		})
 		if got == answered {
-			return value
+			from.leader = i
+			return value, ambiguous
 		}
-		from.sleep(pollEvery / 2)
+		if ambiguous = ambiguous || got == silent; from.leader == i {
+			from.leader = (i + 1) % len(from.w.sequencers)
+		}
+		from.sleep(pollEvery)
 	}
 }
 
 // readLeader answers from a machine that a quorum has confirmed to be the latest.
 func readLeader[T any](from *node, answer func(*order.Machine) T) T {
-	return askLeader(from, func(s *sequencer, reply func(T, status)) {
+	value, _ := askLeader(from, func(s *sequencer, reply func(T, status)) {
 		s.token++
 		s.reads[s.token] = func() { reply(answer(s.order), answered) }
 		s.raft.Read(s.token)
 		s.flush()
 	})
+	return value
 }

@@ -1,10 +1,9 @@
 // Package sim runs a whole network in one thread, on a fake clock, network and
 // disk, so that a seed replays a run exactly.
 //
-// The cores are the real ones: consensus, raftlog, order, schedule, execute,
-// evm, dryrun and store. The sequencers, hosts and gateways that drive them are
-// this package's own small models of those roles; docs/simulation.md says what
-// that leaves out.
+// The cores are the real ones: txpool, consensus, raftlog, order, schedule, execute,
+// evm, dryrun and store. What drives them with goroutines and sockets in production
+// is replaced here; docs/simulation.md says what that leaves out.
 //
 // The seed chooses the network's shape, its transactions and its faults. A run
 // then heals everything, demands progress, and checks all that was logged, told
@@ -24,7 +23,6 @@ import (
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/placement"
 )
 
 const (
@@ -33,6 +31,9 @@ const (
 	busyTime = 5 * time.Second
 	// After that the network has this long to finish everything.
 	healingTime = 20 * time.Second
+	// A gateway must have refused by this age what it has no room for.
+	sheddingTime = 1200 * ms
+	stuckAfter   = 3 * time.Minute
 
 	ms = time.Millisecond
 )
@@ -54,11 +55,16 @@ type Report struct {
 // Run simulates one seed. If trace is not nil, it gets a line for every mark.
 func Run(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
-	defer w.close()
+	// A loop inside one step never lets the fake clock move, so only a real one can see it.
+	defer time.AfterFunc(stuckAfter, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("seed %d has not ended in %v", seed, stuckAfter))
+	}).Stop()
 	w.report.Err = catch(func() {
 		w.play()
 		w.check()
 	})
+	w.close()
 	w.report.Fingerprint = w.fingerprint.Sum64()
 	return w.report
 }
@@ -73,14 +79,25 @@ type world struct {
 
 	file        *cluster.File
 	weather     weather
-	followEvery time.Duration // how far hosts lag, and so how much is in flight
-	amnesia     float64       // how often a host answers from its disk what it still has in memory
-	nodes       []*node       // all that can fail
-	sequencers  []*sequencer
-	groups      [][]*host
-	gateways    []*gateway
-	clients     clients
-	executors   []*execute.Executor // idle ones
+	severed     map[[2]*node]int // links that lose all that the first sends to the second
+	inOrder     bool             // a gateway's messages keep their order, unless they are late
+	followEvery time.Duration    // how often hosts read the log
+	hostsLag    bool             // they do not hurry for those who wait, so much is in flight
+	amnesia     float64          // how often a host answers from its disk what it still has in memory
+
+	// Each gateway's:
+	cores          int
+	gasTime        time.Duration // for each unit of gas
+	waiting        int           // as in txpool.Config
+	quotas         bool          // some transactions are refused before their first attempt
+	mispredictions float64       // how many runs get a value wrong
+
+	nodes      []*node // all that can fail
+	sequencers []*sequencer
+	groups     [][]*host
+	gateways   []*gateway
+	clients    clients
+	executors  []*execute.Executor // idle ones
 
 	log     ledger
 	history history
@@ -92,9 +109,12 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		report: Report{Seed: seed, Marks: map[string]int{}},
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
-	w.log.placements = []*placement.Map{placement.New(w.file.Groups)}
-	w.log.notes = map[entry.Position]note{}
-	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 10 * ms, 50 * ms}), pick(w, []float64{0, 1})
+	w.log, w.severed = newLedger(w.file.Groups), map[[2]*node]int{}
+	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 50 * ms, 50 * ms}), pick(w, []float64{0, 1})
+	w.hostsLag, w.inOrder = w.chance(0.4), w.chance(0.8)
+	w.cores, w.gasTime = 1+w.rand.IntN(4), pick(w, []time.Duration{2, 10, 20, 100})*time.Nanosecond
+	w.waiting, w.quotas = pick(w, []int{2, 20, 100_000}), w.chance(0.2)
+	w.mispredictions = pick(w, []float64{0, 0, 0.02, 0.2})
 	for i := range pick(w, []int{3, 3, 5}) {
 		w.sequencers = append(w.sequencers, newSequencer(w, uint64(i+1)))
 	}
@@ -105,7 +125,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 			w.groups[g] = append(w.groups[g], newHost(w, entry.Group(g), i))
 		}
 	}
-	for i := range 1 + w.rand.IntN(3) {
+	for i := range 1 + w.rand.IntN(4) {
 		w.gateways = append(w.gateways, newGateway(w, i))
 	}
 	return w
@@ -113,6 +133,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 
 // play runs the clients and the faults, and then the healed network until it has finished.
 func (w *world) play() {
+	w.note("network", "gateways", len(w.gateways), "cores", w.cores, "gas", w.gasTime, "waiting", w.waiting, "mispredictions", w.mispredictions, "hosts lag", w.hostsLag, "in order", w.inOrder)
 	for _, n := range w.nodes {
 		n.start()
 	}
@@ -141,6 +162,11 @@ func (w *world) close() {
 // mark notes that something rare has happened.
 func (w *world) mark(what string, details ...any) {
 	w.report.Marks[what]++
+	w.note(what, details...)
+}
+
+// note adds a line to the trace.
+func (w *world) note(what string, details ...any) {
 	if w.trace != nil {
 		fmt.Fprintln(w.trace, append([]any{fmt.Sprintf("%10.4f %s", w.now.Seconds(), what)}, details...)...)
 	}

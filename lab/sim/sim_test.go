@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestSeeds(t *testing.T) {
@@ -19,10 +20,15 @@ func TestSeeds(t *testing.T) {
 	})
 	for _, what := range []string{
 		"entry chained to the sender's previous", "entry reverts",
-		"gateway adopts an orphan", "gateway has an outcome from a bystander", "gateway retries a void attempt",
+		"gateway has an outcome from a bystander", "gateway finds a lease holder unreachable", "forward is redirected",
+		"pool withdraws a prediction", "pool repairs an attempt", "pool goes ahead on a guess", "pool misses a block",
+		"pool retries a void attempt", "pool forwards a transaction", "pool takes a lease", "pool adopts an orphan",
+		"leases merge", "lease is given to an idle gateway", "host speculates", "host spares a run by its speculation",
+		"fault: a prediction has a wrong value", "fault: crash of a lease holder at work", "fault: pause of a lease holder at work",
+		"refusal: the gateway is overloaded", "refusal: group is down and too many transactions wait for it", "refusal: nonce too low",
 		"host catches up by results", "host gets an empty disk", "host gets an old disk",
 		"host has an input from another participant", "host recomputes an entry", "host tells an outcome from its disk",
-		"host voids an entry because of the sender's previous", "lease is denied", "lease is granted",
+		"host voids an entry because of the sender's previous",
 		"move is cancelled", "move mirrors a transaction", "move switches", "host is asked for a key that has moved",
 		"sequencer gets an empty disk", "sequencer gets an old disk", "sequencer has recovered from a lost disk",
 		"fault: the only holder of saved entries is cut off", "sequencer restores a snapshot", "sequencer sends a snapshot",
@@ -30,8 +36,9 @@ func TestSeeds(t *testing.T) {
 		"host prefers its own run to a settlement", "host has a settlement without inputs", "host recomputes an entry from its settlement",
 		"host stands by", "host that stands by is called", "settlement is late", "settlement is lost",
 		"gateway has an outcome from another participant than the lead",
-		"submission is a duplicate", "submission is refused", "submission needs its code",
-		"submission waits for a lease", "submission waits for a silent group",
+		"submission is a duplicate", "submission has a used nonce", "submission needs its code", "submission meets a lease",
+		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
+		"submission went unanswered", "submission passes the lease of an unreachable gateway",
 	} {
 		if summary.Marks[what] == 0 {
 			t.Errorf("no seed reached %q", what)
@@ -64,7 +71,7 @@ func played(t *testing.T, seed uint64) *world {
 func TestOneLogGivesTheSameResultOn1And3And16Groups(t *testing.T) {
 	t.Parallel()
 	w := played(t, 8)
-	if w.report.Marks["gateway retries a void attempt"] == 0 {
+	if w.report.Marks["host voids an entry because of the sender's previous"] == 0 {
 		t.Error("the log has no void entry")
 	}
 	for _, groups := range []int{1, 3, 16} {
@@ -76,8 +83,8 @@ func TestOneLogGivesTheSameResultOn1And3And16Groups(t *testing.T) {
 
 func TestCheckFindsPlantedErrors(t *testing.T) {
 	t.Parallel()
-	committed := func(w *world) *receipt {
-		for _, r := range w.history.receipts {
+	committed := func(w *world) *submission {
+		for _, r := range w.history.submissions {
 			if r.outcome != nil && r.outcome.Verdict == entry.Committed {
 				return r
 			}
@@ -87,13 +94,19 @@ func TestCheckFindsPlantedErrors(t *testing.T) {
 	for want, plant := range map[string]func(*world){
 		"P1: the log notes": func(w *world) { w.log.settled[0].GasUsed++ },
 		"P2: position":      func(w *world) { w.history.outcomes[committed(w).outcome.Position].GasUsed++ },
-		"P2: the inputs": func(w *world) {
+		"P2: a witness":     func(w *world) { w.log.entries[0].Claims[0].Value[0]++ },
+		"P2: the settlement": func(w *world) {
 			inputs := w.log.settled[slices.IndexFunc(w.log.settled, func(s entry.Settlement) bool { return len(s.Inputs) > 0 })].Inputs
 			inputs[len(inputs)-1]++
 		},
-		"P2: the state": func(w *world) { w.groups[0][0].store = w.groups[1][0].store },
-		"P3, P7":        func(w *world) { w.history.told[0].value[0]++ },
-		"P4: a refused": func(w *world) { committed(w).outcome = nil },
+		"P2: the state":   func(w *world) { w.groups[0][0].store = w.groups[1][0].store },
+		"P3, P7":          func(w *world) { w.history.told[0].value[0]++ },
+		"P4: a duplicate": func(w *world) { committed(w).saved, committed(w).refusal = true, new(protocol.Refusal) },
+		"P4: a refused": func(w *world) {
+			for _, s := range w.history.submissions {
+				s.saved, s.refusal = false, new(protocol.Refusal)
+			}
+		},
 	} {
 		w := played(t, 8)
 		own := w.groups[0][0].store

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"math/big"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -21,6 +22,9 @@ const (
 	// Senders have so little that some payments bounce, depending on the order.
 	startingWei = 1000
 	txGas       = 2_000_000
+
+	// The regulars are the first accounts. The others start with nothing.
+	regulars, accounts = 8, 256
 )
 
 var signer = types.LatestSignerForChainID(big.NewInt(chainID))
@@ -40,10 +44,12 @@ var theCast = sync.OnceValue(func() *cast {
 	var err error
 	c.code, err = verify.New(chainID).Call(messageOf(&evm.Message{Gas: evm.MaxTxGas, Data: c.knot.Deploy()}), verify.Block{})
 	must(err)
-	for i := range byte(8) {
-		key, err := crypto.ToECDSA(crypto.Keccak256([]byte{i}))
+	for i := range accounts {
+		key, err := crypto.ToECDSA(crypto.Keccak256([]byte{byte(i)}))
 		must(err)
 		c.keys, c.senders = append(c.keys, key), append(c.senders, crypto.PubkeyToAddress(key.PublicKey))
+	}
+	for i := range byte(8) {
 		c.knots = append(c.knots, common.Address{0xc0, 19: i})
 	}
 	return c
@@ -51,54 +57,91 @@ var theCast = sync.OnceValue(func() *cast {
 
 // genesis leaves the last senders without an account.
 func genesis() map[common.Address]cluster.Account {
-	c, accounts := theCast(), map[common.Address]cluster.Account{}
+	c, all := theCast(), map[common.Address]cluster.Account{}
 	for _, knot := range c.knots {
-		accounts[knot] = cluster.Account{Nonce: 1, Code: c.code}
+		all[knot] = cluster.Account{Nonce: 1, Code: c.code}
 	}
 	for _, sender := range c.senders[:6] {
-		accounts[sender] = cluster.Account{Balance: (*hexutil.Big)(big.NewInt(startingWei))}
+		all[sender] = cluster.Account{Balance: (*hexutil.Big)(big.NewInt(startingWei))}
 	}
-	return accounts
+	return all
 }
+
+// A kind fills in a transaction, which is addressed to some knot already.
+type kind func(*types.LegacyTx)
 
 // A mix makes transactions. Each seed leaves out some kinds, so that the others meet more often.
 type mix struct {
-	w     *world
-	knots []common.Address
-	kinds []func(*types.LegacyTx)
-	made  int64
+	w        *world
+	knots    []common.Address
+	stir     kind
+	kinds    []kind
+	slow     float64 // how many outlast a block
+	accounts int     // in use
+	made     int64
 }
 
 func newMix(w *world) *mix {
 	c := theCast()
-	m := &mix{w: w, knots: c.knots[:2+w.rand.IntN(len(c.knots)-1)]}
+	m := &mix{w: w, knots: c.knots[:2+w.rand.IntN(len(c.knots)-1)], slow: pick(w, []float64{0, 0, 0.03})}
 	number := func(below int) *big.Int { return big.NewInt(w.rand.Int64N(int64(below))) }
-	call := func(method string, args func() []any) func(*types.LegacyTx) {
+	call := func(method string, args func() []any) kind {
 		return func(tx *types.LegacyTx) { tx.Data = c.knot.Call(method, args()...) }
 	}
+	upTo := func(n int) func() []any { return func() []any { return []any{number(n)} } }
 	none, other := func() []any { return nil }, func() []any { return []any{m.knot()} }
-	stir := call("stir", func() []any { return []any{number(1000)} })
-	m.kinds = append(m.kinds, stir)
-	for _, kind := range []func(*types.LegacyTx){
-		stir,
+	m.stir = call("stir", upTo(1000))
+	m.kinds = append(m.kinds, m.stir)
+	for _, kind := range []kind{
+		m.stir,
 		call("hop", func() []any { return []any{m.path(), number(8)} }),
 		func(tx *types.LegacyTx) { tx.Data, tx.Value = c.knot.Call("hop", m.path(), number(8)), number(200) },
 		call("mint", none),
 		call("dispatch", func() []any { return []any{m.knots} }),
 		call("tick", none),
+		call("drop", none),
+		call("stamp", none),
+		call("chase", upTo(6)),
+		func(tx *types.LegacyTx) { tx.Data = c.knot.Call("census", number(pick(w, []int{10, 10, 10, 250}))) },
 		call("copy", other),
 		call("herald", other),
-		call("probe", func() []any { return []any{pick(w, c.senders)} }),
+		call("probe", func() []any { return []any{pick(w, c.senders[:regulars])} }),
 		call("spawn", none),
 		call("water", none),
-		func(tx *types.LegacyTx) { tx.To, tx.Value = new(pick(w, c.senders)), number(startingWei) },
+		func(tx *types.LegacyTx) { tx.To, tx.Value = new(pick(w, c.senders[:regulars])), number(startingWei) },
 		func(tx *types.LegacyTx) { tx.To, tx.Data = nil, c.bud.Deploy() },
 	} {
-		if w.chance(0.6) {
+		if w.chance(0.5) {
 			m.kinds = append(m.kinds, kind)
 		}
 	}
 	return m
+}
+
+// toil takes a gateway's core for about that long, as far as the limit on gas allows.
+func (m *mix) toil(lasts time.Duration, drops bool) kind {
+	gas := min(uint64(lasts/m.w.gasTime), evm.MaxTxGas-txGas)
+	return func(tx *types.LegacyTx) {
+		tx.Data, tx.Gas = theCast().knot.Call("toil", new(big.Int).SetUint64(gas), drops), gas+txGas
+	}
+}
+
+func (m *mix) any() kind {
+	if m.w.chance(m.slow) {
+		return m.toil(m.w.between(20*ms, 2*entry.BlockInterval), m.w.chance(0.7))
+	}
+	return pick(m.w, m.kinds)
+}
+
+// favourites chooses among a few kinds of call to one contract.
+func (m *mix) favourites() func() kind {
+	to, kinds := m.knot(), []kind{pick(m.w, m.kinds), pick(m.w, m.kinds), m.stir}[:1+m.w.rand.IntN(3)]
+	return func() kind {
+		return func(tx *types.LegacyTx) {
+			tx.To = &to
+			pick(m.w, kinds)(tx)
+		}
+	}
 }
 
 // knot favours the first ones.
@@ -113,26 +156,22 @@ func (m *mix) path() (path []common.Address) {
 	return path
 }
 
-// next returns a transaction of any kind or, from a loyal sender, a call of the busiest contract alone.
-func (m *mix) next(sender int, nonce uint64, loyal bool) *evm.Tx {
+func (m *mix) sign(sender int, nonce uint64, fill kind) *evm.Tx {
 	m.made++ // as the price, it makes rivals differ
 	data := &types.LegacyTx{Nonce: nonce, To: new(m.knot()), Gas: txGas, GasPrice: big.NewInt(m.made)}
-	kinds := m.kinds
-	if loyal {
-		data.To, kinds = &m.knots[0], kinds[:1]
-	}
-	pick(m.w, kinds)(data)
+	fill(data)
 	raw, err := types.MustSignNewTx(theCast().keys[sender], signer, data).MarshalBinary()
 	must(err)
-	tx, err := evm.Check(raw, chainID)
+	tx, err := evm.Decode(raw, theCast().senders[sender])
 	must(err)
+	tx.Hash = crypto.Keccak256Hash(raw)
 	return tx
 }
 
 // key returns one that transactions are likely to change.
 func (m *mix) key() entry.Key {
 	if m.w.chance(0.3) {
-		return entry.Key{Address: pick(m.w, theCast().senders), Kind: entry.Balance}
+		return entry.Key{Address: pick(m.w, theCast().senders[:regulars]), Kind: entry.Balance}
 	}
 	return entry.Key{Address: m.knot(), Slot: common.Hash{31: byte(m.w.rand.IntN(3))}}
 }

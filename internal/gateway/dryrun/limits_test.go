@@ -64,7 +64,7 @@ func (s list) Read(_ context.Context, _ entry.Position, keys []entry.Key) (answe
 		} else if k.Kind == entry.Storage {
 			next = common.BigToHash(big.NewInt(n + 1))
 		}
-		answers = append(answers, Answer{entry.Witness{Value: next}, true})
+		answers = append(answers, Answer{next, true})
 	}
 	return answers, nil
 }

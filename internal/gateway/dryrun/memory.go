@@ -2,7 +2,6 @@ package dryrun
 
 import (
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,10 +15,8 @@ const (
 
 // A recollection is what earlier runs taught about a key.
 type recollection struct {
-	likely  common.Hash    // only ever a guess, except for code that exists
-	asOf    entry.Position // of the newest version seen
-	sender  uint32         // for whom
-	fetched time.Duration  // when a prediction last had to ask for it
+	likely common.Hash    // only ever a guess, except for code that exists
+	asOf   entry.Position // of the newest version seen
 }
 
 // memory keeps the keys used lately.
@@ -52,19 +49,14 @@ func (s *shard) put(k entry.Key, r recollection) {
 	s.young[k] = r
 }
 
-// witnessed remembers a version, and reports whether the key is hot.
-func (m *memory) witnessed(k entry.Key, w entry.Witness, sender uint32, now time.Duration) (hot bool) {
+// witnessed remembers a version, unless a newer one is known.
+func (m *memory) witnessed(k entry.Key, w entry.Witness) {
 	s := m.shard(&k)
 	s.Lock()
 	defer s.Unlock()
-	r := s.young[k]
-	hot = r.sender != sender && now-r.fetched < hotWithin
-	if w.AsOf >= r.asOf {
-		r.likely, r.asOf = w.Value, w.AsOf
+	if w.AsOf >= s.young[k].asOf {
+		s.put(k, recollection{w.Value, w.AsOf})
 	}
-	r.sender, r.fetched = sender, now
-	s.put(k, r)
-	return hot
 }
 
 // expect sets the guess at a key, which must not be code.

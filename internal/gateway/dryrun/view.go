@@ -9,7 +9,6 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 )
 
 const (
@@ -30,13 +29,8 @@ const (
 // A View is a state that fills in as it is read. It is not safe for concurrent use.
 type View struct {
 	runner *Runner
-	exact  bool
-	at     entry.Position // if it is not exact, 0 stands for the newest of each key
-	after  map[entry.Key]entry.Position
-	strict bool
-	sender uint32 // tells senders apart, near enough
-	hot    map[entry.Key]hotWitness
-	known  map[entry.Key]entry.Witness
+	at     entry.Position
+	known  map[entry.Key]common.Hash
 	bolder int // rounds that were cut short though every guess was right
 
 	// Of the round in progress:
@@ -60,7 +54,7 @@ type codeRef struct {
 }
 
 // Assume fixes a key's value.
-func (v *View) Assume(k entry.Key, value common.Hash) { v.known[k] = entry.Witness{Value: value} }
+func (v *View) Assume(k entry.Key, value common.Hash) { v.known[k] = value }
 
 // Do calls run, again and again, until everything that it read was confirmed.
 // Only the last call counts.
@@ -84,12 +78,10 @@ func (v *View) Do(ctx context.Context, run func(*evm.Machine, evm.State)) error 
 }
 
 func (v *View) runOnGuesses(ctx context.Context, run func(*evm.Machine, evm.State)) error {
-	if v.exact {
-		if err := v.runner.readCores.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer v.runner.readCores.Release(1)
+	if err := v.runner.readCores.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer v.runner.readCores.Release(1)
 	v.withMachine(func(m *evm.Machine) { run(m, guessing{v}) })
 	return nil
 }
@@ -133,21 +125,16 @@ func (v *View) startRun(round int, data []byte) {
 
 // value returns what is known of a key, or a guess, unless the run has guessed too much.
 func (v *View) value(k entry.Key) (common.Hash, bool) {
-	if w, ok := v.known[k]; ok {
-		return w.Value, true
+	if value, ok := v.known[k]; ok {
+		return value, true
 	}
 	if i, ok := v.guessed[k]; ok {
 		return v.guesses[i].value, true
 	}
-	if w, ok := v.hot[k]; ok {
-		w.used.Store(true)
-		v.known[k] = w.Witness
-		return w.Value, true
-	}
 	r, seen := v.runner.memory.get(k)
 	// Code never changes, so calling a contract needs no word from its group.
-	if k.Kind == entry.Code && r.likely != (common.Hash{}) && (!v.exact || v.at >= r.asOf) {
-		v.known[k] = entry.Witness{Value: r.likely, AsOf: entry.Forever}
+	if k.Kind == entry.Code && r.likely != (common.Hash{}) && v.at >= r.asOf {
+		v.known[k] = r.likely
 		return r.likely, true
 	}
 	if v.allowed--; v.allowed < 0 {
@@ -194,7 +181,7 @@ func (v *View) confirm(ctx context.Context) (right bool, err error) {
 		guessedWell := true
 		for i, g := range v.guesses {
 			if answers[i].Found {
-				v.learn(g, answers[i].Witness)
+				v.learn(g, answers[i].Value)
 			}
 			guessedWell = guessedWell && answers[i].Found && answers[i].Value == g.value
 		}
@@ -214,37 +201,22 @@ func (v *View) confirm(ctx context.Context) (right bool, err error) {
 }
 
 func (v *View) fetch(ctx context.Context) ([]Answer, error) {
-	if v.exact {
-		if err := share.Reserve(ctx, keyBytes*len(v.guesses)); err != nil {
-			return nil, err
-		}
-		keys := make([]entry.Key, len(v.guesses))
-		for i, g := range v.guesses {
-			keys[i] = g.key
-		}
-		return v.runner.source.Read(ctx, v.at, keys)
+	if err := share.Reserve(ctx, keyBytes*len(v.guesses)); err != nil {
+		return nil, err
 	}
-	wants := make([]protocol.Want, len(v.guesses))
+	keys := make([]entry.Key, len(v.guesses))
 	for i, g := range v.guesses {
-		wants[i] = protocol.Want{Key: g.key, After: v.after[g.key], Near: v.at}
-		if v.strict {
-			wants[i].After = max(wants[i].After, v.at)
-		}
+		keys[i] = g.key
 	}
-	return v.runner.source.Witness(ctx, wants)
+	return v.runner.source.Read(ctx, v.at, keys)
 }
 
-func (v *View) learn(g guess, w entry.Witness) {
-	if v.runner.memory.witnessed(g.key, w, v.sender, v.runner.Clock()) && v.hot != nil && g.key.Kind != entry.Code {
-		v.runner.tracker.nominate(g.key)
+func (v *View) learn(g guess, value common.Hash) {
+	v.runner.memory.witnessed(g.key, entry.Witness{Value: value, AsOf: v.at})
+	if g.like != (entry.Key{}) && value != g.value {
+		v.runner.memory.expect(g.like, value)
 	}
-	if g.like != (entry.Key{}) && w.Value != g.value {
-		v.runner.memory.expect(g.like, w.Value)
-	}
-	if g.key.Kind == entry.Code && w.Value != (common.Hash{}) {
-		w.AsOf = entry.Forever
-	}
-	v.known[g.key] = w
+	v.known[g.key] = value
 }
 
 func (v *View) codeAtHand(address common.Address, hash common.Hash) ([]byte, bool) {

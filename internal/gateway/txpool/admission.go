@@ -157,7 +157,14 @@ func (p *Pool) keepOrShed(j *job) {
 		j.run = nil // it would be out of date anyway, and takes more room than the job
 	}
 	switch {
-	case why == "" || j.exposure == saved:
+	case j.exposure == saved:
+	case why == "": // it can't be taken back now, but may come to wait again
+		p.after(backlogAge, func() {
+			if j.state != ended {
+				p.keepOrShed(j)
+			}
+		})
+		return
 	case j.sender != nil && j.tx.Nonce-j.sender.jobs[0].tx.Nonce >= maxSenderJobs:
 		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
 		return

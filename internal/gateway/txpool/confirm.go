@@ -145,9 +145,11 @@ func (a *attempt) check() (waiting, holds bool) {
 	for i, value := range entry.Unpack(a.assumed.Inputs, len(a.uses)) {
 		from := a.uses[i].from
 		switch writer := from.attempt; {
+		case from.isUnvouched():
+			return false, false
 		case !writer.final:
 			waiting = true
-		case !writer.verified || !from.outKnown || from.out != value || writer.place.Position != a.uses[i].writer:
+		case from.out != value || writer.place.Position != a.uses[i].writer:
 			return false, false
 		}
 	}
@@ -161,6 +163,12 @@ func (a *attempt) check() (waiting, holds bool) {
 	return waiting, true
 }
 
+// isUnvouched reports whether no host is going to say what a write's value is. An outcome from a host's disk does not.
+func (u *use) isUnvouched() bool {
+	a := u.attempt
+	return a.final && !a.verified || (a.final || a.outcome != nil) && !u.outKnown
+}
+
 func (p *Pool) ask(a *attempt) {
 	a.asked, a.assumed = true, entry.Assumptions{}
 	for i := range a.uses {
@@ -169,7 +177,7 @@ func (p *Pool) ask(a *attempt) {
 			continue
 		}
 		// What no host has vouched for, the host has to find for itself.
-		if writer := u.from.attempt; writer.final && (!writer.verified || !u.from.outKnown) {
+		if u.from.isUnvouched() {
 			u.carried = false
 			continue
 		}
@@ -192,7 +200,11 @@ func (p *Pool) ask(a *attempt) {
 			p.end(j, err)
 		default:
 			p.takeOutcome(a, outcome)
-			p.confirmable.push(a)
+			if p.confirmable.push(a); len(outcome.Outputs) == 0 { // or a chain would take a round trip for each link
+				for dependent := range a.dependents {
+					p.confirmable.push(dependent)
+				}
+			}
 		}
 	})
 }
@@ -221,7 +233,7 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 			c.writer = max(c.writer, position)
 			p.remember(c, entry.Witness{Value: u.out, AsOf: position}, verified)
 		case u.write:
-			if c.foreign = max(c.foreign, position); c.valueAt < position {
+			if c.foreign = max(c.foreign, position); c.valueAt < position && c.last == u {
 				c.value = u.out // as a guess
 			}
 		case u.inKnown:

@@ -38,6 +38,9 @@ var stateNames = [ended]string{
 	"predicted", "submitted", "ordered",
 }
 
+// isActive reports whether a job in this state is using a core, a host or the log.
+func (s state) isActive() bool { return s == running || s == fetching || s >= predicted }
+
 // An exposure says whether a transaction can still be refused. It only ever grows.
 type exposure uint8
 
@@ -122,7 +125,7 @@ func (p *Pool) count(j *job, n int) {
 		return
 	}
 	p.inState[j.state] += n
-	if j.backlog && (j.state == running || j.state == fetching || j.state >= predicted) {
+	if j.backlog && j.state.isActive() {
 		p.admission.backlogActive += n
 	}
 }

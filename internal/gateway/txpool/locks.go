@@ -146,7 +146,7 @@ func (p *Pool) enqueue(j *job) {
 	}
 }
 
-func (p *Pool) tryGrant(j *job) bool {
+func (j *job) mayHaveLocks() bool {
 	for _, l := range j.list {
 		if l.cell.heldAgainst(l.write) {
 			return false
@@ -159,6 +159,13 @@ func (p *Pool) tryGrant(j *job) bool {
 				return false
 			}
 		}
+	}
+	return true
+}
+
+func (p *Pool) tryGrant(j *job) bool {
+	if !j.mayHaveLocks() {
+		return false
 	}
 	for _, l := range j.list {
 		if l.cell.dequeue(j); l.write {

@@ -27,6 +27,7 @@ type prediction struct {
 	run    *run          // the last; nil if it is of no more use
 	rounds int           // runs that met unknown keys
 	cost   time.Duration // of the last whole run
+	lasted time.Duration // from its start to its end, with any time that it was kept from its core
 	slow   bool          // it needs more than gasBudget
 
 	since time.Duration  // a volatile key's witness must have come after this
@@ -80,6 +81,10 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 	}
 	if !r.result.Aborted {
 		j.cost, j.moving = took, j.moving || slices.ContainsFunc(j.needed, func(c *cell) bool { return c.mark != id })
+		j.lasted = p.now - r.started
+		if fits, early := p.fitsAim(r); !fits && !early {
+			j.missedBlocks++
+		}
 	}
 	j.run, j.needed = r, j.needed[:0]
 	p.advance(j)

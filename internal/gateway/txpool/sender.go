@@ -274,16 +274,29 @@ func (p *Pool) bearGap(s *sender) {
 func (p *Pool) findOriginal(j *job) {
 	p.wait(j, checking)
 	ref := j.ref()
-	p.world.Find(j.tx.Hash, p.log.seq, func(place *entry.Place, err error) {
-		switch {
-		case ref.job() == nil:
-		case err != nil:
-			p.end(j, err)
-		case place == nil:
-			p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, j.sender.free))
-		default:
-			p.follow(j, place)
-		}
+	find := func(otherwise func()) {
+		p.world.Find(j.tx.Hash, p.log.seq, func(place *entry.Place, err error) {
+			switch {
+			case ref.job() == nil:
+			case err != nil:
+				p.end(j, err)
+			case place == nil:
+				otherwise()
+			default:
+				p.follow(j, place)
+			}
+		})
+	}
+	// The news of the nonce may have come from another gateway, and be ahead of all that this one has heard
+	// from the log. So a refusal needs the leader's word, and a search that reaches as far.
+	find(func() {
+		p.probes.confirmed.add(j.sender, func(err error) {
+			if ref.job() != nil && err != nil {
+				p.end(j, err)
+			} else if ref.job() != nil {
+				find(func() { p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, j.sender.free)) })
+			}
+		})
 	})
 }
 

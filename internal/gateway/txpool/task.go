@@ -127,11 +127,17 @@ func (p *Pool) Work() *Task {
 
 // schedule has a job run, at once if it holds locks.
 func (p *Pool) schedule(j *job) {
+	if j.isHeavy() && !j.holding && j.sender != nil { // a run before its turn would be wasted, and overload would feed on that
+		if turn, _ := j.sender.turnOf(j, j.tx.Nonce > 0); turn == notYet {
+			p.awaitNonce(j)
+			return
+		}
+	}
 	p.setState(j, queued)
 	switch c := j.client; {
 	case j.holding:
 		p.work.urgent.push(j.ref())
-	case j.slow || c.cost > slowRun:
+	case j.isHeavy():
 		if c.slow.push(j, flowOf(j.tx.To)); !c.slowTaken {
 			c.slowTaken = true
 			p.work.slow.push(c)
@@ -141,8 +147,12 @@ func (p *Pool) schedule(j *job) {
 	}
 }
 
+func (j *job) isHeavy() bool { return j.slow || j.client.cost > slowRun }
+
 func (p *Pool) predictionTask(j *job) *Task {
-	p.setState(j, running)
+	if p.setState(j, running); j.sender == nil && j.isHeavy() {
+		return &Task{job: j.ref(), tx: j.tx, check: true}
+	}
 	r := &run{started: p.now, locked: j.holding}
 	r.env, r.aimMs = p.aim(j.extraLead())
 	if r.env.Budget = gasBudget; j.slow {
@@ -181,7 +191,10 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 	gas, _ := t.Gas()
 	took = min(took, usualCost+time.Duration(gas)*slowestGas)
 	c := j.client
-	if c.cost += (took - c.cost) / 8; took > 2*j.cost {
+	if t.run != nil || t.invalid != nil {
+		c.cost += (took - c.cost) / 8
+	}
+	if took > 2*j.cost {
 		p.work.fast.queueOf(j).Charge(c.id, int64(took-j.cost))
 	}
 	if t.slow != nil {
@@ -199,6 +212,10 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 	if t.check {
 		j.tx = t.tx
 		p.joinSender(j)
+	}
+	if t.run == nil {
+		p.advance(j)
+		return
 	}
 	p.Counts.Runs++
 	p.ran(j, t.run, took)
@@ -254,7 +271,7 @@ func (w *Worker) Run(t *Task) {
 		return
 	}
 	if t.check {
-		if t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID); t.invalid != nil {
+		if t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID); t.invalid != nil || t.run == nil {
 			return
 		}
 	}

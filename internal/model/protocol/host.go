@@ -33,13 +33,10 @@ var (
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
 
-// A Want asks for a version of a key that is no older than After. If Near is not 0
-// it asks for the version at that position, or for the newest of a quiet group
-// that has not heard of it yet.
+// A Want asks for a version of a key that is no older than After.
 type Want struct {
 	Key   entry.Key
 	After entry.Position
-	Near  entry.Position
 }
 
 // A WitnessRequest names keys of one group.

@@ -10592,15 +10592,14 @@ func (z *UsageReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.After))
-	o = msgp.AppendUint64(o, uint64(z.Near))
 	return
 }
 
@@ -10612,8 +10611,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -10630,22 +10629,13 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.After = entry.Position(zb0002)
 	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Near")
-			return
-		}
-		z.Near = entry.Position(zb0003)
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -10726,15 +10716,14 @@ func (z *WitnessRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Wants)))
 	for za0001 := range z.Wants {
-		// array header, size 3
-		o = append(o, 0x93)
+		// array header, size 2
+		o = append(o, 0x92)
 		o, err = z.Wants[za0001].Key.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Wants", za0001, "Key")
 			return
 		}
 		o = msgp.AppendUint64(o, uint64(z.Wants[za0001].After))
-		o = msgp.AppendUint64(o, uint64(z.Wants[za0001].Near))
 	}
 	return
 }
@@ -10769,8 +10758,8 @@ func (z *WitnessRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Wants", za0001)
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 			return
 		}
 		bts, err = z.Wants[za0001].Key.UnmarshalMsg(bts)
@@ -10787,15 +10776,6 @@ func (z *WitnessRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			z.Wants[za0001].After = entry.Position(zb0004)
 		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Wants", za0001, "Near")
-				return
-			}
-			z.Wants[za0001].Near = entry.Position(zb0005)
-		}
 	}
 	o = bts
 	return
@@ -10805,7 +10785,7 @@ func (z *WitnessRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *WitnessRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Wants {
-		s += 1 + z.Wants[za0001].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+		s += 1 + z.Wants[za0001].Key.Msgsize() + msgp.Uint64Size
 	}
 	return
 }

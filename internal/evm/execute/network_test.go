@@ -1,0 +1,174 @@
+package execute_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/order"
+)
+
+// A network is the cores, called one after another, for one transaction. It is also its pool's World.
+type network struct {
+	txpool.World // for what one gateway alone never asks
+
+	file    *cluster.File
+	machine *order.Machine
+	hosts   []host
+	log     map[common.Hash][]byte // the code in the log
+	codes   txpool.Codes           // the gateway's
+	replies []func()
+
+	entry   *entry.Entry
+	outcome *entry.Outcome
+	err     error
+}
+
+// A host has only what its group keeps.
+type host struct {
+	values map[entry.Key]common.Hash
+	code   map[common.Hash][]byte
+}
+
+func (h host) store(o *entry.Outcome) {
+	for _, c := range o.Changes {
+		h.values[c.Key] = c.After
+	}
+	for _, code := range o.Code {
+		h.code[crypto.Keccak256Hash(code)] = code
+	}
+}
+
+func newNetwork(pre types.GenesisAlloc) *network {
+	n := &network{
+		file: &cluster.File{ChainID: chainID, Groups: groups, Genesis: map[common.Address]cluster.Account{}},
+		log:  map[common.Hash][]byte{}, codes: lru.NewSizeConstrainedCache[common.Hash, []byte](256 << 20),
+	}
+	for address, a := range pre {
+		n.file.Genesis[address] = cluster.Account{Balance: (*hexutil.Big)(a.Balance), Nonce: a.Nonce, Code: a.Code, Storage: a.Storage}
+	}
+	for g := range entry.Group(groups) {
+		n.hosts = append(n.hosts, host{map[entry.Key]common.Hash{}, map[common.Hash][]byte{}})
+		n.hosts[g].store(n.file.GenesisOutcome(g))
+	}
+	n.machine = order.New(n.file)
+	return n
+}
+
+var worker, executor = txpool.NewWorker(chainID), execute.New(chainID)
+
+// send takes a transaction through a gateway's pool. Time passes only while that has nothing else to do.
+func (n *network) send(tx *evm.Tx) (result txpool.Result, err error) {
+	pool, done := txpool.New(txpool.Config{Name: "gateway", ChainID: chainID, Seed: 1, Cores: 1, Waiting: 1, Codes: n.codes}, n), false
+	n.later(func() {
+		pool.Receive(&txpool.Request{Tx: tx, Checked: true, Done: func(r txpool.Result, e error) { result, err, done = r, e, true }})
+	})
+	for now := time.Duration(0); !done; {
+		pool.Step(now, nil)
+		next := pool.Flush()
+		if len(n.replies) > 0 {
+			pool.Step(now, n.replies[0])
+			n.replies = n.replies[1:]
+		} else if task := pool.Work(); task != nil {
+			worker.Run(task)
+			pool.Step(now, func() { pool.Done(task, 0) })
+		} else if now = next; now > time.Second {
+			return result, fmt.Errorf("the pool is stuck: %v", pool.Status().InState)
+		}
+	}
+	return result, cmp.Or(n.err, err)
+}
+
+func (n *network) later(reply func()) { n.replies = append(n.replies, reply) }
+
+func (n *network) GroupOf(a common.Address) entry.Group { return placement.ByHash(a, groups) }
+
+func (n *network) host(a common.Address) host { return n.hosts[n.GroupOf(a)] }
+
+func (n *network) Witness(g entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
+	reply := &protocol.WitnessReply{Watermark: n.machine.Head().Position}
+	for _, w := range wants {
+		reply.Witnesses = append(reply.Witnesses, entry.Witness{Value: n.hosts[g].values[w.Key], AsOf: reply.Watermark})
+	}
+	n.later(func() { done(reply, nil) })
+}
+
+func (n *network) Code(c txpool.Code, done func(error)) {
+	n.codes.Add(c.Hash, n.host(c.Address).code[c.Hash])
+	n.later(func() { done(nil) })
+}
+
+func (n *network) SendCode(missing []txpool.Code, done func([][]byte)) {
+	var all [][]byte
+	for _, c := range missing {
+		all = append(all, n.host(c.Address).code[c.Hash])
+	}
+	n.later(func() { done(all) })
+}
+
+// Balance has every sender afford its value, so that one that can't is run all the same, as if it had just spent the money.
+func (n *network) Balance(_ common.Address, done func(common.Hash, error)) {
+	n.later(func() { done(common.MaxHash, nil) })
+}
+
+func (n *network) Nonces(senders []common.Address, _ bool, done func(*protocol.NoncesReply, error)) {
+	reply := n.machine.Nonces(&protocol.NoncesRequest{Senders: senders})
+	n.later(func() { done(reply, nil) })
+}
+
+func (n *network) Find(_ common.Hash, _ uint64, done func(*entry.Place, error)) {
+	n.later(func() { done(nil, nil) })
+}
+
+func (n *network) Outcome(_ *entry.Place, _ entry.Assumptions, done func(*entry.Outcome, error)) {
+	n.later(func() { done(n.outcome, n.err) })
+}
+
+func (n *network) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
+	batch, replies := n.machine.Apply(&protocol.Proposal{WallMs: int64(env.Time) * 1000, Requests: []*protocol.SubmitRequest{request}})
+	for _, code := range batch.Code {
+		n.log[crypto.Keccak256Hash(code)] = code
+	}
+	for _, e := range batch.Entries {
+		if n.entry != nil {
+			n.err = errors.New("the first attempt was void")
+		} else {
+			n.entry, n.err = e, n.execute(e)
+		}
+	}
+	n.later(func() { done(replies[0], false, nil) })
+}
+
+// execute runs the entry on each participant, with nothing but the log.
+func (n *network) execute(e *entry.Entry) error {
+	tx, err := evm.Decode(e.Raw, e.Sender)
+	if err != nil {
+		return err
+	}
+	for _, g := range e.Groups {
+		graph := schedule.New(g, 0)
+		graph.Add(e, nil)
+		o := executor.Run(&graph.Ready(nil)[0].Work, &tx.Message, func(hash common.Hash) ([]byte, bool) { return n.log[hash], n.log[hash] != nil })
+		if o == nil || n.outcome != nil && o.Digest != n.outcome.Digest {
+			return fmt.Errorf("group %d lacks code, or disagrees", g)
+		}
+		n.outcome = o
+		n.hosts[g].store(o.Keep(g))
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// start plans a run's traffic: always the regulars, and some of what is hardest for a gateway.
+func (c *clients) start(w *world) {
+	c.node, c.mix = w.newNode("clients", nil), newMix(w)
+	c.up = true
+	rush := w.between(500*ms, 2*time.Second) // when most senders start
+	c.planRegulars(rush)
+	if w.chance(0.4) {
+		c.planCrowd(rush)
+	}
+	if w.chance(0.15) {
+		c.planFlood(rush)
+	}
+	if w.chance(0.05) {
+		c.planEndlessGap()
+	}
+	for range 20 {
+		c.at(w.between(0, busyTime), c.read)
+	}
+}
+
+// newSender takes the next account. It sends through one gateway, or scatters its nonces over all.
+func (c *clients) newSender(client string) *sender {
+	w := c.w
+	s := &sender{account: c.mix.accounts, client: client, gateways: w.gateways, patience: pick(w, []time.Duration{700 * ms, 3 * time.Second})}
+	if c.mix.accounts++; w.chance(0.5) {
+		s.gateways = []*gateway{pick(w, w.gateways)}
+	}
+	return s
+}
+
+// plan has a transaction sent, sometimes with a duplicate or a rival for its nonce.
+func (c *clients) plan(at time.Duration, s *sender, nonce uint64, choose func() kind) {
+	w, tx := c.w, c.mix.sign(s.account, nonce, choose())
+	if w.chance(0.01) { // it leaves a gap for a while
+		at += w.between(0, time.Second)
+	}
+	c.at(at, func() { c.send(s, tx) })
+	elsewhere := &sender{s.account, s.client, w.gateways, s.patience}
+	if w.chance(0.1) { // perhaps much later
+		c.at(at+w.between(0, pick(w, []time.Duration{0, 20 * ms, 2 * time.Second})), func() { c.send(elsewhere, tx) })
+	}
+	if w.chance(0.03) {
+		rival := c.mix.sign(s.account, nonce, choose())
+		c.at(at, func() { c.send(elsewhere, rival) })
+	}
+}
+
+// planRegulars has senders come in bursts, with many nonces in flight. The first keeps it up for a long time.
+func (c *clients) planRegulars(rush time.Duration) {
+	w := c.w
+	for i := range regulars {
+		s, choose := c.newSender(fmt.Sprint("regular-", i)), c.mix.any
+		count, gap := 4+w.rand.IntN(12), pick(w, []time.Duration{ms, 20 * ms, 300 * ms})
+		at := rush + w.between(0, 200*ms)
+		if i == 0 {
+			count, gap = 20+w.rand.IntN(80), pick(w, []time.Duration{ms / 4, 3 * ms, 10 * ms})
+			if w.chance(0.5) {
+				choose = c.mix.favourites()
+			}
+		} else if w.chance(0.5) {
+			at = w.between(0, max(busyTime-time.Duration(count)*gap, 0))
+		}
+		for nonce := range uint64(count) {
+			at += w.between(0, 2*gap)
+			c.plan(at, s, nonce, choose)
+		}
+	}
+}
+
+// planCrowd has many senders contend for one or two contracts, often faster than those can run.
+func (c *clients) planCrowd(at time.Duration) {
+	w := c.w
+	crowd, nonces := make([]*sender, 5+w.rand.IntN(60)), map[*sender]uint64{}
+	markets := []func() kind{c.mix.favourites(), c.mix.favourites()}[:1+w.rand.IntN(2)]
+	for i := range crowd {
+		crowd[i] = c.newSender(fmt.Sprint("crowd-", i%5))
+	}
+	gap := pick(w, []time.Duration{ms / 4, ms, 3 * ms, 8 * ms})
+	for range 80 + w.rand.IntN(220) {
+		i := w.rand.IntN(len(crowd))
+		at += w.between(0, 2*gap)
+		c.plan(at, crowd[i], nonces[crowd[i]], markets[i%len(markets)])
+		nonces[crowd[i]]++
+	}
+}
+
+// planFlood has one client send heavy calls from new senders, all at once.
+func (c *clients) planFlood(rush time.Duration) {
+	w := c.w
+	at, lasts := w.between(0, 2*rush), pick(w, []time.Duration{2 * ms, 10 * ms, 20 * ms})
+	heavy := c.mix.toil(lasts, w.chance(0.3))
+	for range 50 + w.rand.IntN(100) {
+		c.plan(at+w.between(0, 50*ms), c.newSender("flood"), 0, func() kind { return heavy })
+	}
+}
+
+// planEndlessGap sends a transaction whose predecessor never comes.
+func (c *clients) planEndlessGap() {
+	s := c.newSender("gap")
+	s.patience = busyTime + healingTime
+	tx := c.mix.sign(s.account, 1, c.mix.stir)
+	c.after(c.w.between(0, time.Second), func() {
+		c.spawn(func() {
+			if sub := c.submit(s, tx); sub != nil && sub.refusal != nil {
+				c.markRefusal(sub.refusal)
+			}
+		})
+	})
+}
