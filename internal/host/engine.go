@@ -48,6 +48,7 @@ type engine struct {
 	executors sync.Pool
 	follower  follower
 	fetcher   fetcher
+	pages     pageBudget
 	unstored  signal
 	storeNow  signal
 	shared    atomic.Pointer[sharedOutcome] // a recent one, for the audit

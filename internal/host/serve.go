@@ -19,6 +19,7 @@ func (h *host) serve() {
 	handle(h, protocol.Code, (*engine).ownCode)
 	handle(h, protocol.Logs, (*engine).logs)
 	handle(h, protocol.Scan, (*engine).scan)
+	handle(h, protocol.Slots, (*engine).slots)
 	handle(h, protocol.Digest, (*engine).digest)
 	protocol.Await.HandleInline(h.env.Server, func(_ context.Context, request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
 		if e := h.engine.Load(); e != nil {

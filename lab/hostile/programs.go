@@ -5,6 +5,8 @@
 package hostile
 
 import (
+	"math/big"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
@@ -89,3 +91,29 @@ func Recursor() []byte {
 	p := program.New().Push(0).Push(0).Op(vm.CALLDATASIZE).Push(0).Push(0).Op(vm.ADDRESS, vm.GAS, vm.CALL)
 	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
 }
+
+// List deploys a linked list, in which slot n holds n+1. A call with two words adds the nodes from
+// the first up to the second. Any other call walks the list from slot 1, and returns the last slot that it read.
+func List() []byte {
+	const walk = 29 // where the walk's code starts
+	p := program.New().Op(vm.CALLDATASIZE).Push(64).Op(vm.EQ, vm.ISZERO).Push(walk).Op(vm.JUMPI)
+	_, next := p.Push(0).Op(vm.CALLDATALOAD).Jumpdest()
+	p.Op(vm.DUP1).Push(1).Op(vm.ADD, vm.DUP1, vm.SWAP2, vm.SSTORE, vm.DUP1).Push(32).Op(vm.CALLDATALOAD, vm.GT).Push(next).Op(vm.JUMPI)
+	for p.Size() < walk {
+		p.Op(vm.STOP)
+	}
+	_, step := p.Op(vm.JUMPDEST).Push(1).Jumpdest()
+	p.Op(vm.DUP1).Push(0).Op(vm.MSTORE, vm.SLOAD, vm.DUP1).Push(step).Op(vm.JUMPI).Return(0, 32)
+	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
+}
+
+// Nodes returns the calldata of the transactions that give a List n nodes.
+func Nodes(n int) (calls [][]byte) {
+	const each = 700
+	for from := 1; from <= n; from += each {
+		calls = append(calls, append(word(from), word(min(from+each, n+1))...))
+	}
+	return calls
+}
+
+func word(n int) []byte { return common.BigToHash(big.NewInt(int64(n))).Bytes() }

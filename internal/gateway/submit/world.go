@@ -19,6 +19,7 @@ const (
 	codeAtOnce   = 64
 	retryPause   = 100 * time.Millisecond
 	recomputeFor = 5 * time.Second
+	slotsWithin  = 250 * time.Millisecond
 
 	orphanAge  = 600 * time.Millisecond
 	adoptEvery = 200 * time.Millisecond
@@ -133,6 +134,20 @@ func (w *world) Code(code txpool.Code, done func(error)) {
 		defer func() { <-w.fetchingCode }()
 		return w.runner.Code(w.ctx, code.Address, code.Hash)
 	}, func(_ []byte, err error) { done(err) })
+}
+
+// Slots asks one host, so that a host which has no time for it is not taken for a failing one.
+func (w *world) Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
+	background(w.Pipeline, func() (*protocol.SlotsReply, error) {
+		ctx, cancel := context.WithTimeout(w.ctx, slotsWithin)
+		defer cancel()
+		for _, host := range w.env.Network.Hosts(group) {
+			if !host.Demoted() {
+				return protocol.Slots.Call(ctx, host.Peer, request)
+			}
+		}
+		return nil, errors.New("no host of the group is healthy")
+	}, done)
 }
 
 func (w *world) Balance(address common.Address, done func(common.Hash, error)) {

@@ -89,6 +89,7 @@ func (c *cell) immutable() bool { return c.witness.AsOf == entry.Forever }
 type cache struct {
 	shards [shards]shard
 	codes  Codes
+	images images
 	listed fifo[*cell] // only the pool uses this
 }
 
@@ -172,6 +173,9 @@ func (c *cache) read(k *entry.Key, siteOf func(*entry.Key) uint32) (found *cell,
 	}
 	if siteOf != nil {
 		s.Unlock()
+		if loaded, ok := c.images.guess(k, made.site.remembered); ok {
+			made.visible, made.site.remembered = loaded, true
+		}
 		made.site.hash = siteOf(k)
 		if !made.site.remembered && k.Kind == entry.Storage {
 			c.withSite(made.site, func(r *siteRecord) { made.visible = r.value })

@@ -231,21 +231,24 @@ func (p *Pool) fetchCode(code Code) {
 		return
 	}
 	p.groups.code[code.Hash] = nil
-	p.world.Code(code, func(err error) {
-		waiters := p.groups.code[code.Hash]
-		delete(p.groups.code, code.Hash)
-		for _, ref := range waiters {
-			if j := ref.job(); j != nil && err != nil {
-				p.awaitGroup(j, p.groupOf(code.Address))
-			} else {
-				p.runnable.push(ref)
-			}
+	p.world.Code(code, func(err error) { p.afterLoad(code.Address, func() { p.fetchedCode(code, err) }) })
+}
+
+func (p *Pool) fetchedCode(code Code, err error) {
+	waiters := p.groups.code[code.Hash]
+	delete(p.groups.code, code.Hash)
+	for _, ref := range waiters {
+		if j := ref.job(); j != nil && err != nil {
+			p.awaitGroup(j, p.groupOf(code.Address))
+		} else {
+			p.runnable.push(ref)
 		}
-	})
+	}
 }
 
 func (p *Pool) awaitCode(j *job, code Code) {
 	p.awaitFetch(j, false)
+	p.Load(j.client.name, code.Address)
 	p.fetchCode(code)
 	if waiters, under := p.groups.code[code.Hash]; under {
 		p.groups.code[code.Hash] = append(waiters, j.ref())

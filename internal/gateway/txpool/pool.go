@@ -45,6 +45,8 @@ type World interface {
 	Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error))
 	// Code adds a contract's code to Config.Codes.
 	Code(code Code, done func(error))
+	// Slots tries only once. What it returns is only guessed from, and may be anything but code under another's hash.
+	Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error))
 	// Balance reads an account's balance at the end of the log.
 	Balance(address common.Address, done func(common.Hash, error))
 	Outcome(place *entry.Place, assumed entry.Assumptions, done func(*entry.Outcome, error))
@@ -118,6 +120,7 @@ type Pool struct {
 	log       logState
 	admission admission
 	groups    groups
+	loads     loads
 	leases    leases
 	probes    probes
 	work      work
@@ -176,7 +179,7 @@ func (p *Pool) drain() {
 // Flush sends the questions and submissions that have gathered, and returns when the next step is due.
 func (p *Pool) Flush() time.Duration {
 	p.flushFetches()
-	return min(p.flushProbes(), p.flushLog(), p.timers[0].at)
+	return min(p.flushLoads(), p.flushProbes(), p.flushLog(), p.timers[0].at)
 }
 
 const (

@@ -29,6 +29,7 @@ type prediction struct {
 	cost   time.Duration // of the last whole run
 	lasted time.Duration // from its start to its end, with any time that it was kept from its core
 	slow   bool          // it needs more than gasBudget
+	astray bool          // the last run made a wrong guess
 
 	since time.Duration  // a volatile key's witness must have come after this
 	after entry.Position // and any key's must reach this
@@ -78,6 +79,7 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 	}
 	if slices.Contains(r.guessed, true) {
 		j.rounds++
+		p.loadIfSteered(j, r)
 	}
 	if !r.result.Aborted {
 		j.cost, j.moving = took, j.moving || slices.ContainsFunc(j.needed, func(c *cell) bool { return c.mark != id })
@@ -179,7 +181,7 @@ func (p *Pool) review(j *job) review {
 			v.odds = min(v.odds, evenOdds)
 		}
 	}
-	p.groups.missing = v.missing
+	p.groups.missing, j.astray = v.missing, v.astray
 	return v
 }
 

@@ -152,6 +152,32 @@ func (m *model) checkState(t *testing.T, s *store.Store, at entry.Position) {
 	}
 }
 
+// checkSlots pages through a contract, some of which is in the buffer, some on disk, and one slot not yet in the store.
+func (m *model) checkSlots(t *testing.T, s *store.Store) {
+	t.Helper()
+	address, newer := common.Address{byte(m.through % 4)}, protocol.Slot{Key: word(uint64(m.through % 11)), Value: word(7)}
+	state := m.state(m.through)
+	state[entry.Key{Address: address, Slot: newer.Key}] = newer.Value
+	var got, want []protocol.Slot
+	for n := range uint64(11) {
+		if value := state[entry.Key{Address: address, Slot: word(n)}]; value != word(0) {
+			want = append(want, protocol.Slot{Key: word(n), Value: value})
+		}
+	}
+	for request := (protocol.SlotsRequest{Address: address, Limit: 3}); ; {
+		page, err := s.Slots(&request, []protocol.Slot{newer})
+		if must(t, err); len(page.Slots) > request.Limit {
+			t.Fatalf("a page has %d slots", len(page.Slots))
+		}
+		if got, request.Start = append(got, page.Slots...), page.Next; page.Next == word(0) {
+			break
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the slots of %v are %v, not %v", address, got, want)
+	}
+}
+
 func (m *model) checkResults(t *testing.T, s *store.Store, first, last entry.Position) {
 	t.Helper()
 	filter := protocol.Filter{Topics: [][]common.Hash{{word(1)}}}
@@ -216,6 +242,7 @@ func TestAgreesWithAModelThroughCrashes(t *testing.T) {
 					must(t, s.Apply(m.grow(m.IntN(40)), m.through))
 				}
 				a, b := max(recent(), 1), max(recent(), 1)
+				m.checkSlots(t, s)
 				m.checkResults(t, s, min(a, b), max(a, b)) // first, because a scan empties the buffer
 				m.checkState(t, s, a)
 				m.checkResults(t, s, min(a, b), max(a, b))

@@ -9,7 +9,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple Want WitnessRequest WitnessReply ReadRequest ReadReply AwaitRequest
+//msgp:tuple Want WitnessRequest WitnessReply ReadRequest ReadReply AwaitRequest Slot
 
 // Hosts answer these. One that lacks a position waits for it, about a second at
 // most, and then says rpc.NotReady. What is older than its retention is rpc.Pruned.
@@ -29,6 +29,9 @@ var (
 	Scan = rpc.Define[ScanRequest, ScanReply](65, "Scan", sequencer, host, operator)
 	// Digest sums up the group's state as of a position.
 	Digest = rpc.Define[DigestRequest, DigestReply](66, "Digest", sequencer, host, gateway, operator)
+	// Slots returns a page of one contract's storage at once. Its values are recent, but of no one position, so they
+	// are only good as guesses. A host has little time for this, and beyond that says rpc.NotReady.
+	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
@@ -194,6 +197,27 @@ type ScanReply struct {
 	Values []common.Hash
 	Next   *entry.Key // nil at the end
 }
+
+// MaxSlots bounds a page of slots.
+const MaxSlots = 4096
+
+// A SlotsRequest asks for up to Limit of a contract's slots, from Start on.
+type SlotsRequest struct {
+	Address common.Address
+	Start   common.Hash
+	Limit   int
+}
+
+// A SlotsReply holds slots in order. Those between them are zero. The first page also has the contract's code.
+type SlotsReply struct {
+	Slots    []Slot
+	Next     common.Hash // where the next page starts; zero at the end
+	CodeHash common.Hash
+	Code     []byte // may be missing
+}
+
+// A Slot is a word of storage.
+type Slot struct{ Key, Value common.Hash }
 
 // A DigestRequest names a saved position.
 type DigestRequest struct {
