@@ -128,6 +128,18 @@ func (o outside) Code(code txpool.Code, done func(error)) {
 	}, func(_ []byte, err error) { done(err) })
 }
 
+var errNoPage = errors.New("no host gave the page")
+
+func (o outside) Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
+	background(o.gateway, func() (*protocol.SlotsReply, error) {
+		page, ok := askGroup(o.node, group, func(h *host, reply func(*protocol.SlotsReply, status)) { reply(h.slots(request)) })
+		if !ok {
+			return nil, errNoPage
+		}
+		return page, nil
+	}, done)
+}
+
 func (o outside) Balance(address common.Address, done func(common.Hash, error)) {
 	background(o.gateway, func() (common.Hash, error) {
 		return o.runner.At(o.latest()).Get(context.Background(), entry.Key{Address: address, Kind: entry.Balance})

@@ -133,6 +133,19 @@ func (h *host) witnesses(wants []protocol.Want, newest bool) (_ *protocol.Witnes
 	return reply, 0
 }
 
+// slots answers from the store alone, so its pages are often out of date.
+func (h *host) slots(request *protocol.SlotsRequest) (*protocol.SlotsReply, status) {
+	if !h.current() {
+		return nil, silent
+	}
+	page, err := h.store.Slots(request, nil)
+	if err != nil {
+		return nil, silent
+	}
+	page.CodeHash, _ = h.store.Get(entry.Key{Address: request.Address, Kind: entry.Code}, entry.Forever)
+	return page, answered
+}
+
 func (h *host) ownCode(hash common.Hash) ([]byte, status) {
 	if code, ok := h.code[hash]; ok {
 		return code, answered
