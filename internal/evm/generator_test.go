@@ -61,6 +61,7 @@ type generator struct {
 	// variables has an element for each word of the running function's stack: false if it must not change.
 	variables []bool
 	functions []function
+	labels    []int // so far
 }
 
 type function struct{ start, arguments int }
@@ -79,7 +80,15 @@ func randomContract(r, immutables *rand.Rand, callees []common.Address, readOnly
 	for range pick(r, 2, 3, 5, 8, 14, 14, 14+g.IntN(400)*g.IntN(2)*g.IntN(2)) {
 		g.expression(g.IntN(2))
 	}
-	g.statements(3, pick(r, 3, 8, 14))
+	for range 1 + g.IntN(3) {
+		g.statements(3, pick(r, 2, 4, 8))
+		if g.IntN(3) == 0 { // paths meet with stacks of different heights
+			g.condition()
+			done := g.forward()
+			g.op(-2, vm.JUMPI, vm.DUP2)
+			done()
+		}
+	}
 	g.end()
 	if g.IntN(4) == 0 { // data, which may be a push that is cut short
 		g.immutable()
@@ -109,6 +118,7 @@ func (g *generator) forward() (place func()) {
 	at := g.Size() - 2
 	return func() {
 		binary.BigEndian.PutUint16(g.Bytes()[at:], uint16(g.Size()))
+		g.labels = append(g.labels, g.Size())
 		g.Op(vm.JUMPDEST)
 	}
 }
@@ -196,6 +206,8 @@ func (g *generator) leaf() {
 	case choice < 9:
 		g.push(pick(g.Rand, 4, 36, 68, 100, g.IntN(140)))
 		g.op(0, vm.CALLDATALOAD)
+	case choice < 10 && len(g.labels) > 0: // data that looks like a return address
+		g.push(g.labels[0])
 	case choice < 13:
 		g.push(randomWord(g.Rand))
 	case choice < 14:
@@ -267,7 +279,16 @@ func (g *generator) expression(depth int) {
 }
 
 func (g *generator) condition() {
-	if g.expression(g.IntN(3)); g.IntN(2) == 0 {
+	switch g.IntN(8) {
+	case 0, 1, 2, 3: // as likely one way as the other, also from one turn of a loop to the next
+		g.op(1, vm.GAS, vm.PUSH1, vm.OpCode(4+32*g.IntN(4)), vm.CALLDATALOAD, vm.ADD, vm.PUSH1, vm.OpCode(3+g.IntN(200)), vm.SWAP1, vm.MOD, vm.PUSH1, 1, vm.AND)
+	case 4: // after a comparison that nothing uses
+		g.expression(1)
+		g.op(0, vm.MSIZE, vm.ISZERO, vm.POP)
+	default:
+		g.expression(g.IntN(3))
+	}
+	if g.IntN(3) == 0 {
 		g.expression(g.IntN(2))
 		g.op(-1, vm.LT+vm.OpCode(g.IntN(5)))
 		g.keep()
@@ -341,6 +362,8 @@ func (g *generator) write() {
 func (g *generator) copy() {
 	op := pick(g.Rand, vm.CALLDATACOPY, vm.CODECOPY, vm.EXTCODECOPY, vm.MCOPY, vm.RETURNDATACOPY)
 	switch {
+	case op == vm.RETURNDATACOPY && g.IntN(8) == 0: // a byte too far
+		g.op(2, vm.RETURNDATASIZE, vm.PUSH1, 1)
 	case op == vm.RETURNDATACOPY && g.IntN(20) > 0:
 		g.op(2, vm.RETURNDATASIZE, vm.PUSH1, 1, vm.SHR, pick(g.Rand, vm.DUP1, vm.PUSH0))
 	case op == vm.CODECOPY || op == vm.EXTCODECOPY:
@@ -374,7 +397,7 @@ func (g *generator) call() {
 	case 0:
 		g.push(pick(g.Rand, 0, 2300, g.IntN(200_000)))
 	case 1:
-		g.push(new(uint256.Int).Lsh(boundless, pick[uint](g.Rand, 0, 63, 64)))
+		g.push(pick(g.Rand, boundless, &uint256.Int{1 << 63}, &uint256.Int{100_000, 1}))
 	case 2:
 		g.op(1, vm.GAS, vm.PUSH1, 1, vm.SHR)
 	default:
@@ -423,6 +446,10 @@ func (g *generator) computedJump() {
 		g.condition()
 	}
 	g.below(pick(g.Rand, 3, 3, 3, 3, 3, 5))
+	if g.IntN(12) == 0 {
+		g.push(&uint256.Int{0, 1})
+		g.op(-1, vm.ADD)
+	}
 	first := g.forward()
 	if conditional {
 		g.op(-3, vm.ADD, vm.JUMPI)
@@ -512,7 +539,10 @@ func (g *generator) end() {
 		return
 	}
 	for i := range min(len(g.variables), 16) {
-		g.Op(vm.DUP1 + vm.OpCode(i)).Push(224 + 32*i).Op(vm.MSTORE)
+		if g.Op(vm.DUP1 + vm.OpCode(i)); g.IntN(2) == 0 { // a mask, which does nothing on some paths
+			g.Op(vm.DUP1).Push(new(uint256.Int).Rsh(boundless, pick[uint](g.Rand, 96, 192, 248))).Op(vm.AND, vm.ADD)
+		}
+		g.Push(224 + 32*i).Op(vm.MSTORE)
 	}
 	if g.IntN(4) == 0 {
 		g.area()

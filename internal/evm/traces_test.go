@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -191,6 +192,9 @@ func TestTracesInRareCases(t *testing.T) {
 		msg  Message
 	}{
 		"the system address pays":             {p().Op(vm.STOP), Message{From: params.SystemAddress, Call: true, Gas: 100_000, Value: uint256.Int{1}}},
+		"a jump far beyond the code":          {p().Op(vm.JUMPDEST, vm.MSIZE).Push(21).Op(vm.JUMPI, vm.PUSH0, vm.MLOAD).Push(&uint256.Int{0, 1}).Op(vm.JUMP, vm.STOP, vm.STOP, vm.STOP, vm.JUMPDEST), Message{From: sender, Gas: 100_000}},
+		"a payment to a delegator":            {p().Call(nil, delegator, 1, 0, 0, 0, 0), Message{From: sender, Gas: 100_000}},
+		"too little gas for a warm slot":      {p().Op(vm.PUSH0, vm.SLOAD), Message{From: sender, Gas: 25_350, AccessList: types.AccessList{{Address: a, StorageKeys: []common.Hash{{}}}}}},
 		"a full stack":                        {fill(1024), Message{From: sender, Gas: 100_000}},
 		"a stack that overflows":              {fill(1025), Message{From: sender, Gas: 100_000}},
 		"the deepest call":                    {p().Call(nil, a, 0, 0, 0, 0, 0), Message{From: sender, Call: true, Gas: 1 << 50}},
@@ -203,6 +207,7 @@ func TestTracesInRareCases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			state := newMemory(c.code)
 			state.values[entry.Key{Address: c.msg.From, Kind: entry.Balance}] = common.Hash{31: 1}
+			state.deploy(delegator, types.AddressToDelegation(b))
 			c.msg.To = &a
 			newTwins(t).run(Env{}, &c.msg, state, 0)
 		})

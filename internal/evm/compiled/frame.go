@@ -105,7 +105,7 @@ func (r *Runner) call(f *frame, op vm.OpCode, gasLimit *uint256.Int, to common.A
 		sent, areas = f.registers[0], f.registers[1:5]
 	}
 	r.warm(f, to)
-	f.area(&areas[2], &areas[3]) // first, so that neither area moves
+	// If the second area moves the memory, the first stays a true copy: the callee can't change it.
 	input, output := f.area(&areas[0], &areas[1]), f.area(&areas[2], &areas[3])
 	var stipend int64
 	if !sent.IsZero() {
