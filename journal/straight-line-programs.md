@@ -1,5 +1,7 @@
 # Straight-line programs
 
+This was the first design of compiled traces. [The second](compiled-traces.md) has replaced it.
+
 **Problem.** Swaps on the hot pool run one after another, so 10,000 a second leaves 100 µs for each. On go-ethereum's
 interpreter one Uniswap V2 swap took 60-80 µs on the development machine and 115-300 µs on the test machines. Gateways pay
 for it too, in dry runs. The cure had to be general, with no rule that knows a contract, and had to leave `core/vm` unpatched.

@@ -204,3 +204,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The history of {{ $labels.node }} has a gap or damage, or differs from what hosts computed. \"weft status\" and its log say more."
+
+      - alert: WeftCompiledTracesAtFault
+        expr: weft_trace_faults_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A run on {{ $labels.node }} differed from the interpreter's. Set WEFT_TRACES=off on all nodes, run \"weft verify\", and report that node's log."

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto/kzg4844"
 )
@@ -40,6 +41,7 @@ func TestGarbageIsCollectedDuringBlake2F(t *testing.T) {
 		t.Skip("skipped: it needs two cores")
 	}
 	const rounds, want = 100_000_000, 10
+	recentOutputs.Purge()
 	done := make(chan *Result, 1)
 	go func() {
 		done <- NewMachine(1).Run(Env{}, &Message{From: sender, To: &blake2F, Call: true, Gas: 2 * rounds, Data: blakeInput(rounds)}, newMemory())
@@ -87,5 +89,33 @@ func TestPointEvaluationIsGoEthereums(t *testing.T) {
 	}
 	if accepted < 6 {
 		t.Errorf("only %d proofs were accepted", accepted)
+	}
+}
+
+type counted struct {
+	vm.PrecompiledContract
+	runs *int
+}
+
+func (c counted) Run(input []byte) ([]byte, error) {
+	*c.runs++
+	return c.PrecompiledContract.Run(input)
+}
+
+func TestASlowPrecompileRunsOnceForAnInput(t *testing.T) {
+	recentOutputs.Purge()
+	runs, ripemd := 0, common.Address{19: 3}
+	long := append(make([]byte, 1000), 1)
+	for i, c := range []struct {
+		address common.Address
+		input   []byte
+		runs    int
+	}{{ripemd, long, 1}, {ripemd, long, 1}, {ripemd, long, 1}, {ripemd, long[:1000], 2}, {common.Address{19: 1}, long, 3}, {ripemd, nil, 4}, {ripemd, nil, 5}} {
+		plain := vm.PrecompiledContractsOsaka[c.address]
+		got, err := remembered{counted{plain, &runs}, c.address}.Run(c.input)
+		if want, _ := plain.Run(c.input); err != nil || !bytes.Equal(got, want) || runs != c.runs {
+			t.Errorf("call %d: got %x, %v after %d runs; want %x", i, got, err, runs, want)
+		}
+		clear(got) // it is the caller's
 	}
 }

@@ -66,6 +66,7 @@ func timeRuns(m *Machine, runs []replay, passes int, run func(Env, *Message, Sta
 	chunks := slices.Collect(slices.Chunk(runs, 1000))
 	best := slices.Repeat([]time.Duration{time.Hour}, len(chunks))
 	for range passes {
+		recentOutputs.Purge() // a host sees each signature once
 		for i, chunk := range chunks {
 			start := time.Now()
 			for j := range chunk {
