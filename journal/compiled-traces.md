@@ -99,7 +99,7 @@ Each test demands the same `Result` as the interpreter, and the same questions t
 | Dev networks on V3, `market`, Safes and ERC-4337, with a host killed | about 850,000 | no fault, and no mismatch in `weft verify` |
 
 They found no bug, so I planted 57 errors of one line. Twelve survived. Two of those changed nothing. The others showed that the generator seldom
-took both sides of a branch in one contract, never let paths meet with stacks of different shapes, and lacked some edge values. It does now, and the tests catch all 55: the fuzzer 53, and written cases the other two.
+took both sides of a branch in one contract, never let paths meet with stacks of different shapes, and lacked some edge values. It does now, and the tests catch all 55: the fuzzer 52, and written cases the other three.
 
 The checks in a running node are a net, not a proof. A trace's first run is checked, but not every combination of traces, nor every input. A wrong result
 between checks would be used, and be left to the hosts' digests and `weft verify` to find.

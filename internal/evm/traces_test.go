@@ -213,3 +213,29 @@ func TestTracesInRareCases(t *testing.T) {
 		})
 	}
 }
+
+// The operands come from the calldata, so that nothing is computed in advance.
+func TestArithmeticAtTheEdges(t *testing.T) {
+	edges := []*uint256.Int{{2}, {7}, {30}, {31}, {255}, {257}}
+	for _, bits := range []uint{0, 5, 8, 64, 128, 129, 255, 256} {
+		power := new(uint256.Int).Lsh(&uint256.Int{1}, bits)
+		edges = append(edges, power, new(uint256.Int).SubUint64(power, 1))
+	}
+	p := program.New()
+	for _, span := range [][2]vm.OpCode{{vm.ADD, vm.SIGNEXTEND}, {vm.LT, vm.CLZ}} {
+		for op := span[0]; op <= span[1]; op++ {
+			p.Push(64).Op(vm.CALLDATALOAD).Push(32).Op(vm.CALLDATALOAD, vm.PUSH0, vm.CALLDATALOAD, op, vm.MSIZE, vm.MSTORE)
+		}
+	}
+	tw, state := newTwins(t), newMemory(p.Op(vm.MSIZE, vm.PUSH0, vm.RETURN))
+	for _, x := range edges {
+		for _, y := range edges {
+			for _, modulus := range edges {
+				msg := callWith(100_000, 0)
+				msg.Data = slices.Concat(x.PaddedBytes(32), y.PaddedBytes(32), modulus.PaddedBytes(32))
+				tw.run(Env{}, msg, state, 0)
+			}
+		}
+	}
+	tw.wantHits(1)
+}
