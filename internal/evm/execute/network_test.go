@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -106,6 +107,20 @@ func (n *network) Witness(g entry.Group, wants []protocol.Want, done func(*proto
 		reply.Witnesses = append(reply.Witnesses, entry.Witness{Value: n.hosts[g].values[w.Key], AsOf: reply.Watermark})
 	}
 	n.later(func() { done(reply, nil) })
+}
+
+func (n *network) Slots(g entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
+	page := &protocol.SlotsReply{CodeHash: n.hosts[g].values[entry.Key{Address: request.Address, Kind: entry.Code}]}
+	for k, value := range n.hosts[g].values {
+		if k.Address == request.Address && k.Kind == entry.Storage && k.Slot.Cmp(request.Start) >= 0 {
+			page.Slots = append(page.Slots, protocol.Slot{Key: k.Slot, Value: value})
+		}
+	}
+	slices.SortFunc(page.Slots, func(a, b protocol.Slot) int { return a.Key.Cmp(b.Key) })
+	if len(page.Slots) > request.Limit {
+		page.Slots, page.Next = page.Slots[:request.Limit], page.Slots[request.Limit].Key
+	}
+	n.later(func() { done(page, nil) })
 }
 
 func (n *network) Code(c txpool.Code, done func(error)) {
