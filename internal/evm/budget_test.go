@@ -47,3 +47,11 @@ func TestARunSaysWhatItReadOfItsBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnfundedTransferIsWithinAnyBudget(t *testing.T) {
+	msg := &Message{From: sender, To: &a, Nonce: 1, Gas: MaxTxGas}
+	msg.Value.SetAllOne()
+	if r := NewMachine(1).Run(Env{Budget: 100_000}, msg, newMemory(program.New(), program.New())); r.Err != ErrInsufficientFunds {
+		t.Errorf("got %+v", r)
+	}
+}

@@ -237,7 +237,7 @@ func (m *Machine) failUnfunded(msg *Message) (*Result, error) {
 
 // emitFrame is for a message that runs no code: tracers expect every transaction to have a top frame.
 func (m *Machine) emitFrame(msg *Message, err error) {
-	if hooks := m.evm.Config.Tracer; hooks != nil {
+	if hooks := m.evm.Config.Tracer; hooks != nil && !m.meter.on {
 		op, to := vm.CREATE, common.Address{}
 		if msg.To != nil {
 			op, to = vm.CALL, *msg.To

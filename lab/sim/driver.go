@@ -17,6 +17,7 @@ import (
 const (
 	orphanAge, adoptEvery = 600 * ms, 200 * ms
 	signatureTime         = 50 * time.Microsecond
+	overQuota             = "over quota"
 	inspectEvery          = 20 * ms
 )
 
@@ -153,7 +154,7 @@ func (c stallingCodes) Get(hash common.Hash) ([]byte, bool) {
 // admit stands for a team's quota.
 func (g *gateway) admit(string, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
 	if g.w.chance(0.03) {
-		return nil, &protocol.Refusal{Message: "over quota", Retry: true}
+		return nil, &protocol.Refusal{Message: overQuota, Retry: true}
 	}
 	charged := false
 	return func(*entry.Outcome) {

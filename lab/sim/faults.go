@@ -36,7 +36,7 @@ func (w *world) planFaults() {
 		kinds := slices.DeleteFunc([]func(){
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
-			w.pauseGateway, w.crashHolder, w.pauseHolder, w.severGateway, w.severGateway, w.fillLog,
+			w.pauseGateway, w.crashHolder, w.pauseHolder, w.severGateway, w.severGateway, w.fillLog, w.forgetAcknowledged,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -52,6 +52,7 @@ func (w *world) planFaults() {
 func (w *world) heal() {
 	w.weather = weather{}
 	clear(w.severed)
+	w.stopped = nil
 	for _, n := range w.nodes {
 		n.side = 0
 		n.resume()
@@ -247,6 +248,23 @@ func (w *world) strandEntries() {
 	})
 }
 
+// forgetAcknowledged has a follower lose a record that it has acknowledged, before the leader has a quorum for it.
+func (w *world) forgetAcknowledged() {
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.sequencers), func(s *sequencer) bool { return s.node == leader })
+	victim := pick(w, others)
+	w.split(func(n *node) bool {
+		return n != victim.node && slices.ContainsFunc(others, func(s *sequencer) bool { return s.node == n })
+	})
+	w.schedule(w.between(ms, entry.BlockInterval), func() {
+		if w.now < busyTime {
+			w.forget(victim)
+			victim.start()
+			w.schedule(w.between(0, 50*ms), func() { w.split(func(*node) bool { return false }) })
+		}
+	})
+}
+
 func (w *world) forgetSequencer() { w.forget(pick(w, w.sequencers)) }
 
 // forget stays within what can be survived: only a minority lacks what it once acknowledged.
@@ -286,6 +304,7 @@ func (w *world) outage(at entry.Position) {
 	for _, h := range w.groups[stopped] {
 		h.paused = true
 	}
+	w.stopped = &stopped
 	for wait := time.Duration(0); w.now+wait+outageDelay < busyTime; wait += 100 * ms {
 		w.schedule(wait, func() { w.demandOthersRun(stopped, w.log.last()) })
 	}

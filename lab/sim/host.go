@@ -43,9 +43,11 @@ type host struct {
 	cores        [hostCores]time.Duration // when each is free
 	code         map[common.Hash][]byte
 	currentUntil time.Duration
-	wantedUntil  time.Duration  // somebody has lately waited for it
-	expected     entry.Position // the highest that somebody has waited for
-	rouse        func()         // ends a rest; nil unless it is resting
+	wantedUntil  time.Duration                 // somebody has lately waited for it
+	suspected    map[entry.Group]time.Duration // until when each is not asked for inputs
+	paging       bool                          // through the settlements that it lacks
+	expected     entry.Position                // the highest that somebody has waited for
+	rouse        func()                        // ends a rest; nil unless it is resting
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
@@ -62,7 +64,7 @@ func (h *host) boot() {
 		must(h.store.Apply([]protocol.Result{{Outcome: h.w.file.GenesisOutcome(h.group)}}, 0))
 	}
 	h.graph, h.code, h.currentUntil, h.rouse = nil, map[common.Hash][]byte{}, 0, nil
-	h.watchers, h.advancing = schedule.Watchers{}, nil
+	h.watchers, h.advancing, h.suspected = schedule.Watchers{}, nil, map[entry.Group]time.Duration{}
 	h.spawn(func() {
 		if h.w.chance(0.5) {
 			h.copyResults()

@@ -12,6 +12,7 @@ import (
 
 const (
 	standbyAfter              = 100 * ms
+	suspectedFor              = 200 * ms
 	shortestRest, longestRest = 40 * ms, 200 * ms
 	// maxUnsettled is small, so that some settlements have to wait for their turn.
 	maxUnsettled = 16
@@ -29,6 +30,8 @@ func (h *host) follow() {
 		for _, p := range wanted {
 			h.settle(h.w.log.settlement(p, head))
 		}
+		// A real host asks for all at once, so here it does not rest between pages.
+		h.paging = len(wanted) == maxUnsettled && !slices.Equal(wanted, h.graph.Unsettled(maxUnsettled))
 		for _, e := range h.w.log.entries[after:head.Position] {
 			if !e.Involves(h.group) {
 				continue
@@ -50,7 +53,9 @@ func (h *host) standingBy() bool { return !h.first && h.w.now >= h.wantedUntil }
 // rest waits until it is time to ask a relay again.
 func (h *host) rest() {
 	least, most := h.w.followEvery/2, h.w.followEvery*3/2
-	if h.standingBy() && h.current() {
+	if h.paging {
+		least, most = 0, ms
+	} else if h.standingBy() && h.current() {
 		h.w.report.Marks["host stands by"]++ // too often for the trace
 		least, most = shortestRest, longestRest
 	} else if !h.w.hostsLag && h.expected > h.graph.Watermark() {
@@ -132,7 +137,15 @@ func (h *host) work() (ready, urged []*schedule.Task) {
 }
 
 func (h *host) askOutcome(g entry.Group, p entry.Position) (*entry.Outcome, bool) {
-	return askOutcome(h.node, g, &protocol.AwaitRequest{Position: p})
+	if h.w.now < h.suspected[g] {
+		return nil, false
+	}
+	asked := h.w.now
+	o, ok := askOutcome(h.node, g, &protocol.AwaitRequest{Position: p})
+	if !ok && h.w.now-asked >= time.Duration(len(h.w.groups[g]))*patience { // none of its hosts said a word
+		h.suspected[g] = h.w.now + suspectedFor
+	}
+	return o, ok
 }
 
 func (h *host) askLead(t *schedule.Task) {

@@ -37,6 +37,7 @@ type sequencer struct {
 	rounds  map[protocol.LogEnd][]submit
 	reads   map[uint64]func()
 	token   uint64
+	quorum  quorum
 }
 
 type submit struct {
@@ -57,7 +58,7 @@ func (s *sequencer) boot() {
 	for _, peer := range s.w.sequencers {
 		config.Seeds = append(config.Seeds, peer.id)
 	}
-	*s = sequencer{node: s.node, id: s.id, disk: s.disk, forgetful: s.forgetful, log: log}
+	*s = sequencer{node: s.node, id: s.id, disk: s.disk, forgetful: s.forgetful, log: log, quorum: newQuorum()}
 	s.raft, err = consensus.New(config, stored)
 	must(err)
 	s.every(consensus.TickInterval, func() { s.raft.Tick(); s.flush() })
@@ -90,7 +91,7 @@ func (s *sequencer) flush() {
 		}
 	}
 	status, leads := s.raft.Status(), uint64(0)
-	if s.raft.Leading() {
+	if s.checkCommit(status); s.raft.Leading() {
 		leads = status.Term
 	}
 	if leads != s.leads {
@@ -131,6 +132,7 @@ func (s *sequencer) transmit(m consensus.Message) {
 	s.send(peer.node, func() {
 		own := m
 		own.Raft = proto.CloneOf(m.Raft) // it may arrive twice, and Step may change it
+		peer.overhear(own)
 		peer.raft.Step(own)
 		peer.flush()
 	})

@@ -80,6 +80,7 @@ type world struct {
 	file        *cluster.File
 	weather     weather
 	severed     map[[2]*node]int // links that lose all that the first sends to the second
+	stopped     *entry.Group     // by an outage
 	inOrder     bool             // a gateway's messages keep their order, unless they are late
 	followEvery time.Duration    // how often hosts read the log
 	hostsLag    bool             // they do not hurry for those who wait, so much is in flight

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
 // start plans a run's traffic: always the regulars, and some of what is hardest for a gateway.
@@ -19,6 +22,11 @@ func (c *clients) start(w *world) {
 	}
 	if w.chance(0.05) {
 		c.planEndlessGap()
+	}
+	if scenarioOf(w.report.Seed) != storm && !hasMoves(w.report.Seed) {
+		for range 12 {
+			c.at(w.between(rush, busyTime-outageDelay), c.passBy)
+		}
 	}
 	for range 20 {
 		c.at(w.between(0, busyTime), c.read)
@@ -98,6 +106,28 @@ func (c *clients) planFlood(rush time.Duration) {
 	heavy := c.mix.toil(lasts, w.chance(0.3))
 	for range 50 + w.rand.IntN(100) {
 		c.plan(at+w.between(0, 50*ms), c.newSender("flood"), 0, func() kind { return heavy })
+	}
+}
+
+// passBy sends one light call from a new client, to a contract that others may be using. Neither
+// their load nor the outage of a group that it does not touch may hold it up for long (P5).
+func (c *clients) passBy() {
+	w, to, stopped, sent := c.w, c.mix.knot(), c.w.stopped, c.w.now
+	s := c.newSender(fmt.Sprint("passer-by-", c.mix.accounts))
+	s.patience = outageDelay
+	tx := c.mix.sign(s.account, 0, func(tx *types.LegacyTx) {
+		tx.To = &to
+		c.mix.stir(tx)
+	})
+	sub := c.submit(s, tx)
+	if stopped = cmp.Or(stopped, w.stopped); stopped != nil && *stopped == w.log.placement().GroupOf(to) {
+		return
+	}
+	if sub == nil || sub.outcome == nil && (sub.refusal == nil || sub.refusal.Message != overQuota) {
+		failf("P5: a light call, %v, has no receipt after %v", tx.Hash, w.now-sent)
+	}
+	if w.mark("passer-by is served"); w.now-sent > outageDelay/4 {
+		w.mark("passer-by waits for long", tx.Hash)
 	}
 }
 

@@ -71,7 +71,7 @@ func (p *Pool) aim(extra time.Duration) (evm.Env, int64) {
 // extraLead is how much further ahead a job aims, because it is slow or has been late.
 func (j *job) extraLead() time.Duration {
 	if j.missedBlocks > 1 {
-		return 2*j.lasted + leastLead<<min(j.missedBlocks, 8)
+		return j.lasted*5/4 + leastLead<<min(j.missedBlocks, 8)
 	}
 	return 2 * j.cost
 }

@@ -195,6 +195,9 @@ func (p *Pool) advance(j *job) {
 	case s.passed(j):
 		p.findOriginal(j)
 		return
+	case j.asides > maxAsides && j.exposure != saved:
+		p.refuse(j, &protocol.Refusal{Message: "the keys that this transaction uses keep changing: try again later", Retry: true})
+		return
 	case p.forwardIfLeased(j):
 		return
 	case s.isFarAhead(j):
@@ -272,8 +275,6 @@ func (p *Pool) runAgain(j *job, v *review, turn turn) {
 		p.relock(j)
 	case p.now < j.asideUntil && !v.astray && !j.run.result.Aborted:
 		p.rest(j, j.asideUntil-p.now)
-	case j.asides > maxAsides && j.exposure != saved:
-		p.refuse(j, &protocol.Refusal{Message: "the keys that this transaction uses keep changing: try again later", Retry: true})
 	case !spoiled || p.now < j.asideUntil || j.run.result.Aborted && !j.moving:
 		p.unlock(j)
 		p.schedule(j)
@@ -299,9 +300,10 @@ func (p *Pool) mayHold(j *job) bool {
 }
 
 // awaitFetch puts a job in the state of fetching. One whose keys move keeps its locks meanwhile, or it would never catch up with them.
+// After a whole run it does so however long that took: the fetch is short, and the next run would be as long.
 func (p *Pool) awaitFetch(j *job, overdue bool) {
 	p.Counts.RoundTrips++
-	if p.setState(j, fetching); j.holding && p.mayHold(j) && j.moving && !overdue {
+	if p.setState(j, fetching); j.holding && (j.moving && !j.run.result.Aborted || p.mayHold(j)) && j.moving && !overdue {
 		p.wakeAfter(j, j.patience)
 	} else {
 		p.unlock(j)
