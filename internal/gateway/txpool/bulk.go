@@ -259,7 +259,9 @@ func (p *Pool) loaded(l *load, reply *protocol.SlotsReply) {
 	}
 }
 
-func (p *Pool) resize(m *image, bytes int) { p.loads.bytes, m.bytes = p.loads.bytes+bytes-m.bytes, bytes }
+func (p *Pool) resize(m *image, bytes int) {
+	p.loads.bytes, m.bytes = p.loads.bytes+bytes-m.bytes, bytes
+}
 
 // evictImages drops the oldest, but gives those that have been of use a second chance.
 func (p *Pool) evictImages() {

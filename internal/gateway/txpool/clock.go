@@ -16,7 +16,7 @@ const (
 	leastLead = 5 * time.Millisecond
 	mostLead  = 60 * time.Millisecond
 	// maxAhead bounds the blocks that a run aims past the last one heard of.
-	maxAhead = 100
+	maxAhead = 600
 
 	blockMs = int64(entry.BlockInterval / time.Millisecond)
 )
@@ -68,10 +68,25 @@ func (p *Pool) aim(extra time.Duration) (evm.Env, int64) {
 	return c.envAt(ms), ms
 }
 
+// aimFor returns the block for a job's next run. Its keys may follow the block, and take several
+// runs to find, so it keeps to one block while that is within reach. Giving one up counts as missing it.
+func (p *Pool) aimFor(j *job) (evm.Env, int64) {
+	if r := j.run; r != nil && r.inTime && (r.result.ReadNumber || r.result.ReadTime) {
+		switch env, ms := p.aim(j.lasted); {
+		case r.fits(env):
+			return env, ms
+		case r.aimMs > ms && r.aimMs-ms < maxAhead*blockMs:
+			return p.clock.envAt(r.aimMs), r.aimMs
+		}
+		j.missedBlocks++
+	}
+	return p.aim(j.extraLead())
+}
+
 // extraLead is how much further ahead a job aims, because it is slow or has been late.
 func (j *job) extraLead() time.Duration {
 	if j.missedBlocks > 1 {
-		return j.lasted*5/4 + leastLead<<min(j.missedBlocks, 8)
+		return min((j.lasted/2+2*leastLead)<<min(j.missedBlocks-1, 12)+j.lasted/4, maxAhead*entry.BlockInterval*3/4)
 	}
 	return 2 * j.cost
 }

@@ -68,7 +68,7 @@ func (p *Pool) locksFor(j *job) []lock {
 		if c == nil || c.immutable() {
 			continue
 		}
-		if write := isWrite(&j.run.result.Accesses[i]); write || j.exact || c.locked() || p.now-c.writtenAt < writtenLately {
+		if write := isWrite(&j.run.result.Accesses[i]); write || j.exact || !j.ignoresChangedReads() && (c.locked() || p.now-c.writtenAt < writtenLately) {
 			list = append(list, lock{c, write})
 		}
 	}
@@ -78,7 +78,7 @@ func (p *Pool) locksFor(j *job) []lock {
 // lock has a job take its turn on the keys of its last run.
 func (p *Pool) lock(j *job) {
 	p.unlock(j)
-	j.list = p.locksFor(j)
+	j.list, j.run.inTime = p.locksFor(j), false // a block that passes while it queues says nothing about its aim
 	// Jobs that find the same keys full are one flow, so one that shares only a fee account
 	// with an overloaded pool does not wait behind that pool's backlog.
 	var fullest *cell

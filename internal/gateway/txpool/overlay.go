@@ -62,6 +62,7 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 		return
 	}
 	r := j.run
+	r.inTime = false // from here on missedBlock keeps count
 	a := &attempt{job: j, serial: p.nextSerial(), run: r, uses: make([]use, len(r.order)), previous: previous, enteredAt: p.now, aimMs: p.clock.aimMs}
 	a.place = entry.Place{Block: r.env.Block, Time: r.env.Time, Ancestry: r.env.Ancestry}
 	a.largeBytes = j.largeBytes()
@@ -72,7 +73,7 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 	}
 	for k, i := range r.order {
 		access, c, u := &r.result.Accesses[i], r.cells[i], &a.uses[k]
-		*u = use{attempt: a, cell: c, in: access.Before, out: access.After, write: isWrite(access)}
+		*u = use{attempt: a, cell: c, in: c.current(), out: access.After, write: isWrite(access)}
 		if c.immutable() {
 			continue
 		}

@@ -16,6 +16,8 @@ const (
 	firstPatience = 25 * time.Millisecond
 	longestAside  = 4 * time.Second
 	maxAsides     = 20
+	// One client's long runs hold locks for one part in longLockShare of the time.
+	longLockShare = 3
 	// A key that another gateway has written within volatileFor is fetched anew for each transaction.
 	volatileFor = 10 * time.Second
 	// retryAfter is the pause before something that failed is tried again.
@@ -84,7 +86,8 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 	if !r.result.Aborted {
 		j.cost, j.moving = took, j.moving || slices.ContainsFunc(j.needed, func(c *cell) bool { return c.mark != id })
 		j.lasted = p.now - r.started
-		if fits, early := p.fitsAim(r); !fits && !early {
+		fits, early := p.fitsAim(r)
+		if r.inTime = fits || early; !r.inTime {
 			j.missedBlocks++
 		}
 	}
@@ -131,6 +134,13 @@ func (p *Pool) mustReach(j *job, c *cell) entry.Position {
 
 func (p *Pool) isVolatile(c *cell) bool { return p.now-c.changedAt < volatileFor }
 
+// isLong reports whether one run of the job would use up the patience of all who wait for its keys.
+func (j *job) isLong() bool { return j.cost > firstPatience }
+
+// ignoresChangedReads reports whether a job's run stands although other attempts here have changed keys that it only reads.
+// Few such values decide which keys are used, and one void costs others less than a long run under locks.
+func (j *job) ignoresChangedReads() bool { return j.isLong() && j.replaces == 0 && !j.exact }
+
 // A review compares a run with what is known now.
 type review struct {
 	missing []*cell // keys to wait for, which have been asked for
@@ -140,6 +150,7 @@ type review struct {
 
 	stale     bool // an input has changed, so the run does not stand
 	astray    bool // a guess was wrong, so the keys after it may be of no use
+	raced     bool // another transaction has changed an input
 	contended bool // it writes a key that others are writing
 	blocked   bool // it must queue for a key
 }
@@ -153,6 +164,9 @@ func (p *Pool) review(j *job) review {
 		}
 		c = p.listed(c)
 		access := &r.result.Accesses[i]
+		if c.group.suspected { // the key may have moved
+			c.group = p.groupOf(c.key.Address)
+		}
 		if r.cells[i] = c; c.group.suspected && !c.immutable() {
 			v.absent = c.group
 			break
@@ -161,11 +175,14 @@ func (p *Pool) review(j *job) review {
 			j.needed = append(j.needed, c)
 		}
 		write := isWrite(access)
-		if c.current() != access.Before {
+		overwritten := p.now-c.writtenAt < writtenLately
+		ignored := overwritten && !write && j.ignoresChangedReads()
+		if c.current() != access.Before && !ignored {
 			v.stale, v.astray = true, v.astray || r.guessed[i] && c.last == nil
+			v.raced = v.raced || overwritten || !r.guessed[i]
 		}
 		v.contended = v.contended || write && p.now-c.writtenAt < backlogAge
-		v.blocked = v.blocked || c.blocks(write) || j.exact && c.last != nil
+		v.blocked = v.blocked || c.blocks(write) && !ignored || j.exact && c.last != nil
 		if p.isKnown(j, c, write) {
 			continue
 		}
@@ -237,10 +254,12 @@ func (p *Pool) advance(j *job) {
 		p.runAgain(j, &v, turn)
 	case turn == notYet:
 		p.awaitNonce(j)
-	case !j.holding && (v.blocked || turn == mayQueue):
+	case !j.holding && !early && (v.blocked || turn == mayQueue):
 		p.lock(j)
 	case early:
-		p.setState(j, resting)
+		if p.setState(j, resting); !r.locked {
+			p.unlock(j)
+		}
 		p.wakeAfter(j, p.untilNextAim())
 	case j.exact && v.blocked && p.followsAWrite(j):
 		p.setState(j, resting)
@@ -270,6 +289,9 @@ func (p *Pool) mayGuess(j *job, v *review) bool {
 // runAgain has a job whose run does not stand make another: under locks, if others would spoil that one too.
 func (p *Pool) runAgain(j *job, v *review, turn turn) {
 	spoiled := v.stale && !v.astray || v.blocked || j.moving || j.rank < 0
+	if j.isLong() {
+		spoiled = v.raced
+	}
 	switch {
 	case j.holding && p.mayHold(j):
 		p.relock(j)
@@ -280,7 +302,12 @@ func (p *Pool) runAgain(j *job, v *review, turn turn) {
 		p.schedule(j)
 	case turn == notYet:
 		p.awaitNonce(j)
+	case j.isLong() && p.now < j.client.locksAgainAt:
+		p.rest(j, j.client.locksAgainAt-p.now)
 	default:
+		if j.isLong() {
+			j.client.locksAgainAt = p.now + longLockShare*(j.lasted+j.extraLead())
+		}
 		p.lock(j)
 	}
 }

@@ -69,6 +69,7 @@ type run struct {
 	aimMs   int64
 	started time.Duration
 	locked  bool // it was made under the locks that the job holds now
+	inTime  bool // it ended before its block did, and has only waited for witnesses since
 
 	result  *evm.Result
 	cells   []*cell // for each access; nil for a first transaction's "has sent"
@@ -154,7 +155,7 @@ func (p *Pool) predictionTask(j *job) *Task {
 		return &Task{job: j.ref(), tx: j.tx, check: true}
 	}
 	r := &run{started: p.now, locked: j.holding}
-	r.env, r.aimMs = p.aim(j.extraLead())
+	r.env, r.aimMs = p.aimFor(j)
 	if r.env.Budget = gasBudget; j.slow {
 		r.env.Budget = evm.NoLimit
 	}

@@ -167,7 +167,9 @@ func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.
 	case !m.senders.hasAll(s.After):
 		answer.Status = protocol.Spoiled
 	case !s.Outside && !m.passesLeases(gateway, a, voids, reply):
-		answer.Status = protocol.Leased
+		if answer.Status = protocol.Leased; voids >= maxVoids { // only this tells the gateway that the leases of its reads count too
+			answer = protocol.Admission{Status: protocol.Inexact, Writers: make([]entry.Position, len(a.Claims))}
+		}
 	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry:
 		answer.Status = protocol.OtherBlock
 	default:

@@ -1,0 +1,188 @@
+package txpool_test
+
+import (
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// promptly is how long a transaction that nothing holds up may take. It allows for a few round trips.
+const promptly = 50 * ms
+
+// addressIn returns an address of a group. The same name always gives the same one.
+func addressIn(g entry.Group, name any) common.Address {
+	for i := 0; ; i++ {
+		if address := common.BytesToAddress(crypto.Keccak256(fmt.Append(nil, name, "/", i))); placement.ByHash(address, groups) == g {
+			return address
+		}
+	}
+}
+
+type account struct {
+	n   *network
+	key *ecdsa.PrivateKey
+}
+
+func (n *network) newName() string {
+	n.names++
+	return fmt.Sprint("name ", n.names)
+}
+
+func (n *network) newAccount() account {
+	key, _ := crypto.ToECDSA(crypto.Keccak256([]byte(n.newName())))
+	return account{n, key}
+}
+
+func (a account) call(nonce uint64, to common.Address, data []byte) *evm.Tx {
+	fields := &types.LegacyTx{Nonce: nonce, To: &to, Gas: 16_000_000, Data: data}
+	raw, _ := types.MustSignNewTx(a.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
+	return &evm.Tx{Message: evm.Message{From: crypto.PubkeyToAddress(a.key.PublicKey), To: &to, Nonce: nonce}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
+}
+
+// into returns a transaction that touches only one group, at a new address.
+func (a account) into(g entry.Group, nonce uint64) *evm.Tx {
+	return a.call(nonce, addressIn(g, a.n.newName()), nil)
+}
+
+// A submission is a client's wait for its answer.
+type submission struct {
+	n        *network
+	request  txpool.Request
+	answered bool
+	took     time.Duration
+	result   txpool.Result
+	err      error
+}
+
+func (g *gateway) take(tx *evm.Tx) *submission { return g.takeFrom("client", tx) }
+
+func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
+	n, sent := g.n, g.n.now
+	s := &submission{n: n}
+	s.request = txpool.Request{Tx: tx, Client: client, Done: func(result txpool.Result, err error) {
+		if s.answered {
+			n.Errorf("a second answer: %v", err)
+		}
+		s.answered, s.took, s.result, s.err = true, n.now-sent, result, err
+		if err != nil {
+			return
+		}
+		if want := n.log[result.Place.Position-1]; want.Hash != tx.Hash || result.Outcome.Verdict != want.outcome.Verdict ||
+			result.Outcome.GasUsed != want.outcome.GasUsed || fmt.Sprint(dataOf(result.Outcome)) != fmt.Sprint(dataOf(want.outcome)) {
+			n.Errorf("the receipt is %+v, but the log yields %+v", result.Outcome, want.outcome)
+		}
+	}}
+	g.Step(n.now, func() { g.Receive(&s.request) })
+	return s
+}
+
+func dataOf(o *entry.Outcome) (data [][]byte) {
+	for _, log := range o.Logs {
+		data = append(data, log.Data)
+	}
+	return data
+}
+
+func (s *submission) await(within time.Duration) {
+	s.n.Helper()
+	s.n.until("a transaction is answered", within, func() bool { return s.answered })
+}
+
+// runs demands a receipt, and returns its position.
+func (s *submission) runs(within time.Duration) entry.Position {
+	s.n.Helper()
+	if s.await(within); s.err != nil || s.result.Outcome.Verdict != entry.Committed {
+		s.n.Fatalf("the transaction was not committed: %+v, %v", s.result.Outcome, s.err)
+	}
+	return s.result.Place.Position
+}
+
+func (s *submission) refusal() *protocol.Refusal {
+	refusal, _ := errors.AsType[*protocol.Refusal](s.err)
+	return refusal
+}
+
+// isRefused demands a refusal with these words, of a transaction that is not in the log.
+func (s *submission) isRefused(within time.Duration, words ...string) {
+	s.n.Helper()
+	s.await(within)
+	for _, w := range words {
+		if s.refusal() == nil || !strings.Contains(s.err.Error(), w) {
+			s.n.Fatalf("the answer is %v, not a refusal with %q", s.err, w)
+		}
+	}
+	if len(s.attempts()) > 0 {
+		s.n.Fatalf("it is in the log, though it was refused: %v", s.err)
+	}
+}
+
+func (s *submission) attempts() []logged { return s.n.attempts(s.request.Tx.Hash, math.MaxUint64) }
+
+func (g *gateway) waitingFor(group entry.Group) int {
+	for _, waiting := range g.Status().Waiting {
+		if waiting.Group == group {
+			return waiting.Count
+		}
+	}
+	return 0
+}
+
+func (g *gateway) awaitWaiting(group entry.Group, count int) {
+	g.n.Helper()
+	g.n.until(fmt.Sprintf("%d wait for group %d", count, group), 5*time.Second, func() bool { return g.waitingFor(group) == count })
+}
+
+// takeLease gives the gateway a lease, for one term. The others hear of it from the sequencer when it is in their way.
+func (g *gateway) takeLease(k entry.Key) {
+	g.n.apply(&protocol.SubmitRequest{Gateway: g.name, Leases: []protocol.LeaseRequest{{Key: k, Action: protocol.TakeLease}}})
+}
+
+// stream sends a new account's call through each gateway in turn, as time passes, until the function that it returns is called.
+// That demands receipts for all, and returns the longest wait.
+func (n *network) stream(every time.Duration, to common.Address, data []byte) (stop func() time.Duration) {
+	var all []*submission
+	stopped := false
+	var next func()
+	next = func() {
+		if !stopped {
+			all = append(all, n.gateways[len(all)%len(n.gateways)].takeFrom("others", n.newAccount().call(0, to, data)))
+			n.send(every, func() bool { return false }, next)
+		}
+	}
+	next()
+	return func() (longest time.Duration) {
+		n.Helper()
+		stopped = true
+		for _, s := range all {
+			s.runs(30 * time.Second)
+			longest = max(longest, s.took)
+		}
+		return longest
+	}
+}
+
+// isLeftEmpty demands that the gateways forget all transactions, keys and leases.
+func (n *network) isLeftEmpty() {
+	n.Helper()
+	for _, g := range n.gateways {
+		n.until(g.name+" is empty", 20*time.Second, func() bool {
+			s := g.Status()
+			return g.dead || s.Jobs+s.Backlog+s.Bytes+s.Keys+s.Leases+len(s.Waiting) == 0
+		})
+	}
+}

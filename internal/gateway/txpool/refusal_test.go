@@ -1,0 +1,203 @@
+package txpool_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// These tests are of P4: a duplicate gets its original's answer, and what is refused never runs.
+
+// shedWithin is when a gateway without room has turned away what has to wait.
+const shedWithin = 1500 * ms
+
+// startFull returns two gateways, with group 1 down. The first has no room left for another transaction that waits.
+func startFull(t *testing.T) (n *network, full, other *gateway) {
+	n = start(t, setup{gateways: 2, waiting: 1})
+	n.down[1] = true
+	n.gateways[0].fill()
+	return n, n.gateways[0], n.gateways[1]
+}
+
+// fill sends transactions for group 1 until one is turned away.
+func (g *gateway) fill() {
+	g.n.Helper()
+	var last *submission
+	for range 4 {
+		last = g.take(g.n.newAccount().into(1, 0))
+	}
+	last.isRefused(shedWithin, "group 1", "try again")
+}
+
+func TestAGatewayWithoutRoomRefusesNoDuplicate(t *testing.T) {
+	n, full, other := startFull(t)
+	a := n.newAccount()
+	loser := a.into(1, 0)
+	for range 2 {
+		full.take(loser).isRefused(shedWithin, "group 1", "try again")
+	}
+	other.take(a.into(0, 0)).runs(promptly)
+	full.take(loser).isRefused(shedWithin, "nonce too low")
+
+	// The original ran while its group was up. The duplicate's prediction leads there too, and nothing tells of its nonce until it is shed.
+	n.down[1], full.holdAnswers[others] = false, true
+	tx := a.into(1, 1)
+	original := other.take(tx).runs(promptly)
+	n.down[1], full.holdAnswers[nonces] = true, true
+	duplicate := full.take(tx)
+	n.pass(shedWithin)
+	full.holdAnswers = [topics]bool{}
+	if again := duplicate.runs(promptly); again != original {
+		t.Errorf("the duplicate is at %d, the original at %d", again, original)
+	}
+}
+
+func TestAQuotaRefusesNoDuplicate(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	tx := n.newAccount().into(0, 0)
+	original := n.gateways[0].take(tx).runs(promptly)
+	g := n.gateways[1]
+	g.quota = &protocol.Refusal{Message: "over the quota"}
+	g.take(n.newAccount().into(0, 0)).isRefused(promptly, "quota")
+	if again := g.take(tx).runs(promptly); again != original {
+		t.Errorf("the duplicate is at %d, the original at %d", again, original)
+	}
+}
+
+// A gateway that is paused with the log's answer in its socket acts on that when it wakes.
+func TestADuplicateIsNotRefusedOnAnAnswerOlderThanItself(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	paused, other, tx := n.gateways[0], n.gateways[1], n.newAccount().into(0, 0)
+	paused.quota, paused.holdAnswers[nonces] = &protocol.Refusal{Message: "over the quota"}, true
+	first := paused.take(tx)
+	n.pass(promptly)
+	other.take(tx).runs(promptly)
+	duplicate := paused.take(tx)
+	paused.holdAnswers[nonces] = false
+	duplicate.runs(promptly)
+	if first.refusal() == nil {
+		t.Errorf("the answer that came before the original ran has refused nothing: %v", first.err)
+	}
+}
+
+// The holder's reply tells that the nonce is used, before the log has.
+func TestADuplicateIsNotRefusedByARelayThatIsBehind(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	g, holder, a := n.gateways[0], n.gateways[1], n.newAccount()
+	tx := a.into(0, 0)
+	holder.takeLease(protocol.SenderKey(tx.From))
+	g.holdQuestions[forwards] = true
+	first := g.take(tx)
+	n.until("it is forwarded", promptly, func() bool { return g.Counts.Forwards > 0 })
+	n.relaySeq, g.holdQuestions[forwards], g.holdAnswers[submissions] = n.rules.Head().Seq, false, true
+	first.runs(promptly)
+
+	duplicate := g.take(tx)
+	n.pass(promptly)
+	n.relaySeq = 0
+	duplicate.runs(promptly)
+}
+
+// The holder freezes with the transaction, and may run it when it wakes.
+func TestWhatWasForwardedWithoutAnAnswerIsNeverRefused(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	g, holder, a := n.gateways[0], n.gateways[1], n.newAccount()
+	tx := a.into(0, 1)
+	holder.takeLease(protocol.SenderKey(tx.From))
+	first := g.take(tx)
+	n.until("the holder has it", promptly, func() bool { return holder.Pending(tx.Hash) != nil })
+	holder.dead = true
+	n.pass(time.Second)
+	second := g.take(tx)
+	for _, s := range []*submission{first, second} {
+		if s.await(2 * time.Minute); s.err == nil || s.refusal() != nil {
+			t.Errorf("the answer is %v, though the holder still has the transaction", s.err)
+		}
+	}
+}
+
+func TestWhatTheLogMayHaveTakenIsNeverRefused(t *testing.T) {
+	n := start(t, setup{})
+	g := n.gateways[0]
+	g.take(n.newAccount().into(0, 1)).isRefused(10*time.Second, "nonce too high")
+	g.repeats = true
+	s := g.take(n.newAccount().into(0, 1))
+	if s.await(10 * time.Second); s.err == nil || s.refusal() != nil {
+		t.Errorf("the answer is %v, though a copy of the submission may yet be applied", s.err)
+	}
+	n.isLeftEmpty()
+}
+
+func TestAForgedSignatureTakesNoNonce(t *testing.T) {
+	n := start(t, setup{})
+	g, tx := n.gateways[0], n.newAccount().into(0, 0)
+	forged := &evm.Tx{Message: tx.Message, Raw: slices.Concat(tx.Raw[:len(tx.Raw)-32], bytes.Repeat([]byte{0xff}, 32))}
+	s := g.take(forged)
+	if s.await(promptly); !errors.As(s.err, new(txpool.Invalid)) {
+		t.Errorf("a bad signature: %v", s.err)
+	}
+	g.take(tx).runs(promptly)
+	n.isLeftEmpty()
+}
+
+// Clients that have given up no longer count against any limit of the server.
+func TestWhatWaitsForASilentLogIsBounded(t *testing.T) {
+	const bound = 300 << 20
+	n := start(t, setup{waiting: 100})
+	g, a := n.gateways[0], n.newAccount()
+	ran := a.into(0, 0)
+	g.take(ran).runs(promptly)
+	g.holdQuestions[submissions], g.holdQuestions[nonces] = true, true
+
+	large, turnedAway := a.call(1, addressIn(0, "large"), make([]byte, evm.MaxTxBytes-200)), 0
+	for i := range 2 * bound / evm.MaxTxBytes {
+		tx, _ := evm.Decode(large.Raw, large.From) // all share their bytes, which spares the test's memory
+		tx.Hash[0], tx.Hash[1], tx.Nonce = byte(i), byte(i>>8), uint64(i+1)
+		s := &submission{}
+		s.request = txpool.Request{Tx: tx, Checked: true, Client: "client", Done: func(_ txpool.Result, err error) { s.answered, s.err = true, err }}
+		if g.Step(n.now, func() { g.Receive(&s.request) }); s.answered {
+			turnedAway++
+		}
+		if g.Step(n.now, func() { g.Abandon(&s.request, errors.New("it gave up")) }); s.refusal() != nil {
+			t.Fatalf("a refusal without the log's word: %v", s.err)
+		}
+		if n.step(); g.Status().Bytes > bound {
+			t.Fatalf("the gateway holds %d MiB", g.Status().Bytes>>20)
+		}
+	}
+	if turnedAway == 0 {
+		t.Fatal("the gateway was never full")
+	}
+	duplicate := g.take(ran)
+	if duplicate.await(promptly); duplicate.refusal() != nil {
+		t.Errorf("with no room at all, a duplicate is refused: %v", duplicate.err)
+	}
+	if s := g.takeFrom("another", n.newAccount().into(0, 0)); s.answered {
+		t.Errorf("another client has no share: %v", s.err)
+	}
+}
+
+// The sequencer still hears the holder, so its lease stands.
+func TestAHolderThatCannotBeReachedIsPassedAndNothingRunsTwice(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	g, holder, tx := n.gateways[0], n.gateways[1], n.newAccount().into(0, 0)
+	holder.takeLease(protocol.SenderKey(tx.From))
+	g.holdQuestions[forwards] = true
+	s := g.take(tx)
+	for !s.answered && n.now < 2*time.Second {
+		n.pass(50 * ms)
+		g.Step(n.now, func() { g.Unreachable(holder.name) })
+	}
+	s.runs(0)
+	g.holdQuestions[forwards] = false
+	n.pass(promptly)
+	if n.isLeftEmpty(); g.Counts.Forwards == 0 || len(s.attempts()) != 1 {
+		t.Errorf("%d forwards and %d attempts", g.Counts.Forwards, len(s.attempts()))
+	}
+}
