@@ -31,7 +31,7 @@ type stats struct {
 
 	predict, hold, order, execute, total prometheus.Observer
 
-	// The pipeline's lock guards these.
+	// Only the loop uses these.
 	timelines []keptTimeline // a ring
 	finished  int
 }
@@ -71,15 +71,13 @@ func (s *stats) ended(hash common.Hash, t txpool.Timeline) {
 	s.execute.Observe((t.Ended - t.Placed).Seconds())
 }
 
-func (s *stats) timeline(hash common.Hash) (txpool.Timeline, bool) {
-	s.pipeline.mu.Lock()
-	defer s.pipeline.mu.Unlock()
-	for i := range s.timelines {
-		if s.timelines[i].hash == hash {
-			return s.timelines[i].Timeline, true
+func (s *stats) timeline(hash common.Hash) (t txpool.Timeline, found bool) {
+	s.pipeline.await(func() {
+		for i := 0; i < len(s.timelines) && !found; i++ {
+			t, found = s.timelines[i].Timeline, s.timelines[i].hash == hash
 		}
-	}
-	return txpool.Timeline{}, false
+	})
+	return t, found
 }
 
 func (s *stats) steps(_ context.Context, request *protocol.FindRequest) (*protocol.TimelineReply, error) {
@@ -118,9 +116,8 @@ func (s *stats) describe(health *protocol.HealthReply) {
 func (s *stats) export(f promauto.Factory) {
 	counter := func(name, help string, labels prometheus.Labels, count func(*txpool.Counts) uint64) {
 		f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_" + name + "_total", Help: help, ConstLabels: labels}, func() float64 {
-			s.pipeline.mu.Lock()
-			defer s.pipeline.mu.Unlock()
-			return float64(count(&s.pipeline.pool.Counts))
+			_, counts := s.pipeline.Status()
+			return float64(count(&counts))
 		})
 	}
 	type counts = txpool.Counts
@@ -154,7 +151,8 @@ func (s *stats) export(f promauto.Factory) {
 	gauge("backlog", "Transactions that have waited for long, and give way to new ones.", nil, func(s txpool.Status) int { return s.Backlog })
 	gauge("overlay_keys", "Keys whose values the gateway holds.", nil, func(s txpool.Status) int { return s.Keys })
 	gauge("leased_keys", "Keys and senders whose lease it holds.", nil, func(s txpool.Status) int { return s.Leases })
-	for state := range s.pipeline.pool.Status().InState {
+	status, _ := s.pipeline.Status()
+	for state := range status.InState {
 		gauge("waiting", "Transactions in progress, by what they wait for.", prometheus.Labels{"state": state}, func(s txpool.Status) int { return s.InState[state] })
 	}
 }

@@ -25,7 +25,7 @@ const (
 	adoptEvery = 200 * time.Millisecond
 )
 
-// world is the network as the pool sees it. Its methods are called with the pipeline's lock held.
+// world is the network as the pool sees it. Only the loop calls its methods.
 type world struct {
 	*Pipeline
 	fetchingCode chan struct{}

@@ -44,7 +44,6 @@ type cell struct {
 	evicted  bool
 	usedAt   time.Duration
 	listAt   time.Duration
-	mark     uint64 // the last run that is known to have used it
 
 	// value is the key's as of valueAt, as far as is known. It is newer than the witness
 	// after an outcome that only this gateway computed.
@@ -300,7 +299,9 @@ func (p *Pool) listed(c *cell) *cell {
 		}
 		p.cache.listed.push(c)
 	}
-	c.usedAt = p.now
+	if p.now-c.usedAt > tickEvery { // a write would take the cell out of every other core's cache
+		c.usedAt = p.now
+	}
 	return c
 }
 

@@ -39,6 +39,7 @@ type group struct {
 	// A fetch that needs a recent position may have to wait for an entry, so it travels apart.
 	plain, recent *fetch
 	askedAt       time.Duration
+	overdue       int // plain fetches
 	suspected     bool
 	parked        int
 }
@@ -47,6 +48,7 @@ type fetch struct {
 	cells    []*cell
 	wants    []protocol.Want
 	answered bool
+	overdue  bool // and plain
 }
 
 func (p *Pool) groupOf(address common.Address) *group {
@@ -123,6 +125,9 @@ func (p *Pool) sendFetch(g *group, f *fetch, plain bool) {
 		if f.answered {
 			return
 		}
+		if f.overdue = plain; plain {
+			g.overdue++
+		}
 		for _, c := range f.cells {
 			c.overdue = true
 			p.release(c)
@@ -164,7 +169,10 @@ func (p *Pool) release(c *cell) {
 }
 
 func (p *Pool) fetched(g *group, f *fetch, reply *protocol.WitnessReply) {
-	if f.answered = true; g.suspected {
+	if f.answered = true; f.overdue {
+		g.overdue--
+	}
+	if g.suspected {
 		g.suspected, p.admission.troubledAt = false, p.now
 		p.groups.suspected--
 		for j := p.jobs.first; j != nil; j = j.newer {

@@ -325,8 +325,8 @@ func (p *Pool) noteConflict(c *cell) {
 	}
 }
 
-// leaseWhatMisled leases the keys of a void attempt that other gateways had written. If this gateway already
-// holds a busy key of the same contract, each such void spoils a whole chain, and the next will be on another key. So it leases the contract.
+// leaseWhatMisled leases the keys of a void attempt that other gateways had written. If it was part of a
+// chain of several senders on the same contract, each such void spoils that chain, and the next will be on another key. So it leases the contract.
 func (p *Pool) leaseWhatMisled(a *attempt) {
 	for i := range a.uses {
 		u := &a.uses[i]
@@ -334,7 +334,9 @@ func (p *Pool) leaseWhatMisled(a *attempt) {
 			continue
 		}
 		contract := u.cell.contract
-		if p.now >= contract.restUntil && slices.ContainsFunc(a.uses, func(other use) bool { return other.cell.contract == contract && other.cell.busy && p.holds(other.cell) }) {
+		if p.now >= contract.restUntil && slices.ContainsFunc(a.uses, func(other use) bool {
+			return other.cell.contract == contract && other.carried && other.from.attempt.job.sender != a.job.sender
+		}) {
 			p.takeLease(contract)
 		}
 		if !p.holds(contract) || p.leasedElsewhere(u.cell) {

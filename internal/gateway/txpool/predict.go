@@ -20,6 +20,7 @@ const (
 	longLockShare = 3
 	// A key that another gateway has written within volatileFor is fetched anew for each transaction.
 	volatileFor = 10 * time.Second
+	keptNeeds   = 8 // of a run's unknown keys, the last so many show whether they move
 	// retryAfter is the pause before something that failed is tried again.
 	retryAfter = 20 * time.Millisecond
 )
@@ -57,11 +58,9 @@ type prediction struct {
 
 // ran takes a job's new run.
 func (p *Pool) ran(j *job, r *run, took time.Duration) {
-	id := p.nextSerial()
 	for i, c := range r.cells {
 		if c != nil {
 			r.cells[i] = p.listed(c)
-			r.cells[i].mark = id
 		}
 	}
 	for _, c := range [...]*cell{r.leased, r.overflow} {
@@ -84,7 +83,7 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 		p.loadIfSteered(j, r)
 	}
 	if !r.result.Aborted {
-		j.cost, j.moving = took, j.moving || slices.ContainsFunc(j.needed, func(c *cell) bool { return c.mark != id })
+		j.cost, j.moving = took, j.moving || r.lacksAny(j.needed)
 		j.lasted = p.now - r.started
 		fits, early := p.fitsAim(r)
 		if r.inTime = fits || early; !r.inTime {
@@ -93,6 +92,10 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 	}
 	j.run, j.needed = r, j.needed[:0]
 	p.advance(j)
+}
+
+func (r *run) lacksAny(cells []*cell) bool {
+	return slices.ContainsFunc(cells[max(len(cells)-keptNeeds, 0):], func(c *cell) bool { return !c.evicted && !slices.Contains(r.cells, c) })
 }
 
 // isKnown reports whether the overlay's value of a key is good enough for a job, and has a witness behind it.
@@ -189,7 +192,7 @@ func (p *Pool) review(j *job) review {
 		if p.want(c, j); c.overdue && v.astray {
 			continue
 		}
-		v.missing, v.overdue = append(v.missing, c), v.overdue || c.overdue
+		v.missing, v.overdue = append(v.missing, c), v.overdue || c.overdue || c.group.overdue > 0
 		switch {
 		case c.last != nil:
 		case !c.witnessed:
@@ -221,6 +224,9 @@ func (p *Pool) advance(j *job) {
 		j.run = nil
 		p.awaitNonce(j)
 		return
+	case j.holding && !s.mayGo(j):
+		p.awaitNonce(j)
+		return
 	case j.run == nil:
 		p.schedule(j)
 		return
@@ -235,11 +241,9 @@ func (p *Pool) advance(j *job) {
 	whole := !r.result.Aborted && v.absent == nil
 	stands := whole && !v.stale && (fits || early)
 	switch {
-	case j.holding && turn != mayGo:
-		p.awaitNonce(j)
 	case j.holding && !r.locked && (v.stale || r.result.Aborted || !fits && !early):
 		p.schedule(j)
-	case len(v.missing) > 0 && stands && fits && p.mayGuess(j, &v):
+	case len(v.missing) > 0 && stands && fits && turn == mayGo && p.mayGuess(j, &v):
 		p.enter(j, previous, v.missing)
 	case len(v.missing) > 0:
 		p.awaitWitnesses(j, &v)
@@ -280,20 +284,23 @@ func (p *Pool) followsAWrite(j *job) bool {
 
 // mayGuess reports whether a job is to enter the overlay before all its witnesses have come. That keeps a contended key busy.
 func (p *Pool) mayGuess(j *job, v *review) bool {
-	if !j.holding || v.overdue || j.exact || p.now < j.asideUntil || errors.Is(j.run.result.Err, evm.ErrTooMuchCode) {
+	awaited := j.holding || !v.blocked && (v.contended || len(j.sender.jobs) > 1)
+	if !awaited || v.overdue || j.exact || p.now < j.asideUntil || errors.Is(j.run.result.Err, evm.ErrTooMuchCode) {
 		return false
 	}
-	return v.odds >= safeOdds || j.moving && v.odds >= evenOdds
+	return v.odds >= safeOdds || j.holding && j.moving && v.odds >= evenOdds
 }
 
 // runAgain has a job whose run does not stand make another: under locks, if others would spoil that one too.
 func (p *Pool) runAgain(j *job, v *review, turn turn) {
-	spoiled := v.stale && !v.astray || v.blocked || j.moving || j.rank < 0
+	// One that a wrong guess has cut short has yet to find its keys.
+	found := !j.run.result.Aborted && !(v.astray && j.run.result.Err != nil)
+	spoiled := j.moving || j.rank < 0 || found && (v.stale && !v.astray || v.blocked || v.contended || len(j.sender.jobs) > 1)
 	if j.isLong() {
 		spoiled = v.raced
 	}
 	switch {
-	case j.holding && p.mayHold(j):
+	case j.holding && p.mayHold(j) && spoiled:
 		p.relock(j)
 	case p.now < j.asideUntil && !v.astray && !j.run.result.Aborted:
 		p.rest(j, j.asideUntil-p.now)

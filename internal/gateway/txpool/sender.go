@@ -70,6 +70,13 @@ func (p *Pool) leaveSender(j *job) {
 
 // index returns that of the first job whose nonce is not lower.
 func (s *sender) index(nonce uint64) int {
+	if len(s.jobs) == 0 || nonce <= s.jobs[0].tx.Nonce {
+		return 0
+	}
+	// Usually the nonces are consecutive.
+	if i := int(min(nonce-s.jobs[0].tx.Nonce, uint64(len(s.jobs)))); s.jobs[i-1].tx.Nonce < nonce && (i == len(s.jobs) || s.jobs[i].tx.Nonce >= nonce) {
+		return i
+	}
 	i, _ := slices.BinarySearchFunc(s.jobs, nonce, func(j *job, nonce uint64) int { return cmp.Compare(j.tx.Nonce, nonce) })
 	return i
 }
@@ -144,6 +151,11 @@ func (s *sender) turnOf(j *job, mustBeSure bool) (turn, *attempt) {
 		return mayGo, nil
 	}
 	return t, nil
+}
+
+func (s *sender) mayGo(j *job) bool {
+	turn, _ := s.turnOf(j, false)
+	return turn == mayGo
 }
 
 // isFarAhead reports whether too many earlier jobs have yet to go for this one to get ready.

@@ -250,6 +250,11 @@ type Worker struct {
 	cells    []*cell
 	codes    map[common.Address]uint64 // the start of the hash of each contract's code that the run has met
 	siteOf   func(*entry.Key) uint32
+
+	recentCode [128]struct {
+		hash common.Hash
+		code []byte
+	}
 }
 
 // NewWorker returns a worker.
@@ -319,11 +324,24 @@ func (s *overlayState) Get(k entry.Key) (common.Hash, bool) {
 }
 
 func (s *overlayState) Code(address common.Address, hash common.Hash) ([]byte, bool) {
-	code, ok := s.task.cache.codes.Get(hash)
+	code, ok := (*Worker)(s).code(hash)
 	if !ok {
 		s.task.run.lacks = Code{address, hash}
 	}
 	return code, ok
+}
+
+// code spares the shared cache's lock for the code that runs most.
+func (w *Worker) code(hash common.Hash) ([]byte, bool) {
+	kept := &w.recentCode[int(hash[0])%len(w.recentCode)]
+	if kept.hash != hash {
+		code, ok := w.task.cache.codes.Get(hash)
+		if !ok {
+			return nil, false
+		}
+		kept.hash, kept.code = hash, code
+	}
+	return kept.code, true
 }
 
 func (w *Worker) site(k *entry.Key) uint32 {
