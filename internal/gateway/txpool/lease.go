@@ -156,6 +156,8 @@ func (p *Pool) mayDefer(j *job) bool {
 	return !j.outside && (j.defers || !ownKeys)
 }
 
+var noRun run
+
 // leaseOver returns the key whose holder, another gateway, has to predict the job.
 func (p *Pool) leaseOver(j *job) (other *cell) {
 	var own *cell
@@ -166,15 +168,12 @@ func (p *Pool) leaseOver(j *job) (other *cell) {
 			other = c
 		}
 	}
-	if meet(j.sender.cell); other != nil {
-		return other
-	}
+	meet(j.sender.cell)
 	r := j.run
-	if r == nil {
-		if j.cameFor != nil && p.leasedElsewhere(j.cameFor) {
-			return j.cameFor
+	if r == nil { // then it goes by the key that it came for
+		if r = &noRun; j.cameFor != nil {
+			meet(j.cameFor)
 		}
-		return nil
 	}
 	for i, c := range r.cells {
 		if c != nil && c.holder != nil && (c.busy || j.exact || isWrite(&r.result.Accesses[i])) {

@@ -243,7 +243,7 @@ func (p *Pool) reviewSender(s *sender) {
 		if j.state != awaitingNonce && j.state != awaitingGroup {
 			continue
 		}
-		if s.passed(j) || elsewhere || j.state == awaitingNonce && j.tx.Nonce == s.next {
+		if s.passed(j) || elsewhere && p.leaseOver(j) != nil || j.state == awaitingNonce && j.tx.Nonce == s.next {
 			p.wake(j)
 			woken = true
 		} else if waiting = true; j.tx.Nonce > s.next {
