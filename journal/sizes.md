@@ -73,7 +73,12 @@ is 500 calls deep would take gigabytes.
 
 Bystanders' p50 during a pass through the whole table was 5 to 6 ms, and the slowest waited 0.6 s, with two cores for each node.
 
+Those figures are of the first gateway core. On the second, at a load average near 100, six seeds passed with bystanders' p99
+between 0.4 and 1.3 s. Six reproducers at once, beside `steady` at 2,000 tx/s, all passed, and `weft verify` found no mismatch. But
+in their first six seconds `steady`'s p99 was 87 to 273 ms, against 19 to 49 ms without them (load average 80). Limits on size keep
+others served, not fast.
+
 ## Left open
 
-- Only the gateways' budgets bound the bytes of unsettled attempts in the sequencer. 168 MB of them took it to 1.2 GB.
+- Only the gateways' budgets bound the bytes of unsettled attempts in the sequencer. With the first core, 168 MB of them took it to 1.2 GB.
 - A call that loads 2,048 codes which the gateway has never seen fetches them one after another.
