@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/checker"
@@ -58,11 +59,7 @@ var planted = []struct {
 
 // TestPlantedBugs shows that each promise's check can fail. It builds weft once for each bug.
 func TestPlantedBugs(t *testing.T) {
-	if os.Getenv("WEFT_PLANTED") == "" {
-		t.Skip("it takes minutes: set WEFT_PLANTED=1")
-	}
-	_, err := devnet.BuildLab(t.Context(), t.TempDir()) // so that the result depends on all of weft's sources
-	must(t, err)
+	needsPlanted(t)
 	for _, bug := range planted {
 		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
 			t.Parallel()
@@ -85,6 +82,42 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+// wrongPredictions changes what one attempt in eight is predicted to write. Those after it are predicted, and run by hosts, on that.
+var wrongPredictions = edit{"gateway/txpool/overlay.go", "if p.link(u); u.write {",
+	"if u.write && c.key.Kind == entry.Storage && a.serial%8 == 0 { u.out[31] ^= 1 }; if p.link(u); u.write {"}
+
+// unconfirmed takes a host's answer as final, whatever it was told to assume.
+var unconfirmed = edit{"gateway/txpool/confirm.go", "waiting, holds := a.check();", "waiting, holds := false, true;"}
+
+// TestPlantedPredictions shows that nothing rests on a prediction, and that confirm.go is what sees to that.
+func TestPlantedPredictions(t *testing.T) {
+	needsPlanted(t)
+	run := func(t *testing.T, edits ...edit) *Result {
+		t.Parallel()
+		dir := t.TempDir()
+		result, err := Run(t.Context(), Config{
+			Load: Load{Seed: 1, Workload: "hot-pool", Rate: 500}, Rounds: 2, Faults: []string{"pause"}, RTT: 2 * time.Millisecond,
+			Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, edits), Progress: io.Discard,
+		})
+		must(t, err)
+		return result
+	}
+	t.Run("wrong ones are harmless", func(t *testing.T) { must(t, run(t, wrongPredictions).Err()) })
+	t.Run("unless they go unconfirmed", func(t *testing.T) {
+		if result := run(t, wrongPredictions, unconfirmed); !slices.Contains(result.Broken(), checker.P2) {
+			t.Fatalf("P2 was not found broken; the run's error: %v", result.Err())
+		}
+	})
+}
+
+func needsPlanted(t *testing.T) {
+	if os.Getenv("WEFT_PLANTED") == "" {
+		t.Skip("it takes minutes: set WEFT_PLANTED=1")
+	}
+	_, err := devnet.BuildLab(t.Context(), t.TempDir()) // so that the result depends on all of weft's sources
+	must(t, err)
+}
+
 // plantedLimits are bugs for the hostile client to find, with words of the failure that it must report.
 var plantedLimits = []struct {
 	name, failure string
@@ -95,9 +128,7 @@ var plantedLimits = []struct {
 }
 
 func TestPlantedLimits(t *testing.T) {
-	if os.Getenv("WEFT_PLANTED") == "" {
-		t.Skip("it takes minutes: set WEFT_PLANTED=1")
-	}
+	needsPlanted(t)
 	for _, bug := range plantedLimits {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
@@ -114,6 +145,7 @@ func TestPlantedLimits(t *testing.T) {
 }
 
 func TestEveryPlantedBugStillApplies(t *testing.T) {
+	edited(t, t.TempDir(), []edit{wrongPredictions, unconfirmed})
 	for _, bug := range plantedLimits {
 		edited(t, t.TempDir(), []edit{bug.edit})
 	}
