@@ -45,7 +45,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	cores := min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores)
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cores: cores,
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Codes: runner.Codes(), Ended: p.stats.ended,
+		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Codes: runner.Codes(), Hung: env.Network.Suspect, Ended: p.stats.ended,
 	}
 	if meter != nil {
 		config.Admit = admitBy(meter)

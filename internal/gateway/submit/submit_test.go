@@ -2,12 +2,17 @@ package submit_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"maps"
 	"math/big"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
@@ -27,8 +32,9 @@ import (
 // What the pool decides is tested in package txpool. These tests are of what takes real sockets and nodes.
 
 // start runs one gateway on a network of two groups, of which group 1 is left to the test.
-func start(t *testing.T) (context.Context, *nodetest.Cluster, *submit.Pipeline) {
+func start(t *testing.T, contracts map[common.Address]cluster.Account) (context.Context, *nodetest.Cluster, *submit.Pipeline) {
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
+	maps.Copy(c.File.Genesis, contracts)
 	c.StartAll(cluster.Sequencer, sequencer.Run)
 	c.Start("host-0-0", host.Run)
 	started := make(chan *submit.Pipeline, 1)
@@ -42,36 +48,46 @@ func start(t *testing.T) (context.Context, *nodetest.Cluster, *submit.Pipeline) 
 	return ctx, c, <-started
 }
 
-// callInto returns a new account's transaction to an address in a group.
-func callInto(g entry.Group, data []byte) []byte {
-	key, _ := crypto.GenerateKey()
-	to := crypto.PubkeyToAddress(key.PublicKey)
-	for to[0]++; placement.ByHash(to, 2) != g; {
-		to = crypto.CreateAddress(to, 0)
+func addressIn(g entry.Group) (address common.Address) {
+	for rand.Read(address[:]); placement.ByHash(address, 2) != g; {
+		rand.Read(address[:])
 	}
+	return address
+}
+
+// call returns a new account's transaction.
+func call(to common.Address, data []byte) []byte {
+	key, _ := crypto.GenerateKey()
 	signer := types.LatestSignerForChainID(big.NewInt(cluster.DevChainID))
 	raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{To: &to, Gas: 10_000_000, Data: data}).MarshalBinary()
 	return raw
 }
 
+// answerOnlyPings is a host whose disk hangs.
+func answerOnlyPings(ctx context.Context, env *node.Env) error {
+	protocol.Witness.Handle(env.Server, func(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessReply, error) {
+		if len(request.Wants) > 0 {
+			<-ctx.Done()
+		}
+		return &protocol.WitnessReply{}, ctx.Err()
+	})
+	protocol.Await.Handle(env.Server, func(context.Context, *protocol.AwaitRequest) (*entry.Outcome, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	<-ctx.Done()
+	return nil
+}
+
 func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 	const crowd = 5000 // more than the pool has under way at once
-	ctx, c, p := start(t)
-	c.Start("host-1-0", func(ctx context.Context, env *node.Env) error {
-		protocol.Witness.Handle(env.Server, func(_ context.Context, request *protocol.WitnessRequest) (*protocol.WitnessReply, error) {
-			if len(request.Wants) > 0 { // as if its disk hung
-				<-ctx.Done()
-			}
-			return &protocol.WitnessReply{}, ctx.Err()
-		})
-		<-ctx.Done()
-		return nil
-	})
+	ctx, c, p := start(t, nil)
+	c.Start("host-1-0", answerOnlyPings)
 	ended := make(chan error, crowd)
 	for range crowd {
-		p.Receive(ctx, callInto(1, nil), func(_ txpool.Result, err error) { ended <- err })
+		p.Receive(ctx, call(addressIn(1), nil), func(_ txpool.Result, err error) { ended <- err })
 	}
-	if _, err := p.Send(ctx, callInto(0, nil)); err != nil {
+	if _, err := p.Send(ctx, call(addressIn(0), nil)); err != nil {
 		t.Fatalf("a transaction that needs only group 0: %v", err)
 	}
 	for status, _ := p.Status(); len(status.Waiting) != 1 || status.Waiting[0] != (protocol.GroupCount{Group: 1, Count: crowd}); status, _ = p.Status() {
@@ -89,10 +105,46 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+// An attempt is made from cached witnesses before anybody knows of the trouble, and the group is to lead it.
+func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
+	increment := func(p *program.Program) []byte {
+		return p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()
+	}
+	counter, app := addressIn(0), addressIn(1)
+	for app.Cmp(counter) > 0 { // the group of the first claim leads
+		counter, app = addressIn(0), addressIn(1)
+	}
+	ctx, c, p := start(t, map[common.Address]cluster.Account{
+		counter: {Code: increment(program.New())},
+		app:     {Code: increment(program.New().Call(nil, counter, 0, 0, 0, 0, 0))},
+	})
+	for {
+		c.Start("host-1-0", host.Run)
+		if _, err := p.Send(ctx, call(app, nil)); err != nil {
+			t.Fatal(err)
+		}
+		c.Stop("host-1-0")
+		c.Start("host-1-0", answerOnlyPings)
+		time.Sleep(500 * time.Millisecond) // for the gateway to connect again
+		ended := make(chan txpool.Result, 1)
+		p.Receive(ctx, call(app, nil), func(result txpool.Result, _ error) { ended <- result })
+		time.Sleep(100 * time.Millisecond)
+		status, _ := p.Status()
+		if _, err := p.Send(ctx, call(counter, nil)); err != nil {
+			t.Fatalf("a transaction that needs only group 0: %v", err)
+		}
+		if status.InState["ordered"] == 1 && (<-ended).Place.Groups[0] == 1 {
+			return
+		}
+		t.Logf("that missed the moment: %+v", status)
+		c.Stop("host-1-0")
+	}
+}
+
 func TestNothingOversizedIsKept(t *testing.T) {
-	ctx, _, p := start(t)
+	ctx, _, p := start(t, nil)
 	var err error
-	p.Receive(ctx, callInto(1, make([]byte, evm.MaxTxBytes)), func(_ txpool.Result, e error) { err = e })
+	p.Receive(ctx, call(addressIn(1), make([]byte, evm.MaxTxBytes)), func(_ txpool.Result, e error) { err = e })
 	if !errors.As(err, new(txpool.Invalid)) {
 		t.Errorf("bytes that can never run were not turned away at once: %v", err)
 	}

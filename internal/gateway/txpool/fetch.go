@@ -16,6 +16,8 @@ const (
 	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else it answers.
 	// A group whose keys are written from the cache is asked as often, so that it can't fall behind unnoticed.
 	suspectAfter = 250 * time.Millisecond
+	// After hungAfter more, other groups are asked to recompute its entries. A group that is only busy would gain nothing from that.
+	hungAfter = 500 * time.Millisecond
 )
 
 type fetchState struct {
@@ -41,6 +43,7 @@ type group struct {
 	askedAt       time.Duration
 	overdue       int // plain fetches
 	suspected     bool
+	suspectedAt   time.Duration
 	parked        int
 }
 
@@ -148,11 +151,22 @@ func (p *Pool) suspect(g *group, f *fetch, plain bool) {
 		p.after(suspectAfter, func() { p.suspect(g, f, plain) })
 		return
 	case !g.suspected:
-		g.suspected = true
+		g.suspected, g.suspectedAt = true, p.now
 		p.groups.suspected++
 	}
 	for _, c := range f.cells {
 		p.release(c)
+	}
+}
+
+func (p *Pool) reportHung() {
+	if p.groups.suspected == 0 || p.config.Hung == nil {
+		return
+	}
+	for _, g := range p.groups.all {
+		if g != nil && g.suspected && p.now-g.suspectedAt >= hungAfter {
+			p.config.Hung(g.id)
+		}
 	}
 }
 

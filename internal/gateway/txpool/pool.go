@@ -80,6 +80,8 @@ type Config struct {
 	// Admit, if set, is asked once before a new transaction is submitted. charge
 	// is told the outcome, or nil if this gateway does not submit it after all.
 	Admit func(client string, predicted *evm.Result) (charge func(*entry.Outcome), refusal *protocol.Refusal)
+	// Hung, if set, is told again and again of a group that has long given no witness. It may still answer pings.
+	Hung func(entry.Group)
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, Timeline)
 }
@@ -190,6 +192,7 @@ const (
 
 func (p *Pool) tick() {
 	p.age()
+	p.reportHung()
 	p.reviewLeases()
 	p.sweep()
 	if len(p.byHash) == 0 {
