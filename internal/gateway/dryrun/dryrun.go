@@ -3,7 +3,9 @@
 // Fetching each key when the EVM asks for it would cost a round trip per key.
 // So a run goes ahead on guesses, all its keys are fetched at once, and it is
 // repeated until every guess that it used has been confirmed. Guesses come from
-// earlier runs and decide only how many rounds that takes: usually one or two.
+// earlier runs and from a Guide, and decide only how many rounds that takes: usually one or two.
+//
+// Gas is free here, so each run waits for its client's share of the cores: see package fair.
 package dryrun
 
 import (
@@ -14,7 +16,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/share"
@@ -36,6 +37,18 @@ type Answer struct {
 	Found bool
 }
 
+// A Guide has guesses at keys that no call has read yet. Neither method blocks.
+type Guide interface {
+	Guess(entry.Key) (common.Hash, bool)
+	// Load has it learn more of a contract, at a client's expense.
+	Load(client string, address common.Address)
+}
+
+type noGuide struct{}
+
+func (noGuide) Guess(entry.Key) (common.Hash, bool) { return common.Hash{}, false }
+func (noGuide) Load(string, common.Address)         {}
+
 // Blocked says that a call needs a group that does not answer.
 type Blocked struct{ Group entry.Group }
 
@@ -47,19 +60,22 @@ type Runner struct {
 	machines sync.Pool
 	memory   memory
 	code     *lru.SizeConstrainedCache[common.Hash, []byte]
-	// readCores keeps clients' calls, whose gas is free, to half the cores. The rest predict.
-	readCores *semaphore.Weighted
-	waiting   *share.Pool // of waitingRuns
+	guide    Guide
+	cores    *cores
+	waiting  *share.Pool // of waitingRuns
 }
 
 // On returns a runner that reads from the source.
 func On(source Source, chainID uint64) *Runner {
 	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
-	r.readCores = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	r.guide, r.cores = noGuide{}, newCores(runtime.GOMAXPROCS(0))
 	r.waiting = share.NewPool(waitingRuns)
 	r.machines.New = func() any { return evm.NewMachine(chainID) }
 	return r
 }
+
+// Follow gives the runner a guide. It must come before the first run.
+func (r *Runner) Follow(guide Guide) { r.guide = guide }
 
 // Code returns the code with a hash, which the address has.
 func (r *Runner) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {

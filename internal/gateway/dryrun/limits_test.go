@@ -31,10 +31,13 @@ func (s *zeros) Read(_ context.Context, _ entry.Position, keys []entry.Key) ([]A
 	return slices.Repeat([]Answer{{Found: true}}, len(keys)), nil
 }
 
+func running(message *evm.Message) Run {
+	return func(m *evm.Machine, env evm.Env, state evm.State) *evm.Result { return m.Run(env, message, state) }
+}
+
 func TestTheMostKeysThatGasCanBuyTakeFewFetches(t *testing.T) {
 	source, message := new(zeros), &evm.Message{Gas: evm.MaxTxGas, Data: hostile.ReadAccounts(6300)}
-	var result *evm.Result
-	err := On(source, 1).At(1).Do(t.Context(), func(m *evm.Machine, state evm.State) { result = m.Run(evm.Env{}, message, state) })
+	result, err := On(source, 1).At(1).Do(t.Context(), evm.Env{}, running(message))
 	if err != nil || result.Err != nil || len(result.Accesses) < 3*6300 || source.fetches > guessingRounds {
 		t.Errorf("%d keys took %d fetches: %v, %v", len(result.Accesses), source.fetches, err, result.Err)
 	}
@@ -43,20 +46,20 @@ func TestTheMostKeysThatGasCanBuyTakeFewFetches(t *testing.T) {
 func TestACallsStateCountsTowardsItsMemory(t *testing.T) {
 	ctx := share.WithReply(t.Context(), &share.Reply{Budget: &share.Budget{Pool: share.NewPool(1 << 20), Bytes: 64 << 20}})
 	message := &evm.Message{Gas: evm.MaxTxGas, Data: hostile.ReadAccounts(6300)}
-	err := On(new(zeros), 1).At(1).Do(ctx, func(m *evm.Machine, state evm.State) { m.Run(evm.Env{}, message, state) })
+	_, err := On(new(zeros), 1).At(1).Do(ctx, evm.Env{}, running(message))
 	if !errors.Is(err, share.LimitError{}) {
 		t.Errorf("got %v", err)
 	}
 }
 
-// list is a source in which each slot holds the number of the next. The last answers only once it is released.
-type list struct {
+// chain is a source in which each slot holds the number of the next. The last answers only once it is released.
+type chain struct {
 	Source
 	last     int64
 	released chan struct{}
 }
 
-func (s list) Read(_ context.Context, _ entry.Position, keys []entry.Key) (answers []Answer, _ error) {
+func (s chain) Read(_ context.Context, _ entry.Position, keys []entry.Key) (answers []Answer, _ error) {
 	for _, k := range keys {
 		var next common.Hash
 		if n := k.Slot.Big().Int64(); n == s.last {
@@ -73,18 +76,17 @@ func TestFewRunsKeepTheirMemoryWhileTheyWait(t *testing.T) {
 	walk, start := program.New().Push(1).Jumpdest()
 	walk.Op(vm.SLOAD, vm.DUP1).Push(start).Op(vm.JUMPI)
 	synctest.Test(t, func(t *testing.T) {
-		source := list{last: 3 * guessingRounds, released: make(chan struct{})}
+		source := chain{last: 3 * guessingRounds, released: make(chan struct{})}
 		runner := On(source, 1)
 		var running atomic.Int64
 		var calls sync.WaitGroup
 		for i := range 3 * waitingRuns {
 			calls.Go(func() {
-				var result *evm.Result
 				message := &evm.Message{From: common.Address{byte(i)}, Gas: 1_000_000, Data: walk.Bytes(), Call: true}
-				err := runner.At(1).Do(t.Context(), func(m *evm.Machine, state evm.State) {
+				result, err := runner.At(1).Do(t.Context(), evm.Env{}, func(m *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 					running.Add(1)
 					defer running.Add(-1)
-					result = m.Run(evm.Env{}, message, state)
+					return m.Run(env, message, state)
 				})
 				if err != nil || result.Err != nil || len(result.Accesses) < int(source.last) {
 					t.Errorf("a walk ended with %v, %+v", err, result)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -16,12 +15,8 @@ const (
 	// a wrong guess at the length of an array does not fetch thousands of keys. After a round
 	// without a wrong guess it is four times as many, which soon covers all that gas can buy.
 	firstGuesses = 64
-	// A call that chases pointers gains one key a round. After this many rounds it
-	// fetches as it goes instead of starting again each time.
-	guessingRounds = 8
-	// Such a run keeps its memory while it waits, and gas can buy tens of megabytes.
-	// So only this many wait at once, and the others go on starting again.
-	waitingRuns = 32
+	// From this round on, a call that still meets new keys is taken to be chasing pointers.
+	steeredRounds = 3
 	// keyBytes is about what a view keeps of a key.
 	keyBytes = 128
 )
@@ -31,14 +26,15 @@ type View struct {
 	runner *Runner
 	at     entry.Position
 	known  map[entry.Key]common.Hash
-	bolder int // rounds that were cut short though every guess was right
+	bolder int  // rounds that were cut short though every guess was right
+	slow   bool // its runs are in the slow class
 
 	// Of the round in progress:
 	guesses  []guess // in the order of their first use
 	guessed  map[entry.Key]int
 	wantCode []codeRef
-	allowed  int     // how many more guesses the current run may make
-	call     [4]byte // the current run's selector
+	allowed  int // how many more guesses the current run may make
+	steered  bool
 	unseen   []common.Address
 }
 
@@ -53,44 +49,10 @@ type codeRef struct {
 	hash    common.Hash
 }
 
-// Assume fixes a key's value.
-func (v *View) Assume(k entry.Key, value common.Hash) { v.known[k] = value }
-
-// Do calls run, again and again, until everything that it read was confirmed.
-// Only the last call counts.
-func (v *View) Do(ctx context.Context, run func(*evm.Machine, evm.State)) error {
-	for round := 0; ; round++ {
-		v.startRound()
-		v.startRun(round, nil)
-		if client := identity.Of(ctx); round >= guessingRounds && v.runner.waiting.Take(client, 1) {
-			defer v.runner.waiting.Return(client, 1)
-			state := &patient{ctx: ctx, view: v}
-			v.withMachine(func(m *evm.Machine) { run(m, state) })
-			return state.err
-		}
-		if err := v.runOnGuesses(ctx, run); err != nil {
-			return err
-		}
-		if right, err := v.confirm(ctx); right || err != nil {
-			return err
-		}
-	}
-}
-
-func (v *View) runOnGuesses(ctx context.Context, run func(*evm.Machine, evm.State)) error {
-	if err := v.runner.readCores.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer v.runner.readCores.Release(1)
-	v.withMachine(func(m *evm.Machine) { run(m, guessing{v}) })
-	return nil
-}
-
 // Get returns a key's value.
 func (v *View) Get(ctx context.Context, k entry.Key) (common.Hash, error) {
 	for {
-		v.startRound()
-		v.startRun(0, nil)
+		v.startRound(0)
 		value, _ := v.value(k)
 		if right, err := v.confirm(ctx); right || err != nil {
 			return value, err
@@ -107,41 +69,44 @@ func (v *View) Code(ctx context.Context, address common.Address) ([]byte, error)
 	return v.runner.Code(ctx, address, hash)
 }
 
-func (v *View) withMachine(run func(*evm.Machine)) {
-	m := v.runner.machines.Get().(*evm.Machine)
-	run(m)
-	v.runner.machines.Put(m)
-}
-
-func (v *View) startRound() {
-	v.guesses, v.wantCode, v.allowed = v.guesses[:0], nil, 0
+func (v *View) startRound(round int) {
+	v.guesses, v.wantCode, v.unseen = v.guesses[:0], nil, v.unseen[:0]
+	v.allowed, v.steered = firstGuesses<<min(round+v.bolder, 10), round >= steeredRounds
 	clear(v.guessed)
 }
 
-func (v *View) startRun(round int, data []byte) {
-	v.allowed, v.unseen, v.call = firstGuesses<<min(round+v.bolder, 10), v.unseen[:0], [4]byte{}
-	copy(v.call[:], data)
+// certain returns a key's value if that takes no fetch.
+func (v *View) certain(k entry.Key) (common.Hash, bool) {
+	value, ok := v.known[k]
+	if ok || k.Kind != entry.Code {
+		return value, ok
+	}
+	// Code never changes, so calling a contract needs no word from its group.
+	r, _ := v.runner.memory.get(k)
+	if ok = r.likely != (common.Hash{}) && v.at >= r.asOf; ok {
+		v.known[k] = r.likely
+	}
+	return r.likely, ok
 }
 
 // value returns what is known of a key, or a guess, unless the run has guessed too much.
 func (v *View) value(k entry.Key) (common.Hash, bool) {
-	if value, ok := v.known[k]; ok {
+	if value, ok := v.certain(k); ok {
 		return value, true
 	}
 	if i, ok := v.guessed[k]; ok {
 		return v.guesses[i].value, true
 	}
-	r, seen := v.runner.memory.get(k)
-	// Code never changes, so calling a contract needs no word from its group.
-	if k.Kind == entry.Code && r.likely != (common.Hash{}) && v.at >= r.asOf {
-		v.known[k] = r.likely
-		return r.likely, true
-	}
 	if v.allowed--; v.allowed < 0 {
 		return common.Hash{}, false
 	}
+	r, seen := v.runner.memory.get(k)
 	g := guess{key: k, value: r.likely}
-	if !seen && k.Kind == entry.Storage {
+	if !seen {
+		g.value, seen = v.runner.guide.Guess(k)
+	}
+	// Far into a chain of pointers, a similar key's value would lead in a circle until the gas is gone.
+	if !seen && k.Kind == entry.Storage && !v.steered {
 		g.like = v.likeness(k.Address)
 		r, _ = v.runner.memory.get(g.like)
 		g.value = r.likely
@@ -154,11 +119,10 @@ func (v *View) value(k entry.Key) (common.Hash, bool) {
 	return g.value, true
 }
 
-// likeness names "the nth slot of this contract that such a call has not seen
+// likeness names "the nth slot of this contract that a call has not seen
 // before": one stranger's balance is a good guess at another's.
 func (v *View) likeness(address common.Address) entry.Key {
 	k := entry.Key{Address: address, Kind: entry.Logs}
-	copy(k.Slot[:], v.call[:])
 	for _, earlier := range v.unseen {
 		if earlier == address {
 			k.Slot[31]++
@@ -170,34 +134,30 @@ func (v *View) likeness(address common.Address) entry.Key {
 	return k
 }
 
-// confirm fetches what the round guessed or lacked, and reports whether its runs stand.
-func (v *View) confirm(ctx context.Context) (right bool, err error) {
-	right = v.allowed >= 0 && len(v.wantCode) == 0
-	if len(v.guesses) > 0 {
+// confirm fetches what the round guessed or lacked. It reports whether every guess was right.
+func (v *View) confirm(ctx context.Context) (guessedWell bool, err error) {
+	if guessedWell = true; len(v.guesses) > 0 {
 		answers, err := v.fetch(ctx)
 		if err != nil {
 			return false, err
 		}
-		guessedWell := true
 		for i, g := range v.guesses {
 			if answers[i].Found {
 				v.learn(g, answers[i].Value)
 			}
 			guessedWell = guessedWell && answers[i].Found && answers[i].Value == g.value
 		}
-		if right = right && guessedWell; guessedWell && v.allowed < 0 {
-			v.bolder++
-		}
-		if len(v.wantCode) > 0 {
-			return false, nil // a guess may have led there: see where the truth leads
-		}
+	}
+	if !guessedWell { // it may have led to code that the truth does not
+		return false, nil
 	}
 	for _, ref := range v.wantCode {
+		v.runner.guide.Load(identity.Of(ctx), ref.address)
 		if _, err := v.runner.Code(ctx, ref.address, ref.hash); err != nil {
 			return false, err
 		}
 	}
-	return right, nil
+	return true, nil
 }
 
 func (v *View) fetch(ctx context.Context) ([]Answer, error) {
@@ -225,34 +185,4 @@ func (v *View) codeAtHand(address common.Address, hash common.Hash) ([]byte, boo
 		v.wantCode = append(v.wantCode, codeRef{address, hash})
 	}
 	return code, ok
-}
-
-// guessing is the state of a run that never waits.
-type guessing struct{ view *View }
-
-func (s guessing) Get(k entry.Key) (common.Hash, bool) { return s.view.value(k) }
-
-func (s guessing) Code(address common.Address, hash common.Hash) ([]byte, bool) {
-	return s.view.codeAtHand(address, hash)
-}
-
-// patient is the state of a run that never guesses.
-type patient struct {
-	ctx  context.Context
-	view *View
-	err  error
-}
-
-func (s *patient) Get(k entry.Key) (value common.Hash, ok bool) {
-	if s.err == nil {
-		value, s.err = s.view.Get(s.ctx, k)
-	}
-	return value, s.err == nil
-}
-
-func (s *patient) Code(address common.Address, hash common.Hash) (code []byte, ok bool) {
-	if s.err == nil {
-		code, s.err = s.view.runner.Code(s.ctx, address, hash)
-	}
-	return code, s.err == nil
 }

@@ -95,11 +95,10 @@ func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 	return message, nil
 }
 
-func (s *simulation) run(ctx context.Context) (result *evm.Result, err error) {
-	err = s.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
-		result = machine.Run(s.env, &s.message, overridden{state, s.overrides})
+func (s *simulation) run(ctx context.Context) (*evm.Result, error) {
+	return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		return machine.Run(env, &s.message, overridden{state, s.overrides})
 	})
-	return result, err
 }
 
 // failure words a failed run as go-ethereum does.

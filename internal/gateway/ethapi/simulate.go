@@ -142,13 +142,12 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if err != nil {
 		return err
 	}
-	var result *evm.Result
-	err = s.view.Do(ctx, func(machine *evm.Machine, state evm.State) {
-		if env, state := evm.EnvOf(&s.place), (overridden{state, s.changes}); s.args.TraceTransfers {
-			result = machine.RunLoggingTransfers(env, &message, state)
-		} else {
-			result = machine.Run(env, &message, state)
-		}
+	do, run := s.view.Do, (*evm.Machine).Run
+	if s.args.TraceTransfers {
+		do, run = s.view.DoTraced, (*evm.Machine).RunLoggingTransfers
+	}
+	result, err := do(ctx, evm.EnvOf(&s.place), func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		return run(machine, env, &message, overridden{state, s.changes})
 	})
 	switch {
 	case err != nil:

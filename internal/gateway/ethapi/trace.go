@@ -194,17 +194,15 @@ func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error)
 
 func (b *backend) runTraced(ctx context.Context, r *replay) (tracer *tracers.Tracer, result *evm.Result, err error) {
 	var invalid error
-	run := func(machine *evm.Machine, state evm.State) {
-		if tracer, invalid = b.newTracer(r.origin, r.config); invalid == nil {
-			r.codeBytes = 0
-			result = machine.Trace(r.env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
+	result, err = r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		if tracer, invalid = b.newTracer(r.origin, r.config); invalid != nil {
+			return new(evm.Result)
 		}
-	}
-	if r.sealed != nil {
-		run(evm.NewMachine(b.chainID), r.sealed)
-	} else {
-		err = r.view.Do(ctx, run)
-	}
+		if r.codeBytes = 0; r.sealed != nil {
+			state = r.sealed
+		}
+		return machine.Trace(env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
+	})
 	if err == nil && invalid != nil {
 		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", invalid)
 	}

@@ -52,6 +52,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	}
 	p.init(txpool.New(config, &world{Pipeline: p, fetchingCode: make(chan struct{}, codeAtOnce)}), cores, env.Cluster.ChainID)
 	go p.run(ctx)
+	runner.Follow(guide{p})
 	p.stats.export(env.Metrics)
 	protocol.Forward.HandleInline(env.Server, p.takeForward)
 	protocol.Timeline.Handle(env.Server, p.stats.steps)

@@ -31,7 +31,7 @@ type prediction struct {
 	rounds int           // runs that met unknown keys
 	cost   time.Duration // of the last whole run
 	lasted time.Duration // from its start to its end, with any time that it was kept from its core
-	slow   bool          // it needs more than gasBudget
+	slow   bool          // it needs more than fair.GasBudget
 	astray bool          // the last run made a wrong guess
 
 	since time.Duration  // a volatile key's witness must have come after this

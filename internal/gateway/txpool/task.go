@@ -11,18 +11,11 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/model/entry"
 )
 
 const (
-	// A run is stopped once it has used gasBudget, and goes on in the slow class. Few ordinary calls use as much.
-	gasBudget = 1_500_000
-	// usualCost is charged for a job until one of its runs has been measured.
-	usualCost  = 150 * time.Microsecond
-	slowestGas = 20 * time.Nanosecond
-	// A client whose runs take slowRun on average is in the slow class too, whatever their gas.
-	// There it has one core at a time, and after a run that long it rests for as long again.
-	slowRun = 3 * time.Millisecond
 	// A run is cut short after this many new keys, four times as many each round, so
 	// that a wrong guess at the length of an array does not fetch thousands of them.
 	firstGuesses = 128
@@ -148,7 +141,7 @@ func (p *Pool) schedule(j *job) {
 	}
 }
 
-func (j *job) isHeavy() bool { return j.slow || j.client.cost > slowRun }
+func (j *job) isHeavy() bool { return j.slow || j.client.cost > fair.SlowRun }
 
 func (p *Pool) predictionTask(j *job) *Task {
 	if p.setState(j, running); j.sender == nil && j.isHeavy() {
@@ -156,7 +149,7 @@ func (p *Pool) predictionTask(j *job) *Task {
 	}
 	r := &run{started: p.now, locked: j.holding}
 	r.env, r.aimMs = p.aimFor(j)
-	if r.env.Budget = gasBudget; j.slow {
+	if r.env.Budget = fair.GasBudget; j.slow {
 		r.env.Budget = evm.NoLimit
 	}
 	return &Task{
@@ -188,9 +181,8 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		return
 	}
 	j := t.job.j // nothing else moves a job that is running
-	// A run that lost its core must not look heavy: little gas can't take long, whatever the code.
 	gas, _ := t.Gas()
-	took = min(took, usualCost+time.Duration(gas)*slowestGas)
+	took = fair.Cost(took, gas)
 	c := j.client
 	if t.run != nil || t.invalid != nil {
 		c.cost += (took - c.cost) / 8
@@ -200,7 +192,7 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 	}
 	if t.slow != nil {
 		p.work.slowCores--
-		if took < slowRun {
+		if took < fair.SlowRun {
 			p.work.slow.push(c)
 		} else {
 			p.after(took, func() { p.work.slow.push(c) })
@@ -229,7 +221,7 @@ func (t *Task) Gas() (gas uint64, checkedSignature bool) {
 		gas = t.outcome.GasUsed
 	case t.run == nil || t.run.result == nil:
 	case t.run.result.OverBudget:
-		gas = gasBudget
+		gas = fair.GasBudget
 	case t.run.result.Aborted: // it does not say, but each key costs at least this
 		gas = uint64(len(t.run.cells)) * 2100
 	default:

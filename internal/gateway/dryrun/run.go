@@ -1,0 +1,142 @@
+package dryrun
+
+import (
+	"context"
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/fair"
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/model/entry"
+)
+
+const (
+	// A call that chases pointers gains one key a round, until its guide has loaded them. After guessingRounds
+	// it fetches firstWaits keys as it goes before it guesses the rest, and twice as many each time after that.
+	guessingRounds = 8
+	firstWaits     = 16
+	// Such a run keeps its memory while it waits, and gas can buy tens of megabytes.
+	// So only this many wait at once, and the others go on starting again.
+	waitingRuns = 32
+)
+
+// A Run runs the EVM once, with the machine, block and state that it is given.
+type Run func(*evm.Machine, evm.Env, evm.State) *evm.Result
+
+// Do calls run, again and again, until everything that it read was confirmed. Only the last call counts.
+func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error) {
+	c := &call{ctx: ctx, view: v, client: v.runner.cores.join(identity.Of(ctx))}
+	defer v.runner.cores.leave(c.client)
+	for round, waits, guessedWell := 0, firstWaits, true; ; round++ {
+		c.round = round
+		if round >= guessingRounds && !guessedWell && v.runner.waiting.Take(c.client.name, 1) {
+			c.waits, waits = waits, min(2*waits, 1<<16)
+		}
+		result := c.runOnce(env, run)
+		if c.err != nil {
+			return nil, c.err
+		}
+		if v.steered && !guessedWell && len(v.guesses) > 0 {
+			c.load(v.guesses[0].key)
+		}
+		if guessedWell, c.err = v.confirm(ctx); c.err != nil {
+			return nil, c.err
+		}
+		switch {
+		case !guessedWell:
+		case result.OverBudget: // on true values: a wrong guess may lead into any loop
+			v.slow = true
+		case v.allowed < 0:
+			v.bolder++
+		case len(v.wantCode) == 0:
+			return result, nil
+		}
+	}
+}
+
+// DoTraced is Do for a run with a tracer. That has no budget, so it is in the slow class.
+func (v *View) DoTraced(ctx context.Context, env evm.Env, run Run) (*evm.Result, error) {
+	v.slow = true
+	return v.Do(ctx, env, run)
+}
+
+// A call is one Do in progress, and the state of its runs.
+type call struct {
+	ctx    context.Context
+	view   *View
+	client *client
+	round  int
+	waits  int   // how many more keys this run is to fetch as it goes
+	turn   *turn // nil while it has no core
+	err    error
+}
+
+func (c *call) runOnce(env evm.Env, run Run) *evm.Result {
+	v, r := c.view, c.view.runner
+	if c.waits > 0 {
+		defer r.waiting.Return(c.client.name, 1)
+	}
+	if c.turn, c.err = r.cores.take(c.ctx, c.client, v.slow); c.err != nil {
+		return nil
+	}
+	gas := v.mostGas()
+	defer func() {
+		if c.waits = 0; c.turn != nil {
+			r.cores.end(c.turn, gas)
+		}
+	}()
+	if !v.slow { // even on a slow turn, which a run that waits may not keep
+		env.Budget = fair.GasBudget
+	}
+	v.startRound(c.round)
+	machine := r.machines.Get().(*evm.Machine)
+	result := run(machine, env, c)
+	if r.machines.Put(machine); !v.slow && !result.Aborted && !result.OverBudget {
+		gas = result.PeakGas
+	}
+	return result
+}
+
+// mostGas is charged for a run that does not say what it used. A slow one pays for all its time.
+func (v *View) mostGas() uint64 {
+	if v.slow {
+		return math.MaxUint32
+	}
+	return fair.GasBudget
+}
+
+func (c *call) load(k entry.Key) {
+	if k.Kind == entry.Storage {
+		c.view.runner.guide.Load(c.client.name, k.Address)
+	}
+}
+
+func (c *call) Get(k entry.Key) (common.Hash, bool) {
+	v := c.view
+	if c.err != nil {
+		return common.Hash{}, false
+	}
+	if c.waits == 0 {
+		return v.value(k)
+	}
+	value, ok := v.certain(k)
+	if ok {
+		return value, true
+	}
+	cores := v.runner.cores
+	cores.end(c.turn, v.mostGas())
+	c.turn = nil
+	c.waits--
+	c.load(k)
+	if value, c.err = v.Get(c.ctx, k); c.err == nil {
+		c.turn, c.err = cores.take(c.ctx, c.client, v.slow)
+	}
+	v.startRound(c.round)
+	return value, c.err == nil
+}
+
+func (c *call) Code(address common.Address, hash common.Hash) ([]byte, bool) {
+	return c.view.codeAtHand(address, hash)
+}
