@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/bench"
+	"weft.dev/weft/lab/hostile"
 	"weft.dev/weft/lab/workload"
 	"weft.dev/weft/lab/workload/protocols"
 )
@@ -43,7 +45,7 @@ type benchFlags struct {
 
 func benchCommand() *cobra.Command {
 	cmd := loadCommand(&benchFlags{Config: bench.Defaults()})
-	cmd.AddCommand(tableCommand(), joinCommand(), fetchCommand())
+	cmd.AddCommand(tableCommand(), joinCommand(), floodCommand(), fetchCommand())
 	return cmd
 }
 
@@ -95,8 +97,9 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.StringVar(&b.Watch.Host, "watch", "", "question this host directly, check its answers and time its rebuild: a name, or host as for --target")
 	f.StringArrayVar(&b.faultCommands, "fault-cmd", nil, "a shell command to run as the event, or one each of several; $WEFT_GROUP is the split's group")
 	f.StringArrayVar(&b.healCommands, "heal-cmd", nil, "a shell command that ends the event, or one each of several")
-	f.StringVar(&load.Attack.Kind, "attack", "", "extra traffic at the hot pool as the event: "+strings.Join(workload.AttackKinds(), ", "))
-	f.Float64Var(&load.Attack.Rate, "attack-rate", 1000, "its transactions a second")
+	f.StringVar(&load.Attack.Kind, "attack", "", "extra traffic at the hot pool as the event: "+strings.Join(workload.AttackKinds(), ", ")+
+		"; or a flood from 127.0.0.2: "+strings.Join(hostile.FloodKinds(), ", "))
+	f.Float64Var(&load.Attack.Rate, "attack-rate", 1000, "its transactions or requests a second")
 	f.DurationVar(&b.at, "at", 5*time.Second, "when the event begins")
 	f.DurationVar(&b.lasts, "for", 10*time.Second, "how long it lasts")
 	f.DurationVar(&b.every, "every", 20*time.Second, "from the beginning of one event to that of the next")
@@ -183,6 +186,10 @@ func (b *benchFlags) complete() error {
 	if b.startAt != 0 {
 		b.StartAt = time.UnixMilli(int64(b.startAt * 1000))
 	}
+	var flood workload.Attack
+	if slices.Contains(hostile.FloodKinds(), b.Load.Attack.Kind) { // it is no part of the load
+		flood, b.Load.Attack.Kind = b.Load.Attack, ""
+	}
 	if b.Load.Attack.Kind == "" {
 		b.Load.Attack = workload.Attack{}
 	} else {
@@ -200,6 +207,9 @@ func (b *benchFlags) complete() error {
 	}
 	if len(b.RPC) == 0 {
 		b.RPC = []string{"http://127.0.0.1:8545"}
+	}
+	if flood.Kind != "" {
+		b.Events = append(b.Events, bench.Event{Name: flood.Kind, At: b.at, For: b.lasts, Fault: bench.FloodFault(flood.Kind, b.RPC, flood.Rate, b.Progress)})
 	}
 	return errors.Join(b.completeAfterSetup(), b.completeEvents())
 }

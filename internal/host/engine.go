@@ -49,6 +49,7 @@ type engine struct {
 	follower  follower
 	fetcher   fetcher
 	pages     pageBudget
+	longRuns  longRuns
 	unstored  signal
 	storeNow  signal
 	shared    atomic.Pointer[sharedOutcome] // a recent one, for the audit
@@ -75,6 +76,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		host: h, store: s,
 		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
+		longRuns: make(longRuns, longRunsAtOnce),
 		unstored: make(signal, 1), storeNow: make(signal, 1),
 		fetcher:  fetcher{wake: make(signal, 1), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
 		graph:    schedule.New(h.env.Self.Group, stored),
@@ -141,7 +143,7 @@ func (e *engine) execute(t *schedule.Task) {
 	var ready []*schedule.Task
 	var chores []chore
 	for library, links := e.library, 0; t != nil; {
-		outcome := run(x, t, library)
+		outcome := e.longRuns.run(x, t, library)
 		if outcome == nil {
 			return // the engine has stopped
 		}
@@ -205,22 +207,6 @@ func (e *engine) do(chores []chore) {
 		}
 	}
 	e.unstored.raise()
-}
-
-func run(x *execute.Executor, t *schedule.Task, library execute.Library) *entry.Outcome {
-	if t.Computed != nil {
-		return t.Computed
-	}
-	if workers.Review(); heavy(t) {
-		workers.Spare()
-		defer workers.EndSpare()
-	}
-	return x.Run(&t.Work, t.Data.(*evm.Message), library)
-}
-
-func heavy(t *schedule.Task) bool {
-	msg := t.Data.(*evm.Message)
-	return msg != nil && msg.Gas > 2_000_000
 }
 
 // lockEagerly spins for the lock before it sleeps. Nobody holds it for long, and

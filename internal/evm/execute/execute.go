@@ -30,13 +30,24 @@ func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(ch
 // Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up.
 // msg is the entry's transaction; an entry that holds none is void.
 func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.Outcome {
+	o, _ := x.RunWithin(0, t, msg, library)
+	return o
+}
+
+// RunWithin is Run, but stops without an outcome if that needs more than a budget of gas. 0 is no budget.
+func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, library Library) (_ *entry.Outcome, overBudget bool) {
 	e := t.Entry
 	s := &x.state
 	s.reset(t, library)
 	o := &entry.Outcome{Position: e.Position, Verdict: entry.Void}
 	after := t.Inputs
 	if !t.Doomed && msg != nil {
-		r := x.machine.Run(evm.EnvOf(&e.Place), msg, s)
+		env := evm.EnvOf(&e.Place)
+		env.Budget = budget
+		r := x.machine.Run(env, msg, s)
+		if r.OverBudget {
+			return nil, true
+		}
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
 			o.Verdict, o.GasUsed, o.Logs, o.StateBytes = entry.Committed, r.GasUsed, r.Logs, r.StateBytes()
@@ -65,11 +76,11 @@ func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.
 		}
 	}
 	if s.gaveUp {
-		return nil
+		return nil, false
 	}
 	o.Digest = x.digest(*o)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
-	return o
+	return o, false
 }
 
 func (x *Executor) digest(o entry.Outcome) uint64 {

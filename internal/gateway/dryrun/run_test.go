@@ -108,7 +108,7 @@ func TestAFloodOfHeavyCallsLeavesOthersTheirCores(t *testing.T) {
 }
 
 func flood(t *testing.T, gas uint64, machine int) {
-	const lasts = time.Minute
+	const lasts = 20 * time.Second
 	runner := On(new(zeros), 1)
 	runner.cores = newCores(machine)
 	ctx, cancel := context.WithTimeout(t.Context(), lasts)
@@ -143,6 +143,8 @@ func flood(t *testing.T, gas uint64, machine int) {
 		t.Errorf("the flood had a core for %v of %v", got, lasts)
 	}
 	time.Sleep(lasts)
+	runner.cores.mu.Lock()
+	defer runner.cores.mu.Unlock()
 	if c, idle := runner.cores, newCores(machine); len(c.clients) > 0 || c.fastFree != idle.fastFree || c.slowFree != idle.slowFree {
 		t.Errorf("left behind: %d clients, %d and %d free cores", len(c.clients), c.fastFree, c.slowFree)
 	}

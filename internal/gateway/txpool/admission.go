@@ -9,6 +9,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -31,6 +32,8 @@ const (
 	// The sequencer holds them too, so a client's attempts that are larger than smallAttempt may come to maxLargeBytes.
 	smallAttempt  = 16 << 10
 	maxLargeBytes = 8 << 20
+	// A slow run counts as large too, so that a client has only about maxSlowWork waiting at the hosts.
+	maxSlowWork = time.Second
 	// The backlog may have a window of jobs under way. That shrinks while attempts take longer than slowAttempt.
 	leastWindow = 64
 	slowAttempt = 50 * time.Millisecond
@@ -74,7 +77,11 @@ func (j *job) bytes() int { return jobBytes + len(j.tx.Raw) }
 
 // largeBytes estimates the size of the attempt that a job's run makes, unless that is small.
 func (j *job) largeBytes() int {
-	if size := len(j.tx.Raw) + 100*len(j.run.cells); size > smallAttempt {
+	size := len(j.tx.Raw) + 100*len(j.run.cells)
+	if j.cost > fair.SlowRun {
+		size = max(size, int(maxLargeBytes*j.cost/maxSlowWork))
+	}
+	if size > smallAttempt {
 		return size
 	}
 	return 0

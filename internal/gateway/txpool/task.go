@@ -195,7 +195,7 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		if took < fair.SlowRun {
 			p.work.slow.push(c)
 		} else {
-			p.after(took, func() { p.work.slow.push(c) })
+			p.after(took*time.Duration(max(p.participants(t.run)/2, 1)), func() { p.work.slow.push(c) })
 		}
 	}
 	if t.invalid != nil {
@@ -212,6 +212,23 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 	}
 	p.Counts.Runs++
 	p.ran(j, t.run, took)
+}
+
+// participants counts the groups that will repeat a run. Its client's rest pays for them too.
+func (p *Pool) participants(r *run) int {
+	if r == nil {
+		return 0
+	}
+	groups := map[entry.Group]bool{}
+	for i := range r.result.Accesses {
+		if access := &r.result.Accesses[i]; isWrite(access) {
+			groups[p.world.GroupOf(access.Key.Address)] = true
+		}
+	}
+	for i := range r.extra {
+		groups[p.world.GroupOf(r.extra[i].Address)] = true
+	}
+	return len(groups)
 }
 
 // Gas returns what the task's run used, for a simulation to charge.
