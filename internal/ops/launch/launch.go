@@ -111,9 +111,12 @@ func (l *Launcher) do(action Action, target string) ([]Process, error) {
 	if nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !matches(target, n) }); len(nodes) == 0 {
 		return nil, fmt.Errorf("no node here matches %q: give a node's name, group:N, role:ROLE, leader or all", target)
 	}
-	if action == Kill || action == Wipe {
-		for _, n := range nodes { // they all die before the wait for any
-			l.children[n.Name].kill()
+	for _, n := range nodes { // they all get their signal before the wait for any
+		switch c := l.children[n.Name]; action {
+		case Kill, Wipe:
+			c.kill()
+		case Pause, Resume:
+			c.setPaused(action == Pause)
 		}
 	}
 	processes := make([]Process, len(nodes))
@@ -129,14 +132,16 @@ func (l *Launcher) do(action Action, target string) ([]Process, error) {
 func (l *Launcher) apply(action Action, n cluster.Node) error {
 	c := l.children[n.Name]
 	switch action {
-	case Status:
+	case Status, Resume:
 	case Kill:
 		c.wait()
 	case Wipe:
 		c.wait()
 		return os.RemoveAll(l.describe(n, c).Dir)
-	case Pause, Resume:
-		c.setPaused(action == Pause)
+	case Pause:
+		if c.alive() {
+			awaitStop(c.cmd.Process.Pid)
+		}
 	case Start:
 		if !c.alive() {
 			return l.spawn(n)
