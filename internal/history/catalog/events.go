@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
@@ -12,7 +15,7 @@ import (
 )
 
 const (
-	// A search takes about this many positions from each index at a time.
+	// A search takes at most this many positions from each index at a time.
 	stepPositions = 8192
 	// After this long a search ends its page, however empty. So one whose client has left ends soon.
 	searchTime = 200 * time.Millisecond
@@ -122,23 +125,25 @@ func (c *Catalog) candidates(ctx context.Context, s *contents, conditions [][]se
 		positions []uint64
 		through   uint64
 	}
-	steps, best := make([]step, len(conditions)), 0
+	steps := make([]step, len(conditions))
+	searches, ctx := errgroup.WithContext(ctx)
 	for i, terms := range conditions {
-		var err error
-		if steps[i].positions, steps[i].through, err = c.search(ctx, indexes, terms, uint64(first), uint64(last), max(stepPositions/len(terms), 16)); err != nil {
-			return nil, 0, err
-		}
-		if steps[i].through > steps[best].through {
-			best = i
-		}
+		searches.Go(func() (err error) {
+			steps[i].positions, steps[i].through, err = c.search(ctx, indexes, terms, uint64(first), uint64(last), max(stepPositions/len(terms), 16))
+			return err
+		})
 	}
+	if err := searches.Wait(); err != nil {
+		return nil, 0, err
+	}
+	best := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(a.through, b.through) })
 	ruledOut := func(p uint64) bool {
 		return slices.ContainsFunc(steps, func(other step) bool {
 			_, has := slices.BinarySearch(other.positions, p)
 			return !has && p <= other.through
 		})
 	}
-	return slices.DeleteFunc(slices.Clone(steps[best].positions), ruledOut), entry.Position(steps[best].through), nil
+	return slices.DeleteFunc(slices.Clone(best.positions), ruledOut), entry.Position(best.through), nil
 }
 
 // conditionsOf returns sets of terms. A matching log has a term of each.

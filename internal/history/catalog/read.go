@@ -135,15 +135,16 @@ func consecutive(first, last uint64) (all []uint64) {
 }
 
 // search returns the values of any of the terms from first on, in order. They are all that these
-// indexes have up to through, which is last unless some term has more than limit in one of them.
+// indexes have up to through, which is last unless some term has many in one of them.
 func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []segment.Term, first, last uint64, limit int) (values []uint64, through uint64, _ error) {
-	found := make([][]uint64, len(indexes)*len(terms))
+	found, ends := make([][]uint64, len(indexes)*len(terms)), make([]uint64, len(indexes)*len(terms))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i := range found {
 		group.Go(func() (err error) {
-			found[i], err = read(ctx, c, indexes[i/len(terms)], func(f *segment.File) ([]uint64, error) {
-				return f.Search(ctx, terms[i%len(terms)], first, last, limit)
+			found[i], err = read(ctx, c, indexes[i/len(terms)], func(f *segment.File) (values []uint64, err error) {
+				values, ends[i], err = f.Search(ctx, terms[i%len(terms)], first, last, limit)
+				return values, err
 			})
 			return err
 		})
@@ -151,12 +152,7 @@ func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []seg
 	if err := group.Wait(); err != nil {
 		return nil, 0, err
 	}
-	through = last
-	for _, part := range found {
-		if len(part) == limit {
-			through = min(through, part[limit-1])
-		}
-	}
+	through = slices.Min(append(ends, last))
 	values = slices.DeleteFunc(slices.Concat(found...), func(v uint64) bool { return v > through })
 	slices.Sort(values)
 	return slices.Compact(values), through, nil

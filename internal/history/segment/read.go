@@ -149,28 +149,34 @@ func (f *File) Prefetch(ctx context.Context, p entry.Position) (int, error) {
 	return len(plain), err
 }
 
-// Search returns a term's values from first to last, in order, up to a limit.
-func (f *File) Search(ctx context.Context, t Term, first, last uint64, limit int) (values []uint64, err error) {
+// Search returns a term's values from first on, in order: all of them up to through. That is
+// last, unless there are more than the limit or than two pages hold.
+func (f *File) Search(ctx context.Context, t Term, first, last uint64, limit int) (values []uint64, through uint64, err error) {
 	pages, from, to := f.footer.Index, Posting{t, first}, Posting{t, last}
 	after := sort.Search(len(pages), func(i int) bool { return pages[i].start().Compare(from) > 0 })
-	for _, p := range pages[max(after-1, 0):] {
+	for i, p := range pages[max(after-1, 0):] {
 		if p.start().Compare(to) > 0 {
 			break
 		}
+		if i == 2 {
+			return values, p.Value - 1, nil
+		}
 		plain, err := f.page(ctx, p)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		for c := (cursor{p.start(), plain}); c.next(); {
-			if c.Compare(to) > 0 || len(values) == limit {
-				return values, nil
-			}
-			if c.Compare(from) >= 0 {
+			switch {
+			case c.Compare(to) > 0:
+				return values, last, nil
+			case len(values) == limit:
+				return values, c.Value - 1, nil
+			case c.Compare(from) >= 0:
 				values = append(values, c.Value)
 			}
 		}
 	}
-	return values, nil
+	return values, last, nil
 }
 
 func (p page) start() Posting { return Posting{Term(p.Key), p.Value} }
