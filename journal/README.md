@@ -20,6 +20,7 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
 - [Straight-line programs](straight-line-programs.md), and the [compiled traces](compiled-traces.md) that replaced them.
 - [The store](store.md): a host's state on disk, and reads of the past.
+- [History](history.md): a receipt is for ever, in segments in object storage.
 - [Rebuilding, voting and backups](rebuild.md)
 - [Moving a contract](moves.md) to another group, under load.
 

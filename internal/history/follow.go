@@ -44,7 +44,7 @@ func (a *assembler) add(b *entry.Batch) {
 		a.open = append(a.open, &block{Block: segment.Block{Number: b.Block, Time: b.Time, Ancestry: b.Ancestry, First: first}})
 	}
 	last := a.open[len(a.open)-1]
-	last.Last, last.Seq, last.unsettled = b.Last, b.Seq, last.unsettled+len(b.Entries)
+	last.Last, last.Seq, last.Hash, last.unsettled = b.Last, b.Seq, b.Hash, last.unsettled+len(b.Entries)
 	last.entries, last.code = append(last.entries, b.Entries...), append(last.code, b.Code...)
 	last.notes = append(last.notes, make([]*entry.Settlement, len(b.Entries))...)
 	for k := range b.Settled {
@@ -66,22 +66,19 @@ func (a *assembler) next() (b *block) {
 	return b
 }
 
-// follow yields the blocks after a batch. If every relay has pruned the next, it goes on from the oldest that one has.
-func follow(ctx context.Context, network *peers.Network, seq uint64, blocks chan<- *block) error {
+// follow yields the blocks after one. If every relay has pruned the next, it goes on from the oldest that one has.
+func follow(ctx context.Context, network *peers.Network, after *segment.Block, blocks chan<- *block) error {
 	var a assembler
-	var last protocol.Head // as far as CheckNext needs it
+	last := protocol.Head{Seq: after.Seq, Hash: after.Hash} // as far as CheckNext needs it
 	for t := (tailer{network: network}); ; {
-		reply, err := t.fetch(ctx, seq)
+		reply, err := t.fetch(ctx, last.Seq)
 		if err != nil {
 			return err
 		}
-		if reply.Batches[0].Seq != seq+1 {
-			a = assembler{}
+		if first := reply.Batches[0]; first.Seq != last.Seq+1 {
+			a, last = assembler{}, protocol.Head{Seq: first.Seq - 1, Hash: first.Parent}
 		}
 		for _, b := range reply.Batches {
-			if last.Seq == 0 || last.Seq+1 != b.Seq {
-				last.Hash = b.Parent
-			}
 			if err := last.CheckNext(b); err != nil {
 				return err // which drops what is not sealed yet
 			}
@@ -94,9 +91,8 @@ func follow(ctx context.Context, network *peers.Network, seq uint64, blocks chan
 					return ctx.Err()
 				}
 			}
-			seq = b.Seq
 		}
-		if seq >= reply.End {
+		if last.Seq >= reply.End {
 			pause(ctx, tailPause)
 		}
 	}

@@ -3,8 +3,10 @@ package history
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -28,7 +30,10 @@ func TestHistoryNeverJoinsTwoLogs(t *testing.T) {
 		}
 		return &protocol.TailReply{Batches: other.Batches[request.After:]}, nil
 	})
-	if err := follow(t.Context(), c.Dial(certs.Operator), 2, make(chan *block, 10)); !errors.Is(err, entry.ErrFork) {
-		t.Errorf("got %v", err)
+	for _, sealed := range []*entry.Batch{one.Batches[1], one.Batches[4]} { // it meets the other log on its way, or at once
+		err := follow(t.Context(), c.Dial(certs.Operator), &segment.Block{Seq: sealed.Seq, Hash: sealed.Hash}, make(chan *block, 10))
+		if !errors.Is(err, entry.ErrFork) || !strings.Contains(err.Error(), "batch 5") {
+			t.Errorf("got %v", err)
+		}
 	}
 }

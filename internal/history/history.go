@@ -103,7 +103,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
 	defer h.stopWriting()
-	upkeep.Go(func() { h.mergeIndexes(ctx) })
+	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Small) })
+	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Large) })
 	if !h.shared { // a shared store looks after its own disks, and there is no other copy to mend it from
 		upkeep.Go(func() { h.scrub(ctx) })
 	}
@@ -275,11 +276,11 @@ func (h *historian) report(err error) {
 	h.said = why
 }
 
-func (h *historian) mergeIndexes(ctx context.Context) {
+func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {
 	for pause(ctx, h.round) {
 		for more := true; more && h.merges.Load(); {
 			var err error
-			if more, err = h.catalog.Merge(ctx); err != nil && ctx.Err() == nil {
+			if more, err = h.catalog.Merge(ctx, levels); err != nil && ctx.Err() == nil {
 				h.env.Log.Warn("can't merge indexes", "error", err)
 			}
 			more = more && err == nil

@@ -40,17 +40,16 @@ func (h *historian) write(ctx context.Context) error {
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
-	var seq uint64
+	end := new(segment.Block)
 	if w.last > 0 {
-		end, err := c.Block(ctx, w.last)
-		if err != nil {
+		var err error
+		if end, err = c.Block(ctx, w.last); err != nil {
 			return err
 		}
-		seq = end.Seq
 	}
 	blocks := make(chan *block, queuedBlocks)
 	stages, ctx := errgroup.WithContext(ctx)
-	stages.Go(func() error { return follow(ctx, env.Network, seq, blocks) })
+	stages.Go(func() error { return follow(ctx, env.Network, end, blocks) })
 	stages.Go(func() error { return w.fill(ctx, blocks) })
 	stages.Go(func() error { return w.store(ctx) })
 	stages.Go(func() error {

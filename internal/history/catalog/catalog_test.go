@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -131,6 +134,33 @@ func TestWritersThatOverlapMakeOneHistory(t *testing.T) {
 		if segments := len(fresh.Segments(0)); fresh.Indexes() > segments/3 || fresh.Gaps() != nil {
 			t.Errorf("seed %d: %d segments have %d indexes, and gaps %v", seed, segments, fresh.Indexes(), fresh.Gaps())
 		}
+	}
+}
+
+func TestSmallAndLargeMergesRunBesideTheWriterAndReaders(t *testing.T) {
+	tiny, c := log{perBlock: 2, contracts: 2, senders: 2}, open(t, newStore(t))
+	var others sync.WaitGroup
+	var done atomic.Bool
+	for _, levels := range []catalog.Levels{{Lowest: 0, Highest: 1}, {Lowest: 2, Highest: 9}} {
+		others.Go(func() {
+			for !done.Load() {
+				if _, err := c.Merge(t.Context(), levels); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	for n := uint64(1); n <= 256; n++ {
+		p := 1 + rand.N(tiny.seal(t, c, n, n).Last)
+		if attempts, err := c.Attempts(t.Context(), hashAt(p), n); len(attempts) != 1 {
+			t.Errorf("position %d is found as %v, %v", p, attempts, err)
+		}
+	}
+	done.Store(true)
+	others.Wait()
+	if mergeAll(t, c); c.Indexes() != 1 {
+		t.Errorf("256 segments have %d indexes", c.Indexes())
 	}
 }
 

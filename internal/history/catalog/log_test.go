@@ -88,7 +88,7 @@ func mergeAll(t testing.TB, c *catalog.Catalog) {
 	t.Helper()
 	for more := true; more; {
 		var err error
-		if more, err = c.Merge(t.Context()); err != nil {
+		if more, err = c.Merge(t.Context(), catalog.All); err != nil {
 			t.Fatal(err)
 		}
 	}

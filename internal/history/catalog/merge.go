@@ -5,23 +5,38 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"weft.dev/weft/internal/history/segment"
 )
 
-// fanIn is how many indexes one merge joins. A search reads fewer than that at each level.
-const fanIn = 4
+const (
+	// fanIn is how many indexes one merge joins. A search reads fewer than that at each level.
+	fanIn = 4
+	// An index that is larger than this is merged no further, as an object's size has a limit.
+	mostPartBytes = 100 << 30
+)
+
+// Levels are those of the indexes that a merge may take.
+type Levels struct{ Lowest, Highest int }
+
+// A merge of large indexes may take an hour, so small ones are best merged beside it.
+var (
+	Small = Levels{0, 3}
+	Large = Levels{4, math.MaxInt}
+	All   = Levels{0, math.MaxInt}
+)
 
 // Merge joins a few indexes into one, and reports whether there were any to join.
 // It also deletes those that others have replaced, and damaged ones, which are then made again from the segments.
-func (c *Catalog) Merge(ctx context.Context) (merged bool, err error) {
+func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err error) {
 	if err := c.tidy(ctx); err != nil {
 		return false, err
 	}
 	return persist(ctx, c, func(s *contents) (bool, error) {
-		parts := c.mergeable(s.indexes)
+		parts := c.mergeable(s.indexes, levels)
 		if parts == nil {
 			return false, nil
 		}
@@ -30,9 +45,10 @@ func (c *Catalog) Merge(ctx context.Context) (merged bool, err error) {
 }
 
 // mergeable returns the first few whole indexes of one level with no gap between them.
-func (c *Catalog) mergeable(indexes []segment.Ref) []segment.Ref {
+func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref {
 	for start, i := 0, 0; i < len(indexes); i++ {
-		if _, bad := c.damaged.Load(indexes[i]); bad {
+		_, bad := c.damaged.Load(indexes[i])
+		if r := indexes[i]; bad || r.Level < levels.Lowest || r.Level > levels.Highest || r.Bytes > mostPartBytes {
 			start = i + 1
 		} else if i > start && (indexes[i].Level != indexes[start].Level || indexes[i].FirstBlock > indexes[i-1].LastBlock+1) {
 			start = i

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,12 +29,13 @@ const (
 )
 
 type folder struct {
-	fs   vfs.FS
-	root string
+	fs     vfs.FS
+	root   string
+	drafts sync.Map // the paths that are being written
 }
 
 // Folder returns the store in a folder.
-func Folder(disk vfs.FS, path string) Store { return &folder{disk, path} }
+func Folder(disk vfs.FS, path string) Store { return &folder{fs: disk, root: path} }
 
 func (f *folder) String() string { return f.root }
 
@@ -69,6 +71,8 @@ func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64)
 	}
 	f.removeAbandoned()
 	draft, path := f.path(unfinished+"/"+rand.Text()), f.path(name)
+	f.drafts.Store(draft, true)
+	defer f.drafts.Delete(draft)
 	if err := f.makeFolder(f.fs.PathDir(path)); err != nil {
 		return err
 	}
@@ -94,7 +98,8 @@ func (f *folder) removeAbandoned() {
 	names, _ := f.fs.List(f.path(unfinished)) // Put will notice
 	for _, name := range names {
 		path := f.path(unfinished + "/" + name)
-		if info, err := f.fs.Stat(path); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+		_, own := f.drafts.Load(path)
+		if info, err := f.fs.Stat(path); err == nil && !own && time.Since(info.ModTime()) > abandonedAfter {
 			_ = f.fs.Remove(path) // the next Put tries again
 		}
 	}

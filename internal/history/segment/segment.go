@@ -36,7 +36,7 @@ type Block struct {
 	Time        uint64
 	Ancestry    entry.Ancestry
 	First, Last entry.Position
-	Seq         uint64 // of its last batch
+	Seq, Hash   uint64 // of its last batch
 }
 
 // A Record is an entry with what went into it and what a client sees of its outcome.

@@ -131,7 +131,7 @@ func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error
 		return errors.Join(failures...)
 	}
 	for {
-		if more, err := copied.Merge(ctx); err != nil || !more {
+		if more, err := copied.Merge(ctx, catalog.All); err != nil || !more {
 			return err
 		}
 	}
