@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -47,8 +48,13 @@ func (r *Relay) watchHistory(ctx context.Context) {
 	// A node that is down still has its store, so its last answer stands.
 	for heard := map[string]*protocol.SealedReply{}; ctx.Err() == nil; pause(ctx, sealedInterval) {
 		nodes := r.env.Network.History()
-		for name, reply := range health.AskAll(nodes, protocol.Sealed, &protocol.None{}) {
-			heard[name] = reply
+		replies := make(chan map[string]*protocol.SealedReply, 1)
+		go func() { replies <- health.AskAll(nodes, protocol.Sealed, &protocol.None{}) }()
+		select {
+		case news := <-replies:
+			maps.Copy(heard, news)
+		case <-ctx.Done(): // a sequencer whose disk has failed must end at once, whoever is silent
+			return
 		}
 		seals := make([]seal, len(nodes))
 		for i, m := range nodes {
