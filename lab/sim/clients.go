@@ -95,7 +95,11 @@ func (c *clients) send(s *sender, tx *evm.Tx) {
 			if c.markRefusal(sub.refusal); sub.refusal.Used {
 				return
 			}
-			if c.sleep(w.between(0, 400*ms)); w.chance(0.5) || !sub.refusal.Retry && !sub.refusal.Gap {
+			mayRetry := sub.refusal.Retry || sub.refusal.Gap
+			if mayRetry {
+				c.sleep(w.between(0, 400*ms))
+			}
+			if !mayRetry || w.chance(0.5) {
 				tx = c.mix.sign(s.account, tx.Nonce, c.mix.stir)
 			}
 		case fickle && w.log.attempts[tx.Hash] != nil:

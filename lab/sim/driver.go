@@ -26,6 +26,7 @@ type gateway struct {
 	*node
 	pool   *txpool.Pool
 	runner *dryrun.Runner
+	codes  map[common.Hash][]byte
 	head   protocol.Head
 	booted time.Duration
 
@@ -49,8 +50,8 @@ func newGateway(w *world, i int) *gateway {
 
 func (g *gateway) boot() {
 	w := g.w
-	*g = gateway{node: g.node, runner: dryrun.On(source{g}, chainID), booted: w.now, holders: make([]holder, len(w.gateways))}
-	config := txpool.Config{Name: g.name, ChainID: chainID, Seed: w.rand.Uint64(), Cores: w.cores, Waiting: w.waiting, Codes: stallingCodes{g.runner.Codes(), g}}
+	*g = gateway{node: g.node, runner: dryrun.On(source{g}, chainID), codes: map[common.Hash][]byte{}, booted: w.now, holders: make([]holder, len(w.gateways))}
+	config := txpool.Config{Name: g.name, ChainID: chainID, Seed: w.rand.Uint64(), Cores: w.cores, Waiting: w.waiting, Codes: codes{g}}
 	if w.quotas {
 		config.Admit = g.admit
 	}
@@ -138,17 +139,21 @@ func (g *gateway) work(worker *txpool.Worker, task *txpool.Task) {
 	})
 }
 
-// stallingCodes suspends some runs as they call a contract, so that the pool steps between their reads.
-type stallingCodes struct {
-	txpool.Codes
-	g *gateway
+// codes is a gateway's txpool.Codes.
+type codes struct{ *gateway }
+
+// Get suspends some runs as they call a contract, so that the pool steps between their reads.
+func (c codes) Get(hash common.Hash) ([]byte, bool) {
+	if c.w.running != nil && c.w.chance(0.2) {
+		c.sleep(ms / 5)
+	}
+	code, ok := c.codes[hash]
+	return code, ok
 }
 
-func (c stallingCodes) Get(hash common.Hash) ([]byte, bool) {
-	if w := c.g.w; w.running != nil && w.chance(0.2) {
-		c.g.sleep(ms / 5)
-	}
-	return c.Codes.Get(hash)
+func (c codes) Add(hash common.Hash, code []byte) (evicted bool) {
+	c.codes[hash] = code
+	return false
 }
 
 // admit stands for a team's quota.

@@ -10,7 +10,8 @@ import (
 const (
 	// An outage must delay no other group's entries for longer than this (P5).
 	outageDelay = time.Second
-	// maxOutageDepth bounds recomputation when one group stops and all else is well.
+	// maxOutageDepth bounds recomputation when one group stops and all else is well. A gateway
+	// may have a longer chain on its way, of which the log has no settlement yet: then that is the bound.
 	maxOutageDepth = 32
 )
 
@@ -36,7 +37,7 @@ func (w *world) planFaults() {
 		kinds := slices.DeleteFunc([]func(){
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
-			w.pauseGateway, w.crashHolder, w.pauseHolder, w.severGateway, w.severGateway, w.fillLog, w.forgetAcknowledged,
+			w.pauseGateway, w.crashHolder, w.pauseHolder, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -154,6 +155,18 @@ func (w *world) severGateway() {
 	}
 	change(+1)
 	w.later(func() { change(-1) })
+}
+
+func (w *world) failCalls() {
+	w.weather.errors = pick(w, []float64{0.02, 0.3})
+	w.mark("fault: a pool's calls fail", w.weather.errors)
+	w.later(func() { w.weather.errors = 0 })
+}
+
+func (w *world) evictCode() {
+	g := pick(w, w.gateways)
+	w.mark("fault: a gateway's code is evicted", g)
+	clear(g.codes)
 }
 
 func (w *world) fillLog() {

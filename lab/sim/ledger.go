@@ -24,8 +24,9 @@ type ledger struct {
 	placements []*placement.Map        // after 0, 1, … switches
 	code       map[common.Hash][]byte
 
-	attempts   map[common.Hash][]*entry.Entry // by transaction
-	unfinished map[common.Hash]bool           // saved, and not known to have run
+	mostUnsettled int                            // at once
+	attempts      map[common.Hash][]*entry.Entry // by transaction
+	unfinished    map[common.Hash]bool           // saved, and not known to have run
 }
 
 // maxAttempts is how many entries one transaction may take. The last is exact, so it can't be void.
@@ -57,6 +58,7 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	w.fingerprint.Write(encoded)
 	l.proposals, l.batches = append(l.proposals, proposal), append(l.batches, encoded)
 	l.entries, l.settled = append(l.entries, b.Entries...), append(l.settled, b.Settled...)
+	l.mostUnsettled = max(l.mostUnsettled, len(l.entries)-len(l.settled))
 	for _, s := range b.Settled {
 		if s.Verdict != entry.Void {
 			delete(l.unfinished, l.entries[s.Position-1].Hash)

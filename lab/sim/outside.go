@@ -16,10 +16,15 @@ import (
 // outside is the txpool.World of a gateway.
 type outside struct{ *gateway }
 
+var errPlanted = errors.New("a call has failed")
+
 // background makes a call that waits, and hands its result to the pool.
 func background[T any](g *gateway, call func() (T, error), done func(T, error)) {
 	g.spawn(func() {
 		value, err := call()
+		if g.w.chance(g.w.weather.errors) {
+			value, err = *new(T), errPlanted
+		}
 		g.post(func() { done(value, err) })
 	})
 }
@@ -61,14 +66,18 @@ func (o outside) Submit(request *protocol.SubmitRequest, done func(*protocol.Sub
 				w.mark("lease is given to an idle gateway", o, "to", lease.Holder)
 			}
 		}
-		o.post(func() { done(reply, ambiguous, nil) })
+		if w.chance(w.weather.errors) { // as when the last piece of a large request is rejected
+			o.post(func() { done(nil, true, errPlanted) })
+		} else {
+			o.post(func() { done(reply, ambiguous, nil) })
+		}
 	})
 }
 
 func (o outside) SendCode(missing []txpool.Code, done func([][]byte)) {
 	background(o.gateway, func() (all [][]byte, _ error) {
 		for _, c := range missing {
-			code, err := o.runner.Code(context.Background(), c.Address, c.Hash)
+			code, err := o.code(c)
 			if err != nil {
 				o.sleep(100 * ms)
 				return nil, nil
@@ -122,9 +131,18 @@ func (o outside) Witness(group entry.Group, wants []protocol.Want, done func(*pr
 	}, done)
 }
 
+func (g *gateway) code(c txpool.Code) (code []byte, err error) {
+	if code = g.codes[c.Hash]; code == nil {
+		if code, err = (source{g}).Code(context.Background(), c.Address, c.Hash); err == nil {
+			g.codes[c.Hash] = code
+		}
+	}
+	return code, err
+}
+
 func (o outside) Code(code txpool.Code, done func(error)) {
 	background(o.gateway, func() ([]byte, error) {
-		return o.runner.Code(context.Background(), code.Address, code.Hash)
+		return o.code(code)
 	}, func(_ []byte, err error) { done(err) })
 }
 

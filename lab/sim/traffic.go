@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // start plans a run's traffic: always the regulars, and some of what is hardest for a gateway.
@@ -19,6 +21,9 @@ func (c *clients) start(w *world) {
 	}
 	if w.chance(0.15) {
 		c.planFlood(rush)
+	}
+	if w.gasTime <= 10*time.Nanosecond && w.waiting > protocol.MaxPending && w.chance(0.15) {
+		c.planBot(rush)
 	}
 	if w.chance(0.05) {
 		c.planEndlessGap()
@@ -96,6 +101,18 @@ func (c *clients) planCrowd(at time.Duration) {
 		at += w.between(0, 2*gap)
 		c.plan(at, crowd[i], nonces[crowd[i]], markets[i%len(markets)])
 		nonces[crowd[i]]++
+	}
+}
+
+// planBot has one sender with more nonces in flight than the sequencer takes.
+func (c *clients) planBot(at time.Duration) {
+	w, s, choose := c.w, c.newSender("bot"), c.mix.favourites()
+	s.patience = 3 * time.Second
+	w.mark("bot sends more than the sequencer takes")
+	for nonce := range uint64(protocol.MaxPending + 100) {
+		at += w.between(0, ms/5)
+		tx := c.mix.sign(s.account, nonce, choose())
+		c.at(at, func() { c.send(s, tx) })
 	}
 }
 

@@ -27,6 +27,8 @@ type clock struct {
 	lead   time.Duration
 	aimMs  int64 // never goes back, so that no attempt has to wait for one that aims at a later block
 
+	setBackAt time.Duration // when the leader's clock last jumped back
+
 	wallMs   int64     // the leader's, when it last answered
 	envs     []evm.Env // of the head's block, and of those after it that have been needed
 	adjusted int64     // the last interval in which the lead grew, or else shrank
@@ -38,7 +40,7 @@ func (c *clock) hear(reply *protocol.SubmitReply, sentAt, now time.Duration) {
 	// It creeps up, so that one lucky trip is forgotten. The leader's clock may also jump either way.
 	offset := min(wall-sentAt, max(c.offset+20*time.Microsecond, wall-now))
 	if offset < c.offset-entry.BlockInterval {
-		c.aimMs = 0
+		c.aimMs, c.setBackAt = 0, now
 	}
 	if len(c.envs) == 0 || c.envs[0].Block != reply.Head.Block {
 		c.envs = append(c.envs[:0], evm.Env{Block: reply.Head.Block, Time: reply.Head.Time, Ancestry: reply.Head.Ancestry})
@@ -75,7 +77,7 @@ func (p *Pool) aimFor(j *job) (evm.Env, int64) {
 		switch env, ms := p.aim(j.lasted); {
 		case r.fits(env):
 			return env, ms
-		case r.aimMs > ms && r.aimMs-ms < maxAhead*blockMs:
+		case p.clock.aimsPast(r, ms):
 			return p.clock.envAt(r.aimMs), r.aimMs
 		}
 		j.missedBlocks++
@@ -101,7 +103,12 @@ func (p *Pool) fitsAim(r *run) (fits, early bool) {
 	if fits = r.fits(env); fits {
 		return true, false
 	}
-	return false, r.aimMs > ms && r.aimMs-ms < maxAhead*blockMs
+	return false, p.clock.aimsPast(r, ms)
+}
+
+// aimsPast reports whether a run is for a time that is still to come. One from before a jump is for a block that never will.
+func (c *clock) aimsPast(r *run, ms int64) bool {
+	return r.aimMs > ms && r.aimMs-ms < maxAhead*blockMs && r.started > c.setBackAt
 }
 
 func (p *Pool) untilNextAim() time.Duration {

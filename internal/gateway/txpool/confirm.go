@@ -241,7 +241,9 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 		}
 	}
 	if o.Verdict == entry.Void {
-		p.leaseWhatMisled(a)
+		if p.leaseWhatMisled(a); !a.doomed() {
+			j.sender.shrinkWindow()
+		}
 	}
 	if p.now-a.enteredAt > slowAttempt && !a.held {
 		p.admission.slow++

@@ -34,6 +34,9 @@ type sender struct {
 	last       entry.Position // likewise
 	changes    uint32         // of those, by answers to submissions
 
+	window uint64 // how many may be unfinished
+	latest uint64 // the nonce of the last job to go ahead
+
 	woken        uint64        // jobs below this nonce have been told to get ready
 	movedAt      time.Duration // when a job last went ahead, or the first began to wait
 	probeAt      time.Duration // 0 if no probe is planned or under way
@@ -43,7 +46,7 @@ type sender struct {
 func (p *Pool) joinSender(j *job) {
 	c := p.cellOf(protocol.SenderKey(j.tx.From))
 	if c.sender == nil {
-		c.sender = &sender{cell: c}
+		c.sender = &sender{cell: c, window: maxSenderAttempts}
 	}
 	s := c.sender
 	if len(s.jobs) == 0 {
@@ -64,7 +67,12 @@ func (p *Pool) leaveSender(j *job) {
 	if s.cell.usedAt = p.now; len(s.jobs) > 0 {
 		p.wakeAt(s, j.tx.Nonce)
 		p.wakeAt(s, j.tx.Nonce+1)
-		p.wakeAt(s, j.tx.Nonce+maxSenderAttempts)
+		if s.latest+1 >= j.tx.Nonce+s.window {
+			p.wakeAt(s, s.latest+1)
+		}
+	}
+	if j.exposure == saved {
+		s.window = min(s.window+1, maxSenderAttempts)
 	}
 }
 
@@ -120,8 +128,15 @@ const (
 	mayGo
 )
 
-// maxSenderAttempts leaves a margin for settlements that are on their way to the log.
-const maxSenderAttempts = protocol.MaxPending * 7 / 8
+// A void attempt takes all its sender's later ones with it, and after a few voids each must be exact, and wait for the one
+// before. So a sender has a window of unfinished attempts, which shrinks with each void, and grows by one with each outcome.
+const (
+	leastSenderAttempts = 4
+	// maxSenderAttempts leaves a margin for settlements that are on their way to the log.
+	maxSenderAttempts = protocol.MaxPending * 7 / 8
+)
+
+func (s *sender) shrinkWindow() { s.window = max(s.window/4, leastSenderAttempts) }
 
 // turnOf also returns the attempt here that the job's would follow.
 //
@@ -132,7 +147,7 @@ func (s *sender) turnOf(j *job, mustBeSure bool) (turn, *attempt) {
 	if slices.ContainsFunc(s.at(nonce), func(rival *job) bool { return rival != j && rival.attempt != nil }) {
 		return notYet, nil
 	}
-	if first := s.jobs[0]; first.attempt != nil && nonce-first.tx.Nonce >= maxSenderAttempts {
+	if first := s.jobs[0]; first.attempt != nil && nonce-first.tx.Nonce >= s.window {
 		return notYet, nil
 	}
 	if nonce > s.jobs[0].tx.Nonce {
@@ -181,7 +196,7 @@ func (p *Pool) wentAhead(j *job) {
 	if p.now-s.movedAt > backlogAge {
 		s.woken = 0
 	}
-	if s.movedAt = p.now; len(s.jobs) == 1 {
+	if s.movedAt, s.latest = p.now, j.tx.Nonce; len(s.jobs) == 1 {
 		return
 	}
 	p.wakeAt(s, j.tx.Nonce+1)
