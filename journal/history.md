@@ -67,6 +67,9 @@ So a distant S3 with 20 to 50 ms a read would miss the aim of 50 ms; that would 
   takes two pages of each, all conditions at once, and the one that gets furthest sets the pace.
 - **Reading 512 records at once** bounded their number and not their bytes. One can have 3 MB of logs, which compress to nothing. Now pages are fetched ahead, and records decoded one at a time.
 - **A lost mount leaves an empty folder,** into which a segment could go before the next check noticed. It would have counted as sealed, and then been hidden by the mount's return. A folder now takes nothing unless it has the directory that only its creation makes.
+- **Chaos,** in 13 long runs with a retention of 10 s, never saw a receipt change or vanish, but two runs failed. In seed 17 a sequencer with a full
+  disk ended late, because its relay was waiting for two paused history nodes; that wait now ends with the relay. In seed 19 a hostile call at
+  `latest`, over 6,300 accounts, took more than 11 s on an overloaded machine, and its state was pruned under it. That is not mended: the seed has passed since, but on another gateway core.
 - A test that wiped the only store found no gap: the relay still had the whole log in memory, and history rebuilt itself.
 
 ## Limits

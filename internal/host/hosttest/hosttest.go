@@ -3,6 +3,7 @@
 package hosttest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/big"
@@ -70,18 +71,18 @@ func New(t *testing.T, groups, retentionSeconds int) *Rig {
 
 // NewWithEmpty is New with some more groups, which host nothing until it is moved there.
 func NewWithEmpty(t *testing.T, groups, empty, retentionSeconds int) *Rig {
-	return start(t, groups, empty, 0, retentionSeconds)
+	return start(t, groups, empty, 0, retentionSeconds, "")
 }
 
-// NewWithHistory is NewWithEmpty with a history node.
-func NewWithHistory(t *testing.T, groups, empty, retentionSeconds int) *Rig {
-	return start(t, groups, empty, 1, retentionSeconds)
+// NewWithHistory is NewWithEmpty with a history node, whose store is its own unless one is given.
+func NewWithHistory(t *testing.T, groups, empty, retentionSeconds int, store ...string) *Rig {
+	return start(t, groups, empty, 1, retentionSeconds, cmp.Or(store...))
 }
 
-func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int) *Rig {
+func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, store string) *Rig {
 	t.Parallel()
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})
-	c.File.Groups, c.File.RetentionSeconds = groups, retentionSeconds
+	c.File.Groups, c.File.RetentionSeconds, c.File.History.Store = groups, retentionSeconds, store
 	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, counted: make([][]entry.Position, groups)}
 	for n := byte(0); len(r.Counters) < groups; n++ {
 		if address := (common.Address{0xc0, n}); int(placement.ByHash(address, groups)) == len(r.Counters) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
@@ -99,6 +100,21 @@ func TestAGroupComesBackWithNothingLost(t *testing.T) {
 			restore(t, r, b, 0)
 		})
 	}
+}
+
+func TestAGroupComesBackFromOneSnapshotAndABucket(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
+		t.Fatal(err)
+	}
+	if names, _ := b.FS.List(b.Dir); slices.Contains(names, "history") {
+		t.Error("the backup has a copy of the bucket")
+	}
+	r.Pruned(0, r.Last()+100)
+	loseGroup(r, 0)
+	restore(t, r, b, 0)
 }
 
 func TestAGroupComesBackAcrossMoves(t *testing.T) {
