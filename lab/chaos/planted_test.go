@@ -63,12 +63,9 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range planted {
 		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
 			t.Parallel()
-			dir, rounds := t.TempDir(), 2
-			if bug.fault == "gateway-void" { // one round does not always hit the moment
-				rounds = 8
-			}
+			dir := t.TempDir()
 			result, err := Run(t.Context(), Config{
-				Load: Load{Seed: 1, Rate: 150}, Rounds: rounds, Faults: []string{bug.fault},
+				Load: Load{Seed: 1, Rate: 150}, Rounds: 2, Faults: []string{bug.fault},
 				Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, bug.edits), Progress: io.Discard,
 			})
 			if err != nil {

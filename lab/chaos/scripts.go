@@ -5,7 +5,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
@@ -26,7 +29,7 @@ var scripts = map[string]func(*stage, *rand.Rand){
 	"kill-writer":   (*stage).killWriter,
 	"store-away":    (*stage).takeStoreAway,
 	"stale-host":    (*stage).staleHost,
-	"gateway-void":  func(s *stage, r *rand.Rand) { s.ambush(r, "a void", "weft_gateway_voids_total") },
+	"gateway-void":  func(s *stage, r *rand.Rand) { s.strandVoid(); s.ambush(r, "a void", "weft_gateway_voids_total") },
 	"gateway-lease": func(s *stage, r *rand.Rand) { s.ambush(r, "a lease", "weft_gateway_leases_total") },
 }
 
@@ -172,6 +175,30 @@ func (s *stage) staleHost(r *rand.Rand) {
 	s.sleep(between(r, 200, 700))
 	s.do(launch.Resume, peers...)
 	s.do(launch.Start, peers...)
+}
+
+// strandVoid kills a gateway that has called a transaction saved, but has not yet heard that its attempt is void.
+// The client has left, so only another gateway can see to it that the transaction runs.
+func (s *stage) strandVoid() {
+	s.calm()
+	gateways, owner := s.role(cluster.Gateway), s.account()
+	victim, k := gateways[:1], crypto.CreateAddress(owner.Address, 0) // a new contract has no lease
+	s.insist(s.ctx, 0, s.sign(&workload.Tx{From: owner, Gas: 2 * probeGas, Data: knot().Deploy()}))
+	s.insist(s.ctx, 0, s.sign(s.callKnot(k, "mint")))
+
+	defer s.note(&checker.Fault{}, "%v has a mint overtaken, hears no outcome, and is killed", victim)()
+	mendLog := s.board.cut(victim, s.role(cluster.Sequencer))
+	var client sync.WaitGroup
+	client.Go(func() { s.send(s.ctx, 0, s.sign(s.callKnot(k, "mint")), time.Second) })
+	s.sleep(100 * time.Millisecond)
+	mendHosts := s.board.cut(s.role(cluster.Host), victim)
+	s.insist(s.ctx, 1, s.sign(s.callKnot(k, "mint")))
+	mendLog()
+	client.Wait()
+	s.do(launch.Kill, victim...)
+	mendHosts()
+	s.do(launch.Start, victim...)
+	s.awaitReady()
 }
 
 // ambush starts a storm of mints, and ends the first gateway whose metric rises.

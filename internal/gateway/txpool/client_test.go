@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -153,8 +154,8 @@ func (g *gateway) takeLease(k entry.Key) {
 }
 
 // stream sends a new account's call through each gateway in turn, as time passes, until the function that it returns is called.
-// That demands receipts for all, and returns the longest wait.
-func (n *network) stream(every time.Duration, to common.Address, data []byte) (stop func() time.Duration) {
+// That demands receipts for all, and says how long they took.
+func (n *network) stream(every time.Duration, to common.Address, data []byte) (stop func() (median, longest time.Duration)) {
 	var all []*submission
 	stopped := false
 	var next func()
@@ -165,14 +166,16 @@ func (n *network) stream(every time.Duration, to common.Address, data []byte) (s
 		}
 	}
 	next()
-	return func() (longest time.Duration) {
+	return func() (median, longest time.Duration) {
+		var waits []time.Duration
 		n.Helper()
 		stopped = true
 		for _, s := range all {
 			s.runs(30 * time.Second)
-			longest = max(longest, s.took)
+			waits = append(waits, s.took)
 		}
-		return longest
+		slices.Sort(waits)
+		return waits[len(waits)/2], waits[len(waits)-1]
 	}
 }
 

@@ -47,6 +47,7 @@ type network struct {
 	executor *execute.Executor
 
 	down     [groups]bool // it gives no witnesses; its entries are recomputed
+	noPages  bool         // as if contracts were too large for any page to help
 	moved    map[common.Address]entry.Group
 	relaySeq uint64        // unless it is 0, relays have the log only this far
 	perGas   time.Duration // what a run takes
@@ -326,7 +327,7 @@ func (g *gateway) Code(code txpool.Code, done func(error)) {
 }
 
 func (g *gateway) Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
-	g.ask(others, func() bool { return g.n.down[group] }, func() func() {
+	g.ask(others, func() bool { return g.n.down[group] || g.n.noPages }, func() func() {
 		reply := &protocol.SlotsReply{CodeHash: g.n.valueAt(entry.Key{Address: request.Address, Kind: entry.Code}, entry.Forever)}
 		for k := range g.n.versions {
 			if k.Address == request.Address && k.Kind == entry.Storage && k.Slot.Cmp(request.Start) >= 0 {

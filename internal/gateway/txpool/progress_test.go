@@ -50,6 +50,20 @@ func TestABurstWhoseSlotsFollowTheLastCallAndTheBlockDrains(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+func TestAnAttemptThatReachesTheLogTooLateForItsBlockIsNotVoid(t *testing.T) {
+	diary := addressIn(0, "diary")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{diary: {Code: program.New().Op(vm.CALLER, vm.NUMBER, vm.SSTORE).Bytes()}}})
+	g := n.gateways[0]
+	g.take(n.newAccount().call(0, diary, nil)).runs(promptly)
+	g.holdQuestions[submissions] = true
+	s := g.take(n.newAccount().call(0, diary, nil))
+	n.pass(250 * ms)
+	g.holdQuestions[submissions] = false
+	if s.runs(200 * ms); len(s.attempts()) != 1 || g.Counts.Late == 0 {
+		t.Errorf("it took %d attempts, and was late %d times", len(s.attempts()), g.Counts.Late)
+	}
+}
+
 func TestARunLongerThanABlockWhoseSlotsFollowTheBlockEnds(t *testing.T) {
 	// With a table, the block's slot names another slot, and no guess at it is right.
 	table := map[common.Hash]common.Hash{}
@@ -62,7 +76,7 @@ func TestARunLongerThanABlockWhoseSlotsFollowTheBlockEnds(t *testing.T) {
 				slow := addressIn(0, "slow")
 				code := burn(program.New()).Op(vm.CALLER, vm.NUMBER, vm.SLOAD, vm.SSTORE).Bytes()
 				n := start(t, setup{contracts: map[common.Address]cluster.Account{slow: {Code: code, Storage: storage}}})
-				n.perGas = takes / burnt
+				n.perGas, n.noPages = takes/burnt, true
 				s := n.gateways[0].take(n.newAccount().call(0, slow, nil))
 				if s.runs(time.Second + 25*takes); len(s.attempts()) != 1 {
 					t.Errorf("it took %d attempts", len(s.attempts()))
@@ -98,8 +112,8 @@ func TestLongRunsBesideABusyKeyEnd(t *testing.T) {
 			for _, s := range all {
 				s.runs(30*time.Second - n.now)
 			}
-			if longest := stop(); longest > c.othersWait {
-				t.Errorf("a mint waited for %v", longest)
+			if median, longest := stop(); median > promptly || longest > c.othersWait {
+				t.Errorf("mints waited for %v, and one for %v", median, longest)
 			}
 		})
 	}
@@ -119,7 +133,7 @@ func TestALongWalkBesideAMintEndsAndHoldsUpNoMint(t *testing.T) {
 	stop := n.stream(5*ms, nft, nil)
 	n.pass(time.Second)
 	n.gateways[0].take(n.newAccount().call(0, list, nil)).runs(2 * time.Second)
-	if longest := stop(); longest > 100*ms {
+	if _, longest := stop(); longest > 100*ms {
 		t.Errorf("a mint waited for %v", longest)
 	}
 }
