@@ -189,4 +189,3 @@ func compare(pre types.GenesisAlloc, tx *evm.Tx) (*entry.Entry, error) {
 	}
 	return n.entry, found.Err()
 }
-

@@ -63,8 +63,6 @@ type client struct {
 	largeBytes          int           // of its attempts in the overlay
 	cost                time.Duration // of its recent runs
 
-	locksAgainAt time.Duration // when its next long run may take locks
-
 	slow      line // its jobs that need a long run
 	slowTaken bool // it has a turn for one of them coming, under way, or just behind it
 }

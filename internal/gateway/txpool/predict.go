@@ -16,8 +16,6 @@ const (
 	firstPatience = 25 * time.Millisecond
 	longestAside  = 4 * time.Second
 	maxAsides     = 20
-	// One client's long runs hold locks for one part in longLockShare of the time.
-	longLockShare = 3
 	// A key that another gateway has written within volatileFor is fetched anew for each transaction.
 	volatileFor = 10 * time.Second
 	keptNeeds   = 8 // of a run's unknown keys, the last so many show whether they move
@@ -309,12 +307,7 @@ func (p *Pool) runAgain(j *job, v *review, turn turn) {
 		p.schedule(j)
 	case turn == notYet:
 		p.awaitNonce(j)
-	case j.isLong() && p.now < j.client.locksAgainAt:
-		p.rest(j, j.client.locksAgainAt-p.now)
 	default:
-		if j.isLong() {
-			j.client.locksAgainAt = p.now + longLockShare*(j.lasted+j.extraLead())
-		}
 		p.lock(j)
 	}
 }
