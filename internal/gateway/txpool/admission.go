@@ -156,7 +156,7 @@ func (p *Pool) toBacklog(j *job) {
 
 func (p *Pool) keepOrShed(j *job) {
 	a, c := &p.admission, j.client
-	if j.state != awaitingNonce {
+	if j.state != awaitingNonce && j.state != forwarded { // that may wait for a nonce too, at the other gateway
 		a.troubledAt = p.now
 	}
 	why := p.reasonForWait(j)

@@ -201,3 +201,20 @@ func TestAHolderThatCannotBeReachedIsPassedAndNothingRunsTwice(t *testing.T) {
 		t.Errorf("%d forwards and %d attempts", g.Counts.Forwards, len(s.attempts()))
 	}
 }
+
+// Each gateway forwards some of them to the holder of their sender's lease. Waiting for that is no sign of trouble in the network.
+func TestNonceGapsDoNotKeepEachOtherWaiting(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	var all []*submission
+	for i := range 4 {
+		sender := n.newAccount()
+		for nonce := range uint64(4) {
+			all = append(all, n.gateways[(i+int(nonce)/3)%2].take(sender.into(0, 1+nonce)))
+			n.pass(100 * ms)
+		}
+	}
+	n.pass(8 * time.Second)
+	for _, s := range all {
+		s.isRefused(promptly, "nonce too high")
+	}
+}
