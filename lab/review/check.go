@@ -36,7 +36,14 @@ func (o outage) String() string {
 // outageSlack is how long before an outage's end something must be sent, to be owed its answer within the outage.
 const outageSlack = instant(2 * time.Second)
 
-func check(calls []*call, outages []outage) *verdicts {
+// A setting is what the checker is told of a run, because the record does not show it.
+type setting struct {
+	outages   []outage
+	retention time.Duration // zero if nothing may have been pruned
+	noisyGas  float64       // the noisy team's quota, in gas a second
+}
+
+func check(calls []*call, told setting) *verdicts {
 	h, v := newHistory(calls), newVerdicts()
 	h.summarize(v)
 	for _, s := range h.stories {
@@ -53,7 +60,9 @@ func check(calls []*call, outages []outage) *verdicts {
 	h.checkSubscriptions(v)
 	h.checkHosts(v)
 	h.checkBlame(v)
-	for _, o := range outages {
+	h.checkPruning(v, told.retention)
+	h.checkQuota(v, told.noisyGas)
+	for _, o := range told.outages {
 		h.checkRefusals(v, o)
 		h.checkOutage(v, o)
 		h.checkReadsInOutage(v, o)
@@ -103,8 +112,11 @@ func (h *history) checkChain(v *verdicts) {
 		case "weft_position":
 			end := uint64(decode[hexutil.Uint64](c.Result))
 			v.expect(3, "ends of the log", h.floor(c.Began) <= end && end <= h.ceiling(c.Ended), "the log ended at %d, not from %d to %d", end, h.floor(c.Began), h.ceiling(c.Ended))
-		case "eth_getBlockByNumber":
+		case "eth_getBlockByNumber", "eth_getBlockByHash":
 			block := decode[servedBlock](c.Result)
+			if c.Method == "eth_getBlockByHash" {
+				v.expect(1, "blocks found by their hash", block.Hash == decode[common.Hash](c.Params[0]), "%s gave block %s", c.Params[0], block.Hash)
+			}
 			if first, seen := blocks[block.Number]; seen {
 				v.expect(1, "blocks unchanged", bytes.Equal(first, c.Result), "block %d was %s, then %s", block.Number, first, c.Result)
 			}
@@ -157,6 +169,32 @@ func (b *servedBlock) holds(ran []*story) bool {
 // beyondTheEnd says whether a call was told that its position or block does not exist yet.
 func beyondTheEnd(c *call) bool {
 	return strings.Contains(c.Error, "beyond the end") || c.Error == "header not found"
+}
+
+func pruned(c *call) bool { return strings.Contains(c.Error, "pruned") }
+
+// checkPruning demands that state is kept for the retention. It says how many receipts came when only history had to have them.
+func (h *history) checkPruning(v *verdicts, retention time.Duration) {
+	for _, c := range h.calls {
+		if !pruned(c) || subject(c) == (common.Address{}) || c.Method == "eth_getLogs" {
+			continue
+		}
+		at := uint64(decode[atPosition](c.Params[len(c.Params)-1]).Position)
+		old := retention > 0 && c.Params[len(c.Params)-1][0] == '{' && at <= h.ceiling(c.Ended-instant(retention))
+		v.expect(3, "pruned reads older than the retention", old, "%s %s at %d: %s", c.Method, c.Params, c.Ended, c.Error)
+	}
+	if retention == 0 {
+		return
+	}
+	old := 0
+	for _, s := range h.ran {
+		for _, c := range s.receipts() {
+			if c.Began > s.heard+instant(2*retention) {
+				old++
+			}
+		}
+	}
+	v.remark("%d receipts were given again after more than twice the retention", old)
 }
 
 // checkPositions demands that every gateway knows a position that any has told.
@@ -236,9 +274,10 @@ func (h *history) checkOutage(v *verdicts, o outage) {
 		sent, free := s.sent(), previous[s.from]
 		previous[s.from] = max(free, s.heard)
 		patient := slices.ContainsFunc(s.submissions, func(c *call) bool {
-			return c.Method == sendSync && decode[int64](c.Params[1]) == sendWait.Milliseconds()
+			return c.Method == sendSync && c.Team == "" && decode[int64](c.Params[1]) == sendWait.Milliseconds()
 		})
 		switch {
+		case s.submissions[0].Team != "": // held by its quota, or hostile
 		case sent < o.from || sent > o.to-outageSlack:
 		case s.To() != nil && h.groups[*s.To()] == o.group && len(s.Data()) > 0, o.group == noGroup && s.burns():
 			if touching++; s.heard < o.to {
@@ -261,7 +300,7 @@ func (h *history) checkReadsInOutage(v *verdicts, o outage) {
 		}
 		if g, known := h.groups[subject(c)]; known && g != o.group {
 			waits = append(waits, time.Duration(c.Ended-c.Began))
-			v.expect(5, "reads answered while another group was down", (c.found() || beyondTheEnd(c)) && c.Ended < o.to,
+			v.expect(5, "reads answered while another group was down", (c.found() || beyondTheEnd(c) || pruned(c) && c.Method != "eth_getLogs") && c.Ended < o.to,
 				"%s %s, asked at %d, took %v: %s", c.Method, c.Params, c.Began, waits[len(waits)-1], c.Error)
 		}
 	}

@@ -77,6 +77,11 @@ func turnAway(h *history, why string) {
 	h.calls = append(h.calls, c)
 }
 
+func overQuota(h *history, team string) {
+	c := again(h, lastRan(h).submissions[0])
+	c.Team, c.Result, c.Code, c.Error = team, nil, 5, "quota exceeded: no"
+}
+
 // again repeats a call after the record's end.
 func again(h *history, c *call) *call {
 	later := *c
@@ -205,6 +210,23 @@ var mutations = []struct {
 		c := lastCall(h, "weft_digests", "")
 		c.Result = bytes.Replace(c.Result, []byte(`"digest"`), []byte(`"error"`), 1)
 	}},
+	{"blocks found by their hash", func(h *history) {
+		c := again(h, lastCall(h, "eth_getBlockByHash", ""))
+		c.Params = []json.RawMessage{spoil(c.Params[0], ""), c.Params[1]}
+	}},
+	{"receipts equal to the replay", func(h *history) { // BLOCKHASH gave what no block is called
+		s := last(h.ran, func(s *story) bool { return string(s.Data()) == "mark" })
+		hash := []byte(s.receipt.Logs[1].Topics[0].Hex())
+		rewrite(s, func(text json.RawMessage) json.RawMessage {
+			return bytes.ReplaceAll(text, hash, []byte(common.Hash{1}.Hex()))
+		})
+	}},
+	{"pruned reads older than the retention", func(h *history) {
+		c := again(h, lastCall(h, "eth_getBalance", ""))
+		c.Result, c.Code, c.Error = nil, -32000, "pruned"
+	}},
+	{"duplicates not refused by a quota", func(h *history) { overQuota(h, noisyTeam) }},
+	{"quotas' refusals that went to their team", func(h *history) { overQuota(h, "") }},
 	{"runs that ended with digests", func(h *history) { refuse(lastCall(h, "weft_digests", "")) }},
 }
 
@@ -221,23 +243,26 @@ func TestEveryCheckCanFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(dir, "record.gz")
-	err = load(path, network.URLs(), 200, flood{40, 6000}, 3*time.Second)
+	err = load(path, run{urls: network.URLs(), rate: 200, flood: flood{40, 6000}, duration: 3 * time.Second})
 	if network.Stop(); err != nil {
 		t.Fatal(err)
 	}
 	good := must(readRecord(path))
 	// No group has this number, so everything avoids it.
 	outages := []outage{{group: 99, from: good[0].Began, to: good[len(good)-1].Ended + outageSlack}}
-	if v := check(good, outages); len(v.broken()) > 0 {
+	if v := check(good, setting{outages: outages}); len(v.broken()) > 0 {
 		var report strings.Builder
 		v.print(&report)
 		t.Fatal(&report)
 	}
 	for _, group := range []int{99, noGroup} {
 		mild := []outage{{group: group, from: outages[0].from, to: outages[0].to, full: true}}
-		if broken := check(good, mild).broken(); !slices.Equal(broken, []string{"outages that filled a gateway"}) {
+		if broken := check(good, setting{outages: mild}).broken(); !slices.Equal(broken, []string{"outages that filled a gateway"}) {
 			t.Errorf("%v and nothing turned away broke %q", mild[0], broken)
 		}
+	}
+	if broken := check(good, setting{noisyGas: 1}).broken(); !slices.Equal(broken, []string{"runs in which the quota held"}) {
+		t.Errorf("a quota that refused nothing broke %q", broken)
 	}
 	for _, m := range mutations {
 		t.Run(m.check, func(t *testing.T) {
@@ -248,7 +273,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 			h := newHistory(calls)
 			h.replay(newVerdicts()) // it finds each transaction's calls
 			m.mutate(h)
-			if broken := check(h.calls, outages).broken(); !slices.Contains(broken, m.check) {
+			if broken := check(h.calls, setting{outages: outages}).broken(); !slices.Contains(broken, m.check) {
 				t.Errorf("the mutation broke only %q", broken)
 			}
 		})

@@ -20,10 +20,13 @@ func number(below int64) *big.Int { return big.NewInt(rand.N(below)) }
 func holder() common.Address { return common.Address{0: 0x77, 19: byte(rand.N(32))} }
 
 // stamp is creation code. Its contracts differ only in an immutable, which they add to a sum, and log with the sum.
+// They also log the hash of the last block, and of an earlier one that the sum chooses.
 func stamp() []byte {
 	immutable := common.BigToHash(number(1 << 62))
 	p := program.New().Op(vm.PUSH32).Append(immutable[:]).Op(vm.PUSH0, vm.SLOAD, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE)
 	p.Push(33).Op(vm.PUSH0, vm.PUSH0, vm.CODECOPY).Push(33).Op(vm.PUSH0, vm.LOG1)
+	p.Push(0xff).Op(vm.PUSH0, vm.SLOAD, vm.AND, vm.NUMBER, vm.SUB, vm.BLOCKHASH)
+	p.Push(1).Op(vm.NUMBER, vm.SUB, vm.BLOCKHASH, vm.PUSH0, vm.PUSH0, vm.LOG2)
 	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
 }
 
@@ -158,7 +161,7 @@ func (c *client) rivals(s *sender) bool {
 func (c *client) walkAway(s *sender) {
 	t := c.sign(s, pick([]deed{c.drawDeed(s), {&c.mint, 0, mint.Call("mint", big.NewInt(1))}}))
 	if rand.N(4) == 0 {
-		t.saved.Store(c.ask(sendWait+time.Second, sendPlain, t.raw).saved())
+		t.saved.Store(t.via.ask(sendWait+time.Second, sendPlain, t.raw).saved())
 		return
 	}
 	c.send(rand.N(len(c.urls)), t, time.Duration(1+rand.N(30))*time.Millisecond)

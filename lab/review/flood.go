@@ -30,8 +30,8 @@ func furnace(hashes int) []byte {
 
 func (s *story) burns() bool { return bytes.HasPrefix(s.Data(), []byte(burn)) }
 
-// floodLender returns what lend is to the other errands. The flood has senders of its own.
-func (c *client) floodLender() func(errand func(*sender) bool) {
+// lender returns what lend is to the other errands, with senders of its own that are like the given one.
+func lender(like sender) func(errand func(*sender) bool) {
 	idle := make(chan *sender, maxErrand)
 	return func(errand func(*sender) bool) {
 		var s *sender
@@ -39,7 +39,7 @@ func (c *client) floodLender() func(errand func(*sender) bool) {
 		case s = <-idle:
 		default:
 			s = newSender(must(crypto.GenerateKey()))
-			s.hot = true
+			s.hot, s.via = like.hot, like.via
 		}
 		if errand(s) {
 			idle <- s
@@ -77,7 +77,7 @@ func (h *history) checkRefusals(v *verdicts, o outage) {
 	for _, s := range h.stories {
 		other := !s.burns() && h.avoids(s, o.group)
 		for _, c := range s.submissions {
-			if c.Began < o.from || c.Ended > o.to || !h.isNext(s, c) {
+			if c.Began < o.from || c.Ended > o.to || !h.isNext(s, c) || c.Team == hostileTeam || c.Team == noisyTeam && c.overQuota() {
 				continue
 			}
 			if other {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"math/big"
 	"slices"
 	"sort"
 
@@ -54,6 +55,8 @@ type history struct {
 	ran      []*story // by position
 	groups   map[common.Address]int
 	finished map[turn]instant
+	hashes   map[uint64]common.Hash // of blocks
+	chainID  *big.Int
 
 	floors, ceilings []mark
 }
@@ -69,7 +72,7 @@ type mark struct {
 }
 
 func newHistory(calls []*call) *history {
-	h := &history{calls: slices.Clone(calls), groups: map[common.Address]int{}, finished: map[turn]instant{}}
+	h := &history{calls: slices.Clone(calls), groups: map[common.Address]int{}, finished: map[turn]instant{}, hashes: map[uint64]common.Hash{}}
 	slices.SortFunc(h.calls, func(a, b *call) int { return cmp.Compare(a.Ended, b.Ended) })
 	byHash := map[common.Hash]*story{}
 	of := func(hash common.Hash) *story {
@@ -88,6 +91,11 @@ func newHistory(calls []*call) *history {
 			s.lookups = append(s.lookups, c)
 		case c.Method == "weft_groupOf" && c.found():
 			h.groups[decode[common.Address](c.Params[0])] = decode[int](c.Result)
+		case c.Method == "eth_chainId" && c.found():
+			h.chainID = decode[*hexutil.Big](c.Result).ToInt()
+		case c.Method == "eth_getBlockByNumber" && c.found():
+			block := decode[servedBlock](c.Result)
+			h.hashes[uint64(block.Number)] = block.Hash
 		case c.Method == "weft_position" && c.found():
 			h.floors = append(h.floors, mark{c.Ended, uint64(decode[hexutil.Uint64](c.Result))})
 		}

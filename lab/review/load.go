@@ -1,6 +1,7 @@
 package review
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/lab/contracts"
+	"weft.dev/weft/lab/workload"
 )
 
 const (
@@ -39,7 +41,8 @@ type sender struct {
 	address common.Address
 	nonce   uint64
 	rich    bool
-	hot     bool // it is part of the flood
+	hot     bool      // it is part of the flood
+	via     *recorder // its team's; nil if it has no key
 }
 
 func newSender(key *ecdsa.PrivateKey) *sender {
@@ -58,6 +61,7 @@ type sending struct {
 	raw         hexutil.Bytes
 	hash        common.Hash
 	from        common.Address
+	via         *recorder
 	signed      instant
 	saved, done atomic.Bool
 }
@@ -65,6 +69,7 @@ type sending struct {
 type client struct {
 	*recorder
 	signer   types.Signer
+	funder   *sender
 	deadline time.Time
 
 	knots, tokens, stamps  []common.Address
@@ -80,18 +85,40 @@ type client struct {
 	lastLogs        map[common.Address]mark // when its transaction was signed, and its position
 }
 
+// A run is what the client is told to do.
+type run struct {
+	urls     []string
+	rate     float64
+	start    time.Time // zero for as soon as it is set up
+	duration time.Duration
+	flood    flood
+	market   workload.Config // none at a rate of zero
+
+	hostileKey, noisyKey string
+}
+
 // load records a run, whatever the network does once it is set up.
-func load(path string, urls []string, rate float64, flood flood, duration time.Duration) error {
-	r, err := newRecorder(path, urls)
+func load(path string, run run) error {
+	r, err := newRecorder(path, run.urls)
 	if err != nil {
 		return err
 	}
-	c := &client{recorder: r, lastLogs: map[common.Address]mark{}, deadline: time.Now().Add(duration + patience)}
+	c := &client{recorder: r, lastLogs: map[common.Address]mark{}, deadline: time.Now().Add(run.duration + patience)}
 	c.rich, c.poor = make(chan *sender, richCount), make(chan *sender, maxErrand)
-	if err := c.setUp(flood); err != nil {
+	flood, duration := run.flood, run.duration
+	var market *workload.Plan
+	if err = c.setUp(flood); err == nil && run.market.Rate > 0 {
+		market, err = c.setUpMarket(run.market, duration)
+	}
+	if err == nil && !run.start.IsZero() && time.Now().After(run.start) {
+		err = fmt.Errorf("the set-up ended %v after the load was to start", time.Since(run.start))
+	}
+	if err != nil {
 		return errors.Join(err, r.close())
 	}
-	began, firstBlock := time.Now(), c.block.Load()
+	firstBlock := c.block.Load()
+	time.Sleep(time.Until(run.start))
+	began := time.Now()
 	end := began.Add(duration)
 	c.deadline = end.Add(patience)
 	fmt.Printf("load from %d to %d\n", began.Unix(), end.Unix())
@@ -109,9 +136,21 @@ func load(path string, urls []string, rate float64, flood flood, duration time.D
 	if flood.rate > 0 {
 		from, to := began.Add(duration/4), end.Add(-duration/4)
 		fmt.Printf("flood from %d to %d\n", from.Unix(), to.Unix())
-		all.Go(func() { c.offer(flood.rate, from, to, c.floodLender()) })
+		all.Go(func() { c.offer(flood.rate, from, to, lender(sender{hot: true})) })
 	}
-	c.offer(rate, began, end, c.lend)
+	if market != nil {
+		all.Go(func() { c.trade(market, began) })
+	}
+	if run.hostileKey != "" {
+		via := c.as(hostileTeam, run.hostileKey)
+		all.Go(func() { c.attack(via, end) })
+	}
+	if run.noisyKey != "" {
+		via := c.as(noisyTeam, run.noisyKey)
+		all.Go(func() { c.offer(noisyRate, began, end, lender(sender{via: via})) })
+		all.Go(func() { c.parrot(via, end) })
+	}
+	c.offer(run.rate, began, end, c.lend)
 	all.Wait()
 	c.echoes.Wait()
 	fmt.Printf("%d transactions signed, %d errands skipped, drained in %.1f s\n", len(c.sendings), c.skipped.Load(), time.Since(end).Seconds())
@@ -143,6 +182,7 @@ func (c *client) setUp(flood flood) error {
 	}
 	c.signer = types.LatestSignerForChainID(decode[*hexutil.Big](id.Result).ToInt())
 	funder := newSender(must(crypto.HexToECDSA(devKey)))
+	c.funder = funder
 	funder.nonce = uint64(decode[hexutil.Uint64](c.insist("eth_getTransactionCount", funder.address, "pending").Result))
 	c.insist("eth_getBalance", funder.address, "latest")
 
@@ -216,8 +256,12 @@ func (c *client) sign(s *sender, d deed) *sending {
 
 func (c *client) signAs(signer types.Signer, s *sender, fields *types.DynamicFeeTx) *sending {
 	fields.ChainID = signer.ChainID()
-	tx := types.MustSignNewTx(s.key, signer, fields)
-	t := &sending{raw: must(tx.MarshalBinary()), hash: tx.Hash(), from: s.address, signed: c.now()}
+	return c.keep(must(types.MustSignNewTx(s.key, signer, fields).MarshalBinary()), s.address, cmp.Or(s.via, c.recorder))
+}
+
+// keep adds a signed transaction to those that are asked about.
+func (c *client) keep(raw []byte, from common.Address, via *recorder) *sending {
+	t := &sending{raw: raw, hash: crypto.Keccak256Hash(raw), from: from, via: via, signed: c.now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sendings = append(c.sendings, t)
@@ -226,7 +270,7 @@ func (c *client) signAs(signer types.Signer, s *sender, fields *types.DynamicFee
 
 // send is one submission, which the gateway may hold for so long.
 func (c *client) send(gateway int, t *sending, hold time.Duration) *call {
-	answer := c.askAt(gateway, hold+time.Second, sendSync, t.raw, hold.Milliseconds())
+	answer := t.via.askAt(gateway, hold+time.Second, sendSync, t.raw, hold.Milliseconds())
 	if answer.saved() {
 		t.saved.Store(true)
 	}

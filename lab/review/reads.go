@@ -105,6 +105,9 @@ func (c *client) echo(t *sending, answer *call) {
 	switch n := rand.N(5); {
 	case n == 0:
 		c.askAt(gateway, readWait, "eth_call", callArgs{Data: almanac}, atPosition{r.Position})
+	case n == 3 && len(r.Logs) > 0 && isTransferEvent(r.Logs[0]):
+		data := token.Call("balanceOf", common.Address(r.Logs[0].Topics[1+rand.N(2)][12:]))
+		c.askAt(gateway, readWait, "eth_call", callArgs{&r.Logs[0].Address, data}, atPosition{r.Position})
 	case n == 1:
 		c.askAt(gateway, readWait, "eth_getTransactionReceipt", t.hash)
 	case n == 2 || len(r.Logs) == 0:
@@ -146,16 +149,24 @@ func (c *client) demand(firstBlock uint64) {
 		}
 	})
 	time.Sleep(2 * time.Second) // for those whose fate nobody was told
-	c.finalize()
+	c.final.Store(true)
 	c.deadline = time.Now().Add(patience)
 	last := decode[hexutil.Uint64](c.insist("eth_blockNumber").Result)
 	each(len(c.sendings), atOnce, func(i int) {
-		if hash := c.sendings[i].hash; c.ask(readWait, "eth_getTransactionReceipt", hash).Error != "" {
-			c.ask(4*readWait, "eth_getTransactionReceipt", hash)
+		hash := c.sendings[i].hash
+		if c.ask(readWait, "eth_getTransactionReceipt", hash).Error != "" {
+			if again := c.ask(4*readWait, "eth_getTransactionReceipt", hash); again.Error != "" {
+				c.giveUp([]any{again.Method, hash, again.Error})
+			}
 		}
 	})
+	c.deadline = time.Now().Add(patience)
+	firstBlock -= min(firstBlock, 256) // for BLOCKHASH
 	each(int(last)+1-int(firstBlock), atOnce, func(i int) {
-		c.insist("eth_getBlockByNumber", hexutil.Uint64(firstBlock+uint64(i)), false)
+		block := c.insist("eth_getBlockByNumber", hexutil.Uint64(firstBlock+uint64(i)), false)
+		if block.found() && i%4 == 0 {
+			c.insist("eth_getBlockByHash", decode[servedBlock](block.Result).Hash, false)
+		}
 	})
 	each(len(c.knots), atOnce, func(i int) {
 		c.insist("eth_call", callArgs{Data: survey(c.knots[i])}, "latest")

@@ -13,6 +13,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,7 +31,8 @@ type instant int64
 type call struct {
 	Began, Ended instant
 	Gateway      int
-	Socket       bool `json:",omitempty"` // over WebSocket
+	Team         string `json:",omitempty"` // whose API key it showed
+	Socket       bool   `json:",omitempty"` // over WebSocket
 	Method       string
 	Params       []json.RawMessage
 	Result       json.RawMessage `json:",omitempty"`
@@ -62,6 +64,8 @@ func (c *call) refused() bool {
 // retryable says whether a refusal was for want of room.
 func (c *call) retryable() bool { return c.refused() && strings.Contains(c.Error, "try again") }
 
+func (c *call) overQuota() bool { return strings.HasPrefix(c.Error, "quota exceeded:") }
+
 func (c *call) saved() bool {
 	return c.found() || c.Code == 4 && strings.Contains(c.Error, "is saved")
 }
@@ -74,15 +78,28 @@ func decode[T any](text json.RawMessage) (value T) {
 
 // A recorder makes calls, each exactly once, half of them over WebSocket, and writes them down.
 type recorder struct {
-	urls   []string
-	http   http.Client
-	lines  []line
-	opened time.Time
+	*tape
+	team  string
+	urls  []string
+	http  http.Client
+	lines []line
 
-	mu    sync.Mutex
-	file  *os.File
-	zip   *gzip.Writer
-	final bool
+	posting atomic.Int32
+}
+
+// maxPosts bounds a recorder's HTTP connections. In an outage, further calls all go over WebSocket.
+const maxPosts = 2000
+
+// A tape is the record that all teams' recorders write to.
+type tape struct {
+	opened    time.Time
+	recorders []*recorder
+
+	final atomic.Bool // all further calls are Final
+
+	mu   sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
 }
 
 func newRecorder(path string, urls []string) (*recorder, error) {
@@ -90,12 +107,27 @@ func newRecorder(path string, urls []string) (*recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recorder{urls: urls, opened: time.Now(), file: file, zip: must(gzip.NewWriterLevel(file, gzip.BestSpeed))}
+	t := &tape{opened: time.Now(), file: file, zip: must(gzip.NewWriterLevel(file, gzip.BestSpeed))}
+	return t.recorder("", urls), nil
+}
+
+// as returns a recorder that shows a team's key.
+func (r *recorder) as(team, key string) *recorder {
+	var urls []string
+	for _, url := range r.urls {
+		urls = append(urls, url+"/?key="+key)
+	}
+	return r.recorder(team, urls)
+}
+
+func (t *tape) recorder(team string, urls []string) *recorder {
+	r := &recorder{tape: t, team: team, urls: urls}
 	r.http.Transport = &http.Transport{MaxIdleConnsPerHost: 4096, DisableCompression: true}
 	for range len(urls) * socketsPerGateway {
 		r.lines = append(r.lines, line{turn: make(chan struct{}, 1)})
 	}
-	return r, nil
+	t.recorders = append(t.recorders, r)
+	return r
 }
 
 // now never goes back, whatever the wall clock does.
@@ -108,7 +140,7 @@ func (r *recorder) ask(wait time.Duration, method string, params ...any) *call {
 }
 
 func (r *recorder) askAt(gateway int, wait time.Duration, method string, params ...any) *call {
-	c := &call{Gateway: gateway, Socket: rand.N(2) == 0, Method: method, Params: []json.RawMessage{}}
+	c := &call{Gateway: gateway, Team: r.team, Socket: rand.N(2) == 0 || r.posting.Load() > maxPosts, Method: method, Params: []json.RawMessage{}}
 	for _, p := range params {
 		c.Params = append(c.Params, must(json.Marshal(p)))
 	}
@@ -130,6 +162,8 @@ func (r *recorder) askAt(gateway int, wait time.Duration, method string, params 
 }
 
 func (r *recorder) post(ctx context.Context, c *call) (answer reply, err error) {
+	r.posting.Add(1)
+	defer r.posting.Add(-1)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.urls[c.Gateway], bytes.NewReader(c.request(1)))
 	if err != nil {
 		return answer, err
@@ -147,28 +181,24 @@ func (r *recorder) post(ctx context.Context, c *call) (answer reply, err error) 
 	return answer, err
 }
 
-func (r *recorder) write(c *call) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	c.Final = r.final
-	json.NewEncoder(r.zip).Encode(c) // close reports a failure
+func (t *tape) write(c *call) {
+	c.Final = t.final.Load()
+	line := append(must(json.Marshal(c)), '\n')
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.zip.Write(line) // close reports a failure
 }
 
-// finalize marks all further calls as Final.
-func (r *recorder) finalize() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.final = true
-}
-
-func (r *recorder) close() error {
-	r.http.CloseIdleConnections()
-	for _, l := range r.lines {
-		if l.open != nil {
-			l.open.conn.Close()
+func (t *tape) close() error {
+	for _, r := range t.recorders {
+		r.http.CloseIdleConnections()
+		for _, l := range r.lines {
+			if l.open != nil {
+				l.open.conn.Close()
+			}
 		}
 	}
-	return errors.Join(r.zip.Close(), r.file.Close())
+	return errors.Join(t.zip.Close(), t.file.Close())
 }
 
 func readRecord(path string) ([]*call, error) {

@@ -27,16 +27,19 @@ type machine struct {
 	calls []common.Address // of the last run
 }
 
-func newMachine() *machine {
+func (h *history) newMachine() *machine {
 	m := &machine{db: must(state.New(types.EmptyRootHash, state.NewDatabaseForTesting()))}
 	block := vm.BlockContext{
 		CanTransfer: core.CanTransfer, Transfer: core.Transfer, GasLimit: 1 << 40,
+		GetHash:     func(number uint64) common.Hash { return h.hashes[number] },
 		BlockNumber: new(big.Int), Difficulty: new(big.Int), BaseFee: new(big.Int), BlobBaseFee: big.NewInt(1), Random: &common.Hash{},
 	}
 	enter := func(_ int, _ byte, _, to common.Address, _ []byte, _ uint64, _ *big.Int) {
 		m.calls = append(m.calls, to)
 	}
-	m.evm = vm.NewEVM(block, m.db, params.MergedTestChainConfig, vm.Config{NoBaseFee: true, Tracer: &tracing.Hooks{OnEnter: enter}})
+	config := *params.MergedTestChainConfig
+	config.ChainID = h.chainID
+	m.evm = vm.NewEVM(block, m.db, &config, vm.Config{NoBaseFee: true, Tracer: &tracing.Hooks{OnEnter: enter}})
 	return m
 }
 
@@ -127,7 +130,7 @@ func (h *history) replay(v *verdicts) {
 	}
 	slices.SortFunc(ahead, func(a, b *reading) int { return cmp.Compare(a.first, b.first) })
 
-	m := newMachine()
+	m := h.newMachine()
 	// The state is that of every position before next.
 	judgeReads := func(next uint64) {
 		for ; len(ahead) > 0 && ahead[0].first < next; ahead = ahead[1:] {

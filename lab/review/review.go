@@ -1,4 +1,5 @@
-// Package review is a second opinion on Weft's promises. It shares no code with the network, nor with weft-lab chaos.
+// Package review is a second opinion on Weft's promises. It takes contracts and workloads from the laboratory, but records and
+// judges with code that neither the network nor weft-lab chaos has.
 //
 //	weft-lab review load run.gz --rpc http://a:8545,http://b:8545 --rate 1000 --duration 90s
 //	weft-lab review check run.gz --down 2:1799078400.5:1799078410.5
@@ -24,21 +25,32 @@ func Main(args []string) error {
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	if args[0] == "load" {
 		urls := flags.String("rpc", "http://127.0.0.1:8545", "the gateways, separated by commas")
-		rate := flags.Float64("rate", 200, "transactions a second")
-		duration := flags.Duration("duration", 30*time.Second, "how long to send")
-		var flood flood
-		flags.IntVar(&flood.hashes, "hashes", 6000, "the work of each call of the flood, from 1 to 40000")
-		flags.Float64Var(&flood.rate, "flood", 0, "further transactions a second, nearly all to one slow contract, in the middle half of the run")
+		var r run
+		flags.Float64Var(&r.rate, "rate", 200, "transactions a second")
+		flags.DurationVar(&r.duration, "duration", 30*time.Second, "how long to send")
+		flags.IntVar(&r.flood.hashes, "hashes", 6000, "the work of each call of the flood, from 1 to 40000")
+		flags.Float64Var(&r.flood.rate, "flood", 0, "further transactions a second, nearly all to one slow contract, in the middle half of the run")
+		flags.Float64Var(&r.market.Rate, "market", 0, "further transactions a second, of a workload on real bytecode")
+		flags.StringVar(&r.market.Workload, "workload", "market", "that workload, as weft bench names it")
+		flags.StringVar(&r.market.Cache, "cache", "", "the folder with its bytecode")
+		flags.StringVar(&r.hostileKey, "hostile", "", "the API key of a team without quotas, which sends the heaviest transactions and requests")
+		flags.StringVar(&r.noisyKey, "noisy", "", "the API key of a team with a small quota of gas, which sends far more, and many duplicates")
+		start := flags.Int64("at", 0, "when to start the load, in Unix seconds (default: as soon as it is set up)")
 		flags.Parse(args[2:])
-		return load(args[1], strings.Split(*urls, ","), *rate, flood, *duration)
+		if r.urls = strings.Split(*urls, ","); *start != 0 {
+			r.start = time.Unix(*start, 0)
+		}
+		return load(args[1], r)
 	}
-	var outages []outage
+	var told setting
+	flags.DurationVar(&told.retention, "retention", 0, "the network's, if the run was long enough for pruning")
+	flags.Float64Var(&told.noisyGas, "noisy-gas", 0, "the noisy team's quota, in gas a second")
 	window := func(prefix string, full bool) func(string) error {
 		return func(s string) error {
 			var group int
 			var from, to float64
 			_, err := fmt.Sscanf(prefix+s, "%d:%f:%f", &group, &from, &to)
-			outages = append(outages, outage{group, instant(from * 1e9), instant(to * 1e9), full})
+			told.outages = append(told.outages, outage{group, instant(from * 1e9), instant(to * 1e9), full})
 			return err
 		}
 	}
@@ -50,7 +62,7 @@ func Main(args []string) error {
 	if err != nil {
 		return err
 	}
-	verdicts := check(calls, outages)
+	verdicts := check(calls, told)
 	verdicts.print(os.Stdout)
 	if broken := verdicts.broken(); len(broken) > 0 {
 		return fmt.Errorf("broken: %v", broken)

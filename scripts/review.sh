@@ -1,0 +1,180 @@
+#!/usr/bin/env bash
+# The independent check of docs/review.md: real contracts, a hostile team and a noisy one, through faults and an upgrade.
+#
+#   review.sh build                  weft, the release after it, weft-lab and the workloads' bytecode, into BIN
+#   review.sh loopback [DATA]        the whole check on this machine, after build
+# On separate machines, lay the network out as cluster.sh says, with WEFT=BIN/weft, CONF and "-- --retention 20s". Then:
+#   review.sh start HOST DATA        on each: starts its nodes, or those that are down
+#   review.sh faults HOST DATA AT    on each: its part of the faults below, from the Unix time AT
+#   review.sh client OUT AT          on one more: sets up, loads from AT, switches to the new rules, and judges the record
+# For faults of your own, such as partitions and losses of power:
+#   review.sh record OUT AT FLAGS... only the set-up and the load; judge OUT/record.gz with weft-lab review check
+#   review.sh holder DATA            succeeds on the machine whose gateway holds most leases, if it has work in flight
+#
+# BIN  default: bin/check     RATE  of the review's own errands (200)     MARKET  of real contracts (500)     PORT  on loopback (32000)
+set -euo pipefail
+root=$(cd "$(dirname "$0")/.." && pwd)
+bin=${BIN:-$root/bin/check}
+export CONF=${CONF:-$bin/cluster}
+file=$CONF/cluster.json
+seconds=100 noisy_gas=2000000
+
+do_build() {
+	local scratch newest compat=internal/model/compat/compat.go order=internal/sequencer/order/order.go
+	scratch=$(mktemp -d)
+	cd "$root"
+	go build -o "$bin/" ./cmd/weft ./cmd/weft-lab
+	# The next release is that of lab/upgrade: under its rules the participant with the lowest number leads an entry.
+	newest=$(sed -n 's/.*rules", Span{[0-9]*, \([0-9]*\)}.*/\1/p' $compat)
+	sed "s/rules\", Span{[0-9]*, $newest}/rules\", Span{$newest, $((newest + 1))}/" $compat >"$scratch/compat.go"
+	sed "s/e.Groups\[0\], e.Groups\[i\] = /if m.head.Rules > $newest { i = slices.Index(e.Groups, slices.Min(e.Groups)) }; &/" $order >"$scratch/order.go"
+	if cmp -s $compat "$scratch/compat.go" || cmp -s $order "$scratch/order.go"; then echo "the next release's edits no longer apply" >&2 && exit 1; fi
+	echo "{\"Replace\": {\"$root/$compat\": \"$scratch/compat.go\", \"$root/$order\": \"$scratch/order.go\"}}" >"$scratch/overlay.json"
+	go build -overlay "$scratch/overlay.json" -ldflags "-X weft.dev/weft/internal/platform/release.version=next" -o "$bin/weft-next" ./cmd/weft
+	rm -r "$scratch"
+	mkdir -p "$bin/bytecode" && cp -u "$("$bin/weft" bench fetch)" "$bin/bytecode"
+}
+
+# Nodes run from a copy in DATA, which the upgrade replaces.
+install() { cp "$1" "$2/weft.new" && sync "$2/weft.new" && mv "$2/weft.new" "$2/weft" && sync "$2"; }
+
+do_start() {
+	mkdir -p "$2"
+	[ -x "$2/weft" ] || install "$bin/weft" "$2"
+	WEFT=$2/weft "$root/scripts/cluster.sh" start "$1" "$2"
+}
+
+# of_gateways FIELD lists that address of each gateway.
+of_gateways() { awk -F'"' -v field="$1" '$2 == "role" { role = $4 } $2 == field && role == "gateway" { print $4 }' "$file"; }
+
+# leases OPS prints how many leases a gateway holds, and how many transactions it has in progress.
+leases() {
+	timeout 1 bash -c 'exec 3<>"/dev/tcp/${0%:*}/${0##*:}" && printf "GET /metrics HTTP/1.0\r\n\r\n" >&3 && cat <&3' "$1" 2>/dev/null |
+		awk '$1 == "weft_gateway_leased_keys" { keys = $2 } $1 == "weft_gateway_in_progress" { work = $2 } END { print keys + 0, work + 0 }' || true
+}
+
+do_holder() {
+	local own ops keys work
+	own=$("$bin/weft" up status --dir "$1" | awk '/^gateway/ && $2 == "running" { print $4 }')
+	[ -n "$own" ] || return
+	read -r keys _ ops < <(for ops in $(of_gateways ops); do echo "$(leases "$ops") $ops"; done | sort -nr)
+	[ "$ops" = "$own" ] || return
+	sleep 0.3 # for the others to have looked
+	for _ in {1..20}; do
+		read -r keys work < <(leases "$own")
+		((keys > 0 && work > 0)) && echo "$(date +%s.%N) the gateway at $own holds $keys leases, and has $work transactions in progress" && return
+	done
+	return 1
+}
+
+# at SECOND waits until so long after the load's start.
+at() { sleep "$(awk -v due=$((start + $1)) -v now="$(date +%s.%N)" 'BEGIN { print (due > now ? due - now : 0) }')"; }
+
+# act ACTION TARGET... does it to those of the targets that are on this machine.
+act() {
+	local target
+	for target in "${@:2}"; do
+		if "$bin/weft" up "$1" "$target" --dir "$data" >/dev/null 2>&1 && [ "$1" != start ] && [ "$1" != resume ]; then
+			echo "$(date +%s.%N) $host: $1 $target"
+		fi
+	done
+}
+
+to_holder() { if do_holder "$data"; then act "$1" role:gateway; fi; }
+
+to_leader() { if compgen -G "$data/nodes/sequencer-*" >/dev/null; then act "$1" leader; fi; }
+
+# copy and put_back keep nodes' folders as they are now, and return to them.
+copy() {
+	local name
+	for name in "$@"; do
+		[ -d "$data/nodes/$name" ] || continue
+		act pause "$name" && cp -a "$data/nodes/$name" "$data/old-$name" && act resume "$name"
+	done
+}
+
+put_back() {
+	local name
+	for name in "$@"; do
+		[ -d "$data/old-$name" ] || continue
+		act wipe "$name" && cp -a "$data/old-$name" "$data/nodes/$name" && act start "$name"
+	done
+}
+
+do_faults() {
+	host=$1 data=$2 start=$3
+	local old=(sequencer-1 relay-0 history-0 host-1-0 host-2-1) empty=(sequencer-2 history-1 host-0-0 host-3-1) turn
+	turn=$(find "$CONF/machines" -mindepth 1 -maxdepth 1 | sort | awk -v own="$CONF/machines/$host" '$0 == own { n = NR - 1 } END { print int(14 * n / NR) }')
+	at 2 && copy "${old[@]}"
+	at 4 && act pause group:1
+	at 12 && act resume group:1
+	at 16 && act kill group:2
+	at 24 && act start group:2
+	at 28 && to_holder kill
+	at 31 && act start role:gateway
+	at 34 && to_holder pause
+	at 39 && act resume role:gateway
+	at 42 && to_holder kill && to_leader kill
+	at 45 && act start role:gateway role:sequencer
+	at 48 && act wipe "${empty[@]}" && act start "${empty[@]}"
+	at 54 && put_back "${old[@]}"
+	at 59 && to_leader pause
+	at 62 && act resume role:sequencer
+	at $((64 + turn)) && install "$bin/weft-next" "$data" && act kill all && act start all
+	at 84 && put_back host-1-0 history-0 && to_holder kill # those disks are from before the switch
+	at 87 && act start role:gateway
+	at 91 && act kill all
+	at 92 && act start all
+	at $seconds
+	if "$bin/weft" up status --dir "$data" | grep -v ' running \|^NAME'; then echo "$host: those nodes are not running" && return 1; fi
+	! grep -H -A12 '^panic\|^fatal error' "$data"/logs/*.log
+}
+
+do_record() {
+	local out=$1 start=$2 hostile noisy
+	mkdir -p "$out"
+	hostile=$("$bin/weft" team add hostile --gas unlimited --state unlimited --calls unlimited --cluster "$file")
+	noisy=$("$bin/weft" team add noisy --gas $noisy_gas --calls unlimited --cluster "$file")
+	"$bin/weft-lab" review load "$out/record.gz" --rpc "$(of_gateways rpc | sed 's|^|http://|' | paste -sd,)" --at "$start" --duration ${seconds}s \
+		--rate "${RATE:-200}" --market "${MARKET:-500}" --cache "$bin/bytecode" --hostile "$hostile" --noisy "$noisy" "${@:3}"
+}
+
+do_client() {
+	local out=$1 start=$2 load failed=0
+	do_record "$out" "$start" &
+	load=$!
+	at 79
+	until "$bin/weft-next" upgrade --cluster "$file"; do
+		(($(date +%s) < start + seconds - 2)) || { echo "the upgrade did not happen under load" && failed=1 && break; }
+		sleep 0.5
+	done
+	wait $load
+	"$bin/weft-next" status --cluster "$file" || failed=1
+	"$bin/weft-lab" review check "$out/record.gz" --retention 20s --noisy-gas $noisy_gas \
+		--down "1:$((start + 5)):$((start + 12))" --down "2:$((start + 17)):$((start + 24))" || failed=1
+	return $failed
+}
+
+do_loopback() {
+	local port=${PORT:-32000} start host players=() failed=0
+	data=${1:-$(mktemp -d)} hosts=(127.0.1.{1..5})
+	export CONF=$data/cluster && file=$CONF/cluster.json
+	mkdir -p "$data"
+	WEFT=$bin/weft "$root/scripts/cluster.sh" lay-out sequencers "${hosts[@]}" relays "${hosts[0]}" gateways "${hosts[@]:2}" hosts "${hosts[@]}" \
+		-- --groups 4 --retention 20s --base-port $((port + 10)) --port "$port" >/dev/null
+	trap 'for host in "${hosts[@]}"; do WEFT=$bin/weft "$root/scripts/cluster.sh" stop "$data/$host" & done; wait' EXIT
+	for host in "${hosts[@]}"; do do_start "$host" "$data/$host" & done
+	wait
+	start=$(($(date +%s) + 15))
+	for host in "${hosts[@]}"; do
+		do_faults "$host" "$data/$host" $start &
+		players+=($!)
+	done
+	do_client "$data" $start || failed=1
+	for host in "${players[@]}"; do wait "$host" || failed=1; done
+	echo "The record, logs and disks are in $data"
+	return $failed
+}
+
+declare -F "do_${1:-}" >/dev/null || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
+"do_$1" "${@:2}"
