@@ -95,6 +95,15 @@ func (c *census) checkJob(j *job) {
 	c.demand(j.state != inLine || j.line != nil, "%v is in no line", j)
 	c.demand(j.state != locking || !j.holding, "%v has its locks, but was not woken", j)
 	c.demand(j.list == nil || j.holding || j.state == locking || j.state == inLine, "%v is in queues that it does not wait for", j)
+	if s := j.sender; j.state == awaitingNonce && !s.isFarAhead(j) && j.tx.Nonce-s.jobs[0].tx.Nonce < s.window {
+		turn, _ := s.turnOf(j, true)
+		c.demand(turn != mayGo, "%v could go, but waits for its sender", j)
+	}
+	if a := j.attempt; j.state == predicted {
+		c.demand(a.waits > 0 || j.missing > 0 || a.held, "%v could be submitted", j)
+	} else if j.state == ordered {
+		c.demand(a.asked || a.stale, "nobody has been asked about %v", j)
+	}
 	if j.state == locking && !j.holding {
 		c.demand(!j.mayHaveLocks(), "%v could have its locks", j)
 	}

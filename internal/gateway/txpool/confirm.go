@@ -260,7 +260,7 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 	}
 	p.Counts.Voids++
 	j.replaces, j.run = position, nil
-	j.sender.stoppedAt(min(j.sender.next, j.tx.Nonce))
+	p.stoppedAt(j.sender, min(j.sender.next, j.tx.Nonce))
 	p.setState(j, resting)
 	p.refresh(j)
 }

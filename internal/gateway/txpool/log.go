@@ -216,11 +216,11 @@ func (p *Pool) turnedDown(a *attempt, admission *protocol.Admission, spoiled boo
 	case protocol.Placed, protocol.Duplicate:
 		p.follow(j, &admission.Place)
 	case protocol.NonceUsed:
-		s.stoppedAt(admission.Next)
+		p.stoppedAt(s, admission.Next)
 		s.free = max(s.free, j.tx.Nonce+1)
 		p.findOriginal(j)
 	case protocol.NonceGap:
-		if s.stoppedAt(admission.Next); spoiled {
+		if p.stoppedAt(s, admission.Next); spoiled {
 			break
 		}
 		if j.sawGap = true; admission.Next == j.tx.Nonce { // too many of the sender's attempts are unsettled

@@ -35,7 +35,6 @@ type sender struct {
 	changes    uint32         // of those, by answers to submissions
 
 	window uint64 // how many may be unfinished
-	latest uint64 // the nonce of the last job to go ahead
 
 	woken        uint64        // jobs below this nonce have been told to get ready
 	movedAt      time.Duration // when a job last went ahead, or the first began to wait
@@ -58,7 +57,7 @@ func (p *Pool) joinSender(j *job) {
 
 func (p *Pool) leaveSender(j *job) {
 	s := j.sender
-	first := s.index(j.tx.Nonce)
+	first, limit := s.index(j.tx.Nonce), s.limit()
 	if i := first + slices.Index(s.jobs[first:], j); i == 0 {
 		s.jobs[0], s.jobs = nil, s.jobs[1:]
 	} else {
@@ -67,14 +66,17 @@ func (p *Pool) leaveSender(j *job) {
 	if s.cell.usedAt = p.now; len(s.jobs) > 0 {
 		p.wakeAt(s, j.tx.Nonce)
 		p.wakeAt(s, j.tx.Nonce+1)
-		if s.latest+1 >= j.tx.Nonce+s.window {
-			p.wakeAt(s, s.latest+1)
-		}
 	}
 	if j.exposure == saved {
 		s.window = min(s.window+1, maxSenderAttempts)
 	}
+	for i := s.index(limit); i < len(s.jobs) && s.jobs[i].tx.Nonce < s.limit(); i++ {
+		p.wakeAt(s, s.jobs[i].tx.Nonce)
+	}
 }
+
+// limit returns the first nonce beyond the window. The sender must have a job.
+func (s *sender) limit() uint64 { return s.jobs[0].tx.Nonce + s.window }
 
 // index returns that of the first job whose nonce is not lower.
 func (s *sender) index(nonce uint64) int {
@@ -106,9 +108,10 @@ func (s *sender) placed(nonce uint64) {
 }
 
 // stoppedAt notes the first nonce without a live attempt.
-func (s *sender) stoppedAt(next uint64) {
+func (p *Pool) stoppedAt(s *sender, next uint64) {
 	s.known, s.free, s.next = true, max(s.free, next), next
 	s.changes++
+	p.wakeAt(s, next)
 }
 
 // passed reports whether the log has an attempt at the job's nonce that the job does not know.
@@ -196,7 +199,7 @@ func (p *Pool) wentAhead(j *job) {
 	if p.now-s.movedAt > backlogAge {
 		s.woken = 0
 	}
-	if s.movedAt, s.latest = p.now, j.tx.Nonce; len(s.jobs) == 1 {
+	if s.movedAt = p.now; len(s.jobs) == 1 {
 		return
 	}
 	p.wakeAt(s, j.tx.Nonce+1)
@@ -386,6 +389,7 @@ func (p *Pool) learnNonces(q question, answer *protocol.SenderNonces) {
 	if s.known, s.free = true, max(s.free, answer.Free); s.changes == q.changes {
 		s.next, s.last = answer.Next, answer.Last
 	}
+	p.wakeAt(s, s.next)
 	if answer.Holder != "" && len(s.jobs) > 0 && s.cell.holder != p.gateway(answer.Holder) {
 		p.learnLease(&protocol.Lease{Key: s.cell.key, Holder: answer.Holder})
 	}
