@@ -359,7 +359,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 					defer overdue.Stop()
 				}
 			}
-			if e.follower.busy.Load() {
+			if e.follower.dense.Load() {
 				e.expect(missing)
 			} else {
 				e.hurry(missing)

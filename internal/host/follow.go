@@ -21,6 +21,8 @@ const (
 	idlePatience = 1300 * time.Millisecond
 	busyPatience = 40 * time.Millisecond
 	busyReplies  = 20
+	// If this many entries gather in a round trip to the relay, the next reply is not far behind.
+	denseEntries = 3
 
 	standbyAfter = 100 * time.Millisecond
 	// A host that stands by rests for about as long as a batch takes to gather.
@@ -45,6 +47,7 @@ type follower struct {
 	current   atomic.Int64 // when the last request that reached the end was sent
 	last      atomic.Uint64
 	busy      atomic.Bool // entries keep coming
+	dense     atomic.Bool // so fast that asking for the watermark would bring it no sooner
 	deaf      atomic.Bool // no relay answers
 	resting   atomic.Bool // it stands by, so entries may be waiting at the relay
 	hurry     signal
@@ -101,6 +104,7 @@ func (e *engine) followLog() error {
 			streak = 0
 		}
 		e.follower.busy.Store(streak >= busyReplies)
+		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries)
 		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.watermark()
 		if e.follower.resting.Store(resting); resting {
 			rest = min(max(rest*standbyBatch/time.Duration(got+1), shortestRest), longestRest)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 
 	openBytes = 128 << 20 // of requests not yet applied
 	maxReads  = 1 << 16
+	// maxConfirmations matters only while no quorum answers.
+	maxConfirmations = 32
 )
 
 var (
@@ -192,9 +195,16 @@ type leadership struct {
 	rules    compat.Version // for its proposals
 	proposed time.Time
 	stamped  time.Duration // on that proposal
-	reads    []read        // waiting for a quorum
-	token    uint64
 	buffer   []byte
+
+	confirmations []confirmation // unanswered, oldest first
+	askedAt       time.Time      // when the last was asked for
+}
+
+// A confirmation is the question to a quorum whether this node still leads, with the reads that wait for it.
+type confirmation struct {
+	token uint64
+	reads []read
 }
 
 func (s *sequencer) stepUp() {
@@ -241,7 +251,7 @@ func (s *sequencer) stepDown() {
 		r, _ := s.inbox.takeRound()
 		s.inbox.fail(r, errNotLeader)
 	}
-	for _, read := range append(s.lead.reads, s.inbox.takeReads()...) {
+	for _, read := range append(s.lead.confirmed(s.readToken), s.inbox.takeReads()...) {
 		read(nil, errNotLeader)
 	}
 	s.lead, s.lost = nil, ""
@@ -289,19 +299,25 @@ func (l *leadership) take(record consensus.Record) (r *round) {
 	return r
 }
 
-// confirm asks a quorum on behalf of all the waiting reads, unless it is being asked already.
-func (s *sequencer) confirm() {
-	if l := s.lead; l.reads == nil {
-		if l.reads = s.inbox.takeReads(); l.reads != nil {
-			l.token++
-			s.raft.Read(l.token)
-		}
+// confirm asks a quorum on behalf of all the waiting reads. It need not wait for the
+// answer to the last such question, which would cost each read half a round trip more.
+func (s *sequencer) confirm(now time.Time) {
+	l := s.lead
+	if n := len(l.confirmations); n == maxConfirmations || n > 0 && now.Sub(l.askedAt) < proposalGap {
+		return
+	}
+	if reads := s.inbox.takeReads(); reads != nil {
+		s.readToken++
+		l.confirmations, l.askedAt = append(l.confirmations, confirmation{s.readToken, reads}), now
+		s.raft.Read(s.readToken)
 	}
 }
 
+// confirmed removes the reads that came before a token was given out.
 func (l *leadership) confirmed(token uint64) (reads []read) {
-	if l != nil && token == l.token {
-		reads, l.reads = l.reads, nil
+	for l != nil && len(l.confirmations) > 0 && l.confirmations[0].token <= token {
+		reads = append(reads, l.confirmations[0].reads...)
+		l.confirmations = slices.Delete(l.confirmations, 0, 1)
 	}
 	return reads
 }

@@ -59,6 +59,7 @@ type sequencer struct {
 	clock      *clock.Clock
 	status     consensus.Status
 	lead       *leadership // nil unless this node leads
+	readToken  uint64      // the last given to Raft, in any term
 	transport  transport
 	relayedSeq uint64 // the end of the relay's log at the start
 	lost       string // why this leader must not go on
@@ -142,7 +143,7 @@ func (s *sequencer) loop() error {
 		s.flush()
 		if s.lead != nil && s.lead.open {
 			alarm.Reset(s.propose(time.Now()))
-			s.confirm()
+			s.confirm(time.Now())
 			s.flush()
 		}
 	}

@@ -107,10 +107,16 @@ type heads struct {
 	mu      sync.Mutex
 	waiting []func(*protocol.Head, error)
 	asking  bool
+	open    chan struct{}   // has an element for each unanswered call
 	known   []protocol.Head // the last heard of in each recent block
 }
 
-const knownBlocks = 16
+const (
+	knownBlocks = 16
+	// The next call leaves once the last has been answered, or after headGap. Up to headCalls may be open.
+	headGap   = 800 * time.Microsecond
+	headCalls = 32
+)
 
 func (h *heads) remember(head protocol.Head) {
 	h.mu.Lock()
@@ -151,31 +157,52 @@ func (n *Network) latest(done func(*protocol.Head, error)) {
 	defer n.heads.mu.Unlock()
 	n.heads.waiting = append(n.heads.waiting, done)
 	if !n.heads.asking {
-		n.heads.asking = true
+		if n.heads.asking = true; n.heads.open == nil {
+			n.heads.open = make(chan struct{}, headCalls)
+		}
 		go n.askHeads()
 	}
 }
 
 func (n *Network) askHeads() {
+	h, gap := &n.heads, time.NewTimer(headGap)
+	defer gap.Stop()
 	for {
-		n.heads.mu.Lock()
-		waiting := n.heads.waiting
-		n.heads.waiting, n.heads.asking = nil, len(waiting) > 0
-		n.heads.mu.Unlock()
+		h.open <- struct{}{}
+		h.mu.Lock()
+		waiting := h.waiting
+		h.waiting, h.asking = nil, len(waiting) > 0
+		h.mu.Unlock()
 		if len(waiting) == 0 {
+			<-h.open
 			return
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-		head, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{})
-		if err == nil && n.lacksPlacements(head) {
-			_, err = n.Moves(ctx)
-		}
-		if err == nil {
-			n.heads.remember(*head)
-		}
-		cancel()
-		for _, done := range waiting {
-			done(head, err)
+		answered := make(chan struct{})
+		go func() {
+			head, err := n.askHead()
+			<-h.open
+			close(answered)
+			for _, done := range waiting {
+				done(head, err)
+			}
+		}()
+		gap.Reset(headGap)
+		select {
+		case <-answered:
+		case <-gap.C:
 		}
 	}
+}
+
+func (n *Network) askHead() (*protocol.Head, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	head, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{})
+	if err == nil && n.lacksPlacements(head) {
+		_, err = n.Moves(ctx)
+	}
+	if err == nil {
+		n.heads.remember(*head)
+	}
+	return head, err
 }

@@ -37,3 +37,27 @@ func TestSilentLeaderIsAskedOnceAndLeftForTheNext(t *testing.T) {
 		t.Errorf("got %v, %v, ambiguous %v, after %d calls to the silent one", head, err, ambiguous, silentCalls.Load())
 	}
 }
+
+func TestLatestNeitherWaitsForAnEarlierCallNorSharesItsAnswer(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Gateways: 1})
+	leader := c.StartAll(cluster.Sequencer, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
+	calls := make(chan func(*protocol.Head, error), 1000)
+	protocol.Latest.HandleInline(leader.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.Head, error)) { calls <- reply })
+	network := c.Dial("gateway-0")
+	ask := func() (<-chan *protocol.Head, func(*protocol.Head, error)) {
+		answer := make(chan *protocol.Head, 1)
+		go func() {
+			head, _ := network.Latest(t.Context())
+			answer <- head
+		}()
+		return answer, <-calls
+	}
+	first, answerFirst := ask()
+	second, answerSecond := ask()
+	answerFirst(&protocol.Head{Seq: 1}, nil)
+	early := <-first
+	answerSecond(&protocol.Head{Seq: 2}, nil)
+	if late := <-second; early == nil || late == nil || early.Seq != 1 || late.Seq != 2 {
+		t.Errorf("got %v and %v", early, late)
+	}
+}
