@@ -50,17 +50,19 @@ var floodKinds = map[string]floodKind{
 func FloodKinds() []string { return slices.Sorted(maps.Keys(floodKinds)) }
 
 // recoverer deploys a contract that checks signatures until its gas is nearly gone. Little else is as slow for its gas.
+// Here and in blaker the input depends on the selector, so that no remembered output helps.
 func recoverer() []byte {
 	p := program.New().Mstore(slices.Concat(word(0), word(27), word(1), crypto.Keccak256(nil)), 0)
 	_, again := p.Jumpdest()
-	p.Op(vm.GAS).Push(0).Op(vm.MSTORE).StaticCall(nil, 1, 0, 128, 0, 0).Op(vm.POP)
+	p.Push(0).Op(vm.CALLDATALOAD, vm.GAS, vm.ADD).Push(0).Op(vm.MSTORE).StaticCall(nil, 1, 0, 128, 0, 0).Op(vm.POP)
 	p.Push(10_000).Op(vm.GAS, vm.GT).Push(again).Op(vm.JUMPI)
 	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
 }
 
 // blaker deploys a contract that spends most of its gas in one call to BLAKE2F.
 func blaker() []byte {
-	p := program.New().Push(10).Push(9).Op(vm.GAS, vm.MUL, vm.DIV).Push(224).Op(vm.SHL).Push(0).Op(vm.MSTORE).StaticCall(nil, 9, 0, 213, 0, 0)
+	p := program.New().Push(0).Op(vm.CALLDATALOAD).Push(64).Op(vm.MSTORE)
+	p.Push(10).Push(9).Op(vm.GAS, vm.MUL, vm.DIV).Push(224).Op(vm.SHL).Push(0).Op(vm.MSTORE).StaticCall(nil, 9, 0, 213, 0, 0)
 	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
 }
 
