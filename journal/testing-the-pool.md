@@ -41,3 +41,10 @@ giving it up counts as missing it. Pages of storage hide this on a small contrac
 
 With nobody adopting orphans, eight rounds of `gateway-void` passed. The script waited for a void and then killed the gateway, but a
 leased contract has hardly any, and the pool retries one within milliseconds. It now also strands one on purpose, and two rounds caught the bug three times out of three.
+
+## A backlog that never drained
+
+One chaos run failed with over 100 runnable threads on 18 cores: even reads took 170 ms before the first fault. That looked like the machine's fault, but
+the gateway that held the leases had 16,914 transactions queued and idle workers. Attempts took 150 ms, so the backlog's window stayed at 64, which is 430 a
+second against 500 arriving. The window shrinks to spare hosts that the backlog is crowding, and here it was not. If attempts stay slow for a second with a
+small window, that time now counts as the usual. A first test with a constant delay passed without the fix: its attempts ended in bursts, and the window grew between them.

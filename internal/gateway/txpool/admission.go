@@ -34,7 +34,7 @@ const (
 	maxLargeBytes = 8 << 20
 	// A slow run counts as large too, so that a client has only about maxSlowWork waiting at the hosts.
 	maxSlowWork = time.Second
-	// The backlog may have a window of jobs under way. That shrinks while attempts take longer than slowAttempt.
+	// The backlog may have a window of jobs under way. That shrinks while attempts take longer than slowAttempt, and than their baseline allows.
 	leastWindow = 64
 	slowAttempt = 50 * time.Millisecond
 )
@@ -44,6 +44,8 @@ var errFull = errors.New("the gateway is full")
 type admission struct {
 	clients map[string]*client
 	bytes   int // of all jobs
+
+	baseline baseline
 
 	room           int // for jobs that stay
 	stayingBytes   int
@@ -129,6 +131,7 @@ func (p *Pool) age() {
 		l.young = j.newer
 		p.keepOrShed(j)
 	}
+	p.admission.baseline.review(p.now, p.admission.window)
 	switch a := &p.admission; {
 	case a.slow > a.quick/8:
 		a.window = max(a.window*3/4, leastWindow)

@@ -245,7 +245,7 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 			j.sender.shrinkWindow()
 		}
 	}
-	if p.now-a.enteredAt > slowAttempt && !a.held {
+	if took := p.now - a.enteredAt; p.admission.baseline.isExceeded(took) && !a.held {
 		p.admission.slow++
 	} else {
 		p.admission.quick++

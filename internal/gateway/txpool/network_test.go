@@ -46,11 +46,12 @@ type network struct {
 	code     map[common.Hash][]byte
 	executor *execute.Executor
 
-	down     [groups]bool // it gives no witnesses; its entries are recomputed
-	noPages  bool         // as if contracts were too large for any page to help
-	moved    map[common.Address]entry.Group
-	relaySeq uint64        // unless it is 0, relays have the log only this far
-	perGas   time.Duration // what a run takes
+	down      [groups]bool // it gives no witnesses; its entries are recomputed
+	noPages   bool         // as if contracts were too large for any page to help
+	moved     map[common.Address]entry.Group
+	relaySeq  uint64        // unless it is 0, relays have the log only this far
+	hostsTake time.Duration // for an outcome, give or take a half, however many they are asked for
+	perGas    time.Duration // what a run takes
 }
 
 type logged struct {
@@ -351,7 +352,8 @@ func (g *gateway) Balance(address common.Address, done func(common.Hash, error))
 
 func (g *gateway) Outcome(place *entry.Place, assumed entry.Assumptions, done func(*entry.Outcome, error)) {
 	e := g.n.log[place.Position-1]
-	g.ask(outcomes, nil, func() func() {
+	due := g.n.now + g.n.hostsTake*time.Duration(50+place.Position*37%100)/100
+	g.ask(outcomes, func() bool { return g.n.now < due }, func() func() {
 		if assumed.Any() {
 			e.work.Inputs = slices.Clone(e.work.Inputs)
 			for i, value := range entry.Unpack(assumed.Inputs, len(e.Claims)) {

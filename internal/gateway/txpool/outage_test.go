@@ -149,3 +149,20 @@ func TestAContractThatHasMovedDoesNotWaitForItsOldGroup(t *testing.T) {
 	g.awaitWaiting(1, 1)
 	g.take(n.newAccount().call(0, counter, nil)).runs(promptly)
 }
+
+// The hosts are far away, or short of cores for reasons of their own. Sparing them would not make them quicker.
+func TestABacklogDrainsAlthoughEveryAttemptIsSlow(t *testing.T) {
+	n := start(t, setup{})
+	n.down[1], n.hostsTake = true, 150*ms
+	n.perGas = 25 * time.Nanosecond // too long for the gateway to answer by itself
+	g := n.gateways[0]
+	var crowd []*submission
+	for range 4000 {
+		crowd = append(crowd, g.take(n.newAccount().into(1, 0)))
+	}
+	n.pass(time.Second)
+	n.down[1] = false
+	for _, s := range crowd {
+		s.runs(7*time.Second - n.now)
+	}
+}
