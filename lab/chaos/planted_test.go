@@ -1,24 +1,20 @@
 package chaos
 
 import (
-	"encoding/json"
 	"io"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/checker"
+	"weft.dev/weft/lab/plant"
 )
 
-// An edit replaces some text in a file under internal.
-type edit struct{ file, old, new string }
+type edit = plant.Edit
 
-// planted are bugs put in on purpose. They reach the compiler as an overlay, and never the tree.
+// planted are bugs put in on purpose.
 var planted = []struct {
 	name   string
 	breaks checker.Promise
@@ -59,14 +55,14 @@ var planted = []struct {
 
 // TestPlantedBugs shows that each promise's check can fail. It builds weft once for each bug.
 func TestPlantedBugs(t *testing.T) {
-	needsPlanted(t)
+	plant.SkipUnlessAsked(t)
 	for _, bug := range planted {
 		t.Run(bug.breaks.String()+" "+bug.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			result, err := Run(t.Context(), Config{
 				Load: Load{Seed: 1, Rate: 150}, Rounds: 2, Faults: []string{bug.fault},
-				Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, bug.edits), Progress: io.Discard,
+				Dir: filepath.Join(dir, "run"), Binary: plant.Build(t, dir, bug.edits), Progress: io.Discard,
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -88,13 +84,13 @@ var unconfirmed = edit{"gateway/txpool/confirm.go", "waiting, holds := a.check()
 
 // TestPlantedPredictions shows that nothing rests on a prediction, and that confirm.go is what sees to that.
 func TestPlantedPredictions(t *testing.T) {
-	needsPlanted(t)
+	plant.SkipUnlessAsked(t)
 	run := func(t *testing.T, edits ...edit) *Result {
 		t.Parallel()
 		dir := t.TempDir()
 		result, err := Run(t.Context(), Config{
 			Load: Load{Seed: 1, Workload: "hot-pool", Rate: 500}, Rounds: 2, Faults: []string{"pause"}, RTT: 2 * time.Millisecond,
-			Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, edits), Progress: io.Discard,
+			Dir: filepath.Join(dir, "run"), Binary: plant.Build(t, dir, edits), Progress: io.Discard,
 		})
 		must(t, err)
 		return result
@@ -107,14 +103,6 @@ func TestPlantedPredictions(t *testing.T) {
 	})
 }
 
-func needsPlanted(t *testing.T) {
-	if os.Getenv("WEFT_PLANTED") == "" {
-		t.Skip("it takes minutes: set WEFT_PLANTED=1")
-	}
-	_, err := devnet.BuildLab(t.Context(), t.TempDir()) // so that the result depends on all of weft's sources
-	must(t, err)
-}
-
 // plantedLimits are bugs for the hostile client to find, with words of the failure that it must report.
 var plantedLimits = []struct {
 	name, failure string
@@ -125,13 +113,13 @@ var plantedLimits = []struct {
 }
 
 func TestPlantedLimits(t *testing.T) {
-	needsPlanted(t)
+	plant.SkipUnlessAsked(t)
 	for _, bug := range plantedLimits {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			result, err := Run(t.Context(), Config{
-				Load: Load{Seed: 1, Rate: 50, Hostile: true}, Dir: filepath.Join(dir, "run"), Binary: buildWith(t, dir, []edit{bug.edit}), Progress: io.Discard,
+				Load: Load{Seed: 1, Rate: 50, Hostile: true}, Dir: filepath.Join(dir, "run"), Binary: plant.Build(t, dir, []edit{bug.edit}), Progress: io.Discard,
 			})
 			must(t, err)
 			if result.Failure == nil || !strings.Contains(result.Failure.Error(), bug.failure) {
@@ -142,40 +130,11 @@ func TestPlantedLimits(t *testing.T) {
 }
 
 func TestEveryPlantedBugStillApplies(t *testing.T) {
-	edited(t, t.TempDir(), []edit{wrongPredictions, unconfirmed})
+	plant.Apply(t, t.TempDir(), []edit{wrongPredictions, unconfirmed})
 	for _, bug := range plantedLimits {
-		edited(t, t.TempDir(), []edit{bug.edit})
+		plant.Apply(t, t.TempDir(), []edit{bug.edit})
 	}
 	for _, bug := range planted {
-		edited(t, t.TempDir(), bug.edits)
+		plant.Apply(t, t.TempDir(), bug.edits)
 	}
-}
-
-// edited writes edited copies of files into dir, and returns their paths by those of the originals.
-func edited(t *testing.T, dir string, edits []edit) (replaced map[string]string) {
-	replaced = map[string]string{}
-	for _, e := range edits {
-		source, _ := filepath.Abs(filepath.Join("../../internal", e.file))
-		from, to := source, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
-		if replaced[source] != "" {
-			from = to
-		}
-		text, err := os.ReadFile(from)
-		if err != nil || !strings.Contains(string(text), e.old) {
-			t.Fatalf("%s no longer has %q: %v", e.file, e.old, err)
-		}
-		replaced[source] = to
-		must(t, os.WriteFile(to, []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o644))
-	}
-	return replaced
-}
-
-func buildWith(t *testing.T, dir string, edits []edit) (binary string) {
-	overlay, _ := json.Marshal(map[string]any{"Replace": edited(t, dir, edits)})
-	binary, overlayFile := filepath.Join(dir, "weft"), filepath.Join(dir, "overlay.json")
-	must(t, os.WriteFile(overlayFile, overlay, 0o644))
-	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "weft.dev/weft/cmd/weft-lab").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return binary
 }

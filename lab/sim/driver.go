@@ -81,6 +81,7 @@ func (g *gateway) halt() {
 	marks["pool forwards a transaction"] += int(c.Forwards)
 	marks["pool takes a lease"] += int(c.Leases)
 	marks["pool adopts an orphan"] += int(c.Adopted)
+	marks["pool loads a page"] += int(c.Loads)
 }
 
 // step must not be called in a process: see post.

@@ -13,12 +13,7 @@ import (
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	summary := Sweep(t.Context(), 1, 64, min(runtime.GOMAXPROCS(0), 8), func(r Report) {
-		if r.Err != nil {
-			t.Errorf("weft-lab sim --trace --seed %d: %v", r.Seed, r.Err)
-		}
-	})
-	for _, what := range []string{
+	unreached := []string{
 		"entry chained to the sender's previous", "entry reverts",
 		"gateway has an outcome from a bystander", "gateway finds a lease holder unreachable", "forward is redirected",
 		"pool withdraws a prediction", "pool repairs an attempt", "pool goes ahead on a guess", "pool misses a block",
@@ -39,10 +34,21 @@ func TestSeeds(t *testing.T) {
 		"submission is a duplicate", "submission has a used nonce", "submission needs its code", "submission meets a lease",
 		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
 		"submission went unanswered", "submission passes the lease of an unreachable gateway",
-	} {
-		if summary.Marks[what] == 0 {
-			t.Errorf("no seed reached %q", what)
-		}
+		"submission must be exact", "pool loads a page", "passer-by is served",
+		"follower restarts after acknowledging what is not yet committed",
+	}
+	// Any change to a core gives each seed another run, so the rarest marks may need a few more.
+	const batch, mostSeeds = 32, 1024
+	for first := uint64(1); first <= 2*batch || len(unreached) > 0 && first < mostSeeds && !t.Failed(); first += batch {
+		summary := Sweep(t.Context(), first, batch, min(runtime.GOMAXPROCS(0), 8), func(r Report) {
+			if r.Err != nil {
+				t.Errorf("weft-lab sim --trace --seed %d: %v", r.Seed, r.Err)
+			}
+		})
+		unreached = slices.DeleteFunc(unreached, func(what string) bool { return summary.Marks[what] > 0 })
+	}
+	if len(unreached) > 0 {
+		t.Errorf("no seed reached %q", unreached)
 	}
 }
 
