@@ -233,6 +233,7 @@ func (p *Pool) retry(a *attempt) {
 	p.setState(j, resting)
 	p.wake(j)
 	p.wakeAt(j.sender, j.tx.Nonce)
+	p.wakeAt(j.sender, j.tx.Nonce+1)
 }
 
 // learn takes a key's value as of a position. It is a witness if a host computed it.

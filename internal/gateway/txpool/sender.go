@@ -66,6 +66,9 @@ func (p *Pool) leaveSender(j *job) {
 	if s.cell.usedAt = p.now; len(s.jobs) > 0 {
 		p.wakeAt(s, j.tx.Nonce)
 		p.wakeAt(s, j.tx.Nonce+1)
+		if next := s.jobs[0]; first == 0 && next.state == resting { // see checkFunds
+			p.wake(next)
+		}
 	}
 	if j.exposure == saved {
 		s.window = min(s.window+1, maxSenderAttempts)
