@@ -54,7 +54,8 @@ type admission struct {
 	troubledAt     time.Duration // when a job that was not itself waiting for a nonce last reached shedAge
 
 	window, backlogActive int
-	quick, slow           int // attempts that ended since the last tick
+	quick, slow           int     // attempts that ended since the last tick
+	largest               *client // the one with most of backlogActive; nil until there has been one
 }
 
 // A client is an API key, or else an IP address. It is forgotten with its last job.
@@ -64,6 +65,9 @@ type client struct {
 	bytes, stayingBytes int
 	largeBytes          int           // of its attempts in the overlay
 	cost                time.Duration // of its recent runs
+
+	unfinished, backlogActive int           // its part of what maxUnfinished and the window bound
+	locksPaidAt               time.Duration // see chargeLocks
 
 	slow      line // its jobs that need a long run
 	slowTaken bool // it has a turn for one of them coming, under way, or just behind it
@@ -139,6 +143,7 @@ func (p *Pool) age() {
 		a.window = min(a.window+leastWindow/2, maxUnfinished/2)
 	}
 	p.admission.quick, p.admission.slow = 0, 0
+	p.findLargest()
 }
 
 func (p *Pool) toBacklog(j *job) {

@@ -82,6 +82,9 @@ func (p *Pool) aimFor(j *job) (evm.Env, int64) {
 		}
 		j.missedBlocks++
 	}
+	if j.holding { // it keeps its locks until its block, so the lead may cover only this run
+		return p.aim(min(j.extraLead(), 2*j.lasted+j.patience))
+	}
 	return p.aim(j.extraLead())
 }
 

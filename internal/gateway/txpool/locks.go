@@ -64,6 +64,9 @@ func (s *lockState) heldAgainst(write bool) bool {
 
 func (p *Pool) locksFor(j *job) []lock {
 	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
+	if p.givesWay(j) {
+		list = append(list, lock{p.cellOf(j.client.key()), true})
+	}
 	for i, c := range j.run.cells {
 		if c == nil || c.immutable() {
 			continue
@@ -127,7 +130,9 @@ func (p *Pool) admitFromLine(c *cell) {
 func (p *Pool) enqueue(j *job) {
 	p.setState(j, locking)
 	if j.rank == 0 {
-		j.rank = int64(p.nextSerial())
+		if j.rank = int64(p.nextSerial()); p.givesWay(j) {
+			j.rank += lastRanks
+		}
 	}
 	if j.run != nil {
 		j.run.locked = false

@@ -49,9 +49,10 @@ type network struct {
 	down      [groups]bool // it gives no witnesses; its entries are recomputed
 	noPages   bool         // as if contracts were too large for any page to help
 	moved     map[common.Address]entry.Group
-	relaySeq  uint64        // unless it is 0, relays have the log only this far
-	hostsTake time.Duration // for an outcome, give or take a half, however many they are asked for
-	perGas    time.Duration // what a run takes
+	relaySeq  uint64          // unless it is 0, relays have the log only this far
+	hostsTake time.Duration   // for an outcome, give or take a half, however many they are asked for
+	perGas    time.Duration   // what a run takes
+	slowFor   *common.Address // hosts give no outcome of an entry that claims a key of it
 }
 
 type logged struct {
@@ -103,6 +104,11 @@ type setup struct {
 
 func start(t *testing.T, s setup) *network {
 	t.Parallel()
+	return startAlone(t, s)
+}
+
+// startAlone is for a test that measures its process.
+func startAlone(t *testing.T, s setup) *network {
 	file := &cluster.File{ChainID: cluster.DevChainID, Groups: groups, Genesis: s.contracts}
 	n := &network{
 		T: t, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
@@ -353,7 +359,8 @@ func (g *gateway) Balance(address common.Address, done func(common.Hash, error))
 func (g *gateway) Outcome(place *entry.Place, assumed entry.Assumptions, done func(*entry.Outcome, error)) {
 	e := g.n.log[place.Position-1]
 	due := g.n.now + g.n.hostsTake*time.Duration(50+place.Position*37%100)/100
-	g.ask(outcomes, func() bool { return g.n.now < due }, func() func() {
+	slow := g.n.slowFor != nil && slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Address == *g.n.slowFor })
+	g.ask(outcomes, func() bool { return g.n.now < due || slow && g.n.slowFor != nil }, func() func() {
 		if assumed.Any() {
 			e.work.Inputs = slices.Clone(e.work.Inputs)
 			for i, value := range entry.Unpack(assumed.Inputs, len(e.Claims)) {

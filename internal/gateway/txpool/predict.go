@@ -54,8 +54,8 @@ type prediction struct {
 	exact        bool // the sequencer takes only an exact attempt
 }
 
-// ran takes a job's new run.
-func (p *Pool) ran(j *job, r *run, took time.Duration) {
+// listCells takes charge of the cells that a run has made. Otherwise they would never be evicted.
+func (p *Pool) listCells(r *run) {
 	for i, c := range r.cells {
 		if c != nil {
 			r.cells[i] = p.listed(c)
@@ -66,6 +66,10 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 			p.listed(c)
 		}
 	}
+}
+
+// ran takes a job's new run.
+func (p *Pool) ran(j *job, r *run, took time.Duration) {
 	if r.result.OverBudget {
 		j.run, j.slow = nil, true
 		p.unlock(j)

@@ -89,8 +89,6 @@ func TestARunLongerThanABlockWhoseSlotsFollowTheBlockEnds(t *testing.T) {
 func TestLongRunsBesideABusyKeyEnd(t *testing.T) {
 	const takes = 150 * ms
 	pool, slow := addressIn(0, "pool"), addressIn(0, "slow")
-	// With calldata the pool only reads its counter.
-	poolCode := program.New().Op(vm.CALLDATASIZE, vm.ISZERO).Push(8).Op(vm.JUMPI, vm.PUSH0, vm.SLOAD, vm.STOP, vm.JUMPDEST).Append(mint().Bytes())
 	for name, c := range map[string]struct {
 		calldata   int
 		othersWait time.Duration
@@ -100,7 +98,7 @@ func TestLongRunsBesideABusyKeyEnd(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			code := burn(program.New().Call(nil, pool, 0, 0, c.calldata, 0, 0)).Op(vm.NUMBER, vm.SLOAD)
-			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{pool: {Code: poolCode.Bytes()}, slow: {Code: code.Bytes()}}})
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{pool: {Code: readable()}, slow: {Code: code.Bytes()}}})
 			n.perGas = takes / burnt
 			stop := n.stream(20*ms, pool, nil)
 			n.pass(time.Second)

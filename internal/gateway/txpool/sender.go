@@ -22,6 +22,8 @@ const (
 	soonestProbe = time.Millisecond
 	rarestProbe  = 3 * time.Second
 	probesAtOnce = 4096
+	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
+	maxRivals = 16
 )
 
 // A sender is one account's jobs, and what is known of its nonces. It lasts as long as its cell.
@@ -40,6 +42,13 @@ type sender struct {
 	movedAt      time.Duration // when a job last went ahead, or the first began to wait
 	probeAt      time.Duration // 0 if no probe is planned or under way
 	probePending bool
+}
+
+var errRivals = fmt.Errorf("%d other transactions with the same sender and nonce are waiting", maxRivals)
+
+func (p *Pool) hasTooManyRivals(j *job) bool {
+	s := p.cellOf(protocol.SenderKey(j.tx.From)).sender
+	return s != nil && j.exposure != saved && len(s.at(j.tx.Nonce)) >= maxRivals
 }
 
 func (p *Pool) joinSender(j *job) {

@@ -28,6 +28,8 @@ type work struct {
 	urgent    fifo[jobRef]   // jobs that hold locks
 	answers   fifo[*attempt] // exact ones, whose outcome is computed here
 	fast      line
+	held      line // fast jobs of the client with the largest backlog, for which there was no room
+	turns     int
 	slow      fifo[*client] // whose turn it is for a slow run
 	evicted   []*cell       // to forget
 	slowCores int           // in use
@@ -100,11 +102,15 @@ func (p *Pool) Work() *Task {
 		w.evicted = nil
 		return &Task{evicted: evicted}
 	}
-	if p.inState[predicted]+p.inState[submitted]+p.inState[ordered] >= maxUnfinished {
+	if fresh, _ := p.roomFor(nil); !fresh {
 		return nil
 	}
-	for w.slow.len() > 0 && w.slowCores < max(p.config.Cores/2, 1) {
+	for n := w.slow.len(); n > 0 && w.slowCores < max(p.config.Cores/2, 1); n-- {
 		c := w.slow.pop()
+		if fresh, _ := p.roomFor(c); !fresh {
+			w.slow.push(c)
+			continue
+		}
 		j := c.slow.pop(true)
 		if c.slowTaken = j != nil; j != nil {
 			w.slowCores++
@@ -113,7 +119,7 @@ func (p *Pool) Work() *Task {
 			return t
 		}
 	}
-	if j := w.fast.pop(p.admission.backlogActive < p.admission.window); j != nil {
+	if j := p.nextFast(); j != nil {
 		return p.predictionTask(j)
 	}
 	return nil
@@ -190,6 +196,9 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 	if took > 2*j.cost {
 		p.work.fast.queueOf(j).Charge(c.id, int64(took-j.cost))
 	}
+	if t.run != nil && t.run.locked && took > fair.SlowRun {
+		p.chargeLocks(j, took)
+	}
 	if t.slow != nil {
 		p.work.slowCores--
 		if took < fair.SlowRun {
@@ -202,15 +211,21 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		p.end(j, Invalid{t.invalid})
 		return
 	}
+	if t.run != nil {
+		p.Counts.Runs++
+		p.listCells(t.run)
+	}
 	if t.check {
-		j.tx = t.tx
+		if j.tx = t.tx; p.hasTooManyRivals(j) {
+			p.end(j, errRivals)
+			return
+		}
 		p.joinSender(j)
 	}
 	if t.run == nil {
 		p.advance(j)
 		return
 	}
-	p.Counts.Runs++
 	p.ran(j, t.run, took)
 }
 
@@ -299,6 +314,7 @@ func (w *Worker) Run(t *Task) {
 	if w.task, w.cells = nil, w.cells[:0]; !r.result.Aborted && !r.result.OverBudget {
 		r.prepareClaims()
 	}
+	r.result.Output, r.result.Logs = nil, nil // they can be megabytes, and the job may wait for long
 	for _, code := range r.result.Code {
 		t.cache.codes.Add(crypto.Keccak256Hash(code), code)
 	}

@@ -1,0 +1,159 @@
+package txpool_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// In these tests one client, with no funds, tries to hold up the others.
+
+// readable is mint, but with calldata it only reads its counter.
+func readable() []byte {
+	return program.New().Op(vm.CALLDATASIZE, vm.ISZERO).Push(8).Op(vm.JUMPI, vm.PUSH0, vm.SLOAD, vm.STOP, vm.JUMPDEST).Append(mint().Bytes()).Bytes()
+}
+
+// Each step of a job looks at all its rivals.
+func TestRivalsForOneNonceAreBounded(t *testing.T) {
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.newAccount()
+	var rivals []*submission
+	for range 200 {
+		rivals = append(rivals, g.take(a.into(0, 1)))
+	}
+	if n.pass(promptly); g.Status().Jobs > 20 {
+		t.Errorf("%d rivals wait", g.Status().Jobs)
+	}
+	g.take(a.into(0, 0)).runs(promptly)
+	ran := 0
+	for _, s := range rivals {
+		if s.await(promptly); s.err == nil {
+			ran++
+		}
+	}
+	if ran != 1 {
+		t.Errorf("%d of them ran", ran)
+	}
+	n.isLeftEmpty()
+}
+
+func TestAWaitingTransactionKeepsNeitherItsOutputNorItsLogs(t *testing.T) {
+	const calls, each = 500, 100_000
+	talker := addressIn(0, "talker")
+	n := startAlone(t, setup{contracts: map[common.Address]cluster.Account{talker: {Code: program.New().Push(each).Op(vm.PUSH0, vm.LOG0).Return(0, each).Bytes()}}})
+	n.perGas = 0
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := heap()
+	for range calls {
+		n.gateways[0].take(n.newAccount().call(1, talker, nil))
+	}
+	n.pass(promptly)
+	if grown := heap() - before; grown > calls*each/4 || n.gateways[0].Status().Jobs != calls {
+		t.Errorf("%d transactions take %d bytes", n.gateways[0].Status().Jobs, grown)
+	}
+}
+
+// A call can be cheap on the values that the gateway expects, and take its hosts a second on the real ones.
+func TestAttemptsThatHostsAreSlowToFinishHoldUpNoOtherClient(t *testing.T) {
+	counter := addressIn(0, "counter")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: mint().Bytes()}}})
+	n.perGas, n.slowFor = 0, &counter
+	g := n.gateways[0]
+	var flood []*submission
+	for range 2 {
+		for range 4500 {
+			flood = append(flood, g.takeFrom("flood", n.newAccount().call(0, counter, nil)))
+		}
+		n.pass(300 * ms)
+	}
+	if len(n.log) < 4096 {
+		t.Fatalf("only %d attempts are unfinished", len(n.log))
+	}
+	g.take(n.newAccount().into(1, 0)).runs(promptly)
+
+	// This one waits for its nonce until it is part of the backlog.
+	a := n.newAccount()
+	late := g.take(a.into(1, 300))
+	n.pass(300 * ms)
+	for nonce := range uint64(300) {
+		g.take(a.into(1, nonce))
+	}
+	late.runs(10 * promptly)
+
+	n.slowFor = nil
+	for _, s := range flood {
+		s.runs(10 * time.Second)
+	}
+	n.isLeftEmpty()
+}
+
+func TestSlowReadersOfABusyKeyTakeTurnsWithItsWriters(t *testing.T) {
+	const takes = 8 * ms
+	pool, reader := addressIn(0, "pool"), addressIn(0, "reader")
+	code := program.New().Call(nil, pool, 0, 0, 1, 0, 0).Push(700_000).Op(vm.MLOAD) // a million gas
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{pool: {Code: readable()}, reader: {Code: code.Bytes()}}})
+	n.perGas = takes / 1_000_000
+	stop := n.stream(5*ms, pool, nil)
+	var flood []*submission
+	for i := range 200 {
+		if i == 100 {
+			stop()
+			stop = n.stream(5*ms, pool, nil)
+		}
+		flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, reader, nil)))
+		for range 12 { // which keep its average cost out of the slow class
+			n.gateways[0].takeFrom("flood", n.newAccount().into(1, 0))
+		}
+		n.pass(6 * ms)
+	}
+	if _, longest := stop(); longest > promptly+2*takes {
+		t.Errorf("a mint waited for %v", longest)
+	}
+	for _, s := range flood {
+		s.await(30 * time.Second)
+	}
+	n.isLeftEmpty()
+}
+
+// Each block that passes while it finds its keys makes the call aim twice as far ahead.
+func TestACallThatAimsFarAheadKeepsNoLocksUntilItsBlock(t *testing.T) {
+	const links = 300
+	pool, walker := addressIn(0, "pool"), addressIn(0, "walker")
+	// A link returns the address of the next, with its bits flipped so that no page of slots leads there.
+	contracts := map[common.Address]cluster.Account{pool: {Code: readable()}}
+	link := program.New().Op(vm.PUSH0, vm.SLOAD, vm.NOT, vm.PUSH0, vm.MSTORE).Return(0, 32).Bytes()
+	for i := range links {
+		next := common.BytesToHash(addressIn(1, i+1).Bytes())
+		for b := range next {
+			next[b] ^= 0xff
+		}
+		contracts[addressIn(1, i)] = cluster.Account{Code: link, Storage: map[common.Hash]common.Hash{{}: next}}
+	}
+	code := program.New().Op(vm.NUMBER, vm.POP).Push(addressIn(1, 0)).Op(vm.PUSH0, vm.MSTORE).Push(links)
+	_, walk := code.Jumpdest()
+	code.Push(32).Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.MLOAD, vm.GAS, vm.STATICCALL, vm.POP)
+	code.Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(walk).Op(vm.JUMPI)
+	code.Op(vm.PUSH0, vm.MLOAD).Push(addressIn(1, links)).Op(vm.EQ)
+	code.Push(code.Size()+4).Op(vm.JUMPI, vm.STOP, vm.JUMPDEST).Call(nil, pool, 0, 0, 1, 0, 0)
+	contracts[walker] = cluster.Account{Code: code.Bytes()}
+
+	n := start(t, setup{contracts: contracts})
+	n.perGas = time.Nanosecond
+	stop := n.stream(20*ms, pool, nil)
+	n.gateways[0].takeFrom("walker", n.newAccount().call(0, walker, nil)).runs(60 * time.Second)
+	if _, longest := stop(); longest > 2*promptly+entry.BlockInterval {
+		t.Errorf("a mint waited for %v", longest)
+	}
+}
