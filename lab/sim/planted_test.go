@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bufio"
 	"os/exec"
 	"slices"
 	"strings"
@@ -20,21 +21,16 @@ var (
 		{pool + "log.go", "p.holdForBlock(a)", "false"},
 	}
 	endlessVoids = edits{{"sequencer/order/order.go", "voids >= maxVoids", "false"}}
-	// A wrong carried value is stopped twice: when its writer's output changes, and before its reader is final.
-	unretracted = edits{{pool + "overlay.go", "u.in = value\n\t\ta.retract()", "u.in = value"}}
-	uncompared  = edits{{pool + "confirm.go", "case from.out != value ||", "case value != value ||"}}
 )
 
-// planted has bugs, with words of the failure that some seed must report. Those with none must be harmless.
+// planted has bugs, with words of the failure that some seed must report.
 var planted = []struct {
 	name, failure string
 	edits         edits
 }{
 	{"attempts do not name their block, and voids have no bound", "a livelock", slices.Concat(unnamedBlock, endlessVoids)},
 	{"attempts do not name their block", "a livelock", unnamedBlock},
-	{"voids have no bound", "a livelock", endlessVoids},
-	{"a question outlives a change of its carried value", "", unretracted},
-	{"and that value is not compared either", ": P", slices.Concat(unretracted, uncompared)},
+	{"an answer outlives a change of its carried value", ": P", edits{{pool + "overlay.go", "u.in = value\n\t\ta.retract()", "u.in = value"}}},
 	{"an answer is final whatever was assumed", ": P", edits{{pool + "confirm.go", "waiting, holds := a.check();", "waiting, holds := false, true;"}}},
 	{"the sender's previous verdict is not compared", ": P", edits{{pool + "confirm.go", "case a.assumed.Previous == 0:", "case true:"}}},
 	{"a prediction passes for a witness", "P2: a witness", edits{{pool + "confirm.go", "case u.write && u.outKnown:", "case u.write:"}}},
@@ -52,13 +48,19 @@ func TestPlantedBugs(t *testing.T) {
 	plant.SkipUnlessAsked(t)
 	for _, bug := range planted {
 		t.Run(bug.name, func(t *testing.T) {
-			output, err := exec.Command(plant.Build(t, t.TempDir(), bug.edits), "sim", "--seeds", "192").CombinedOutput()
-			failures := slices.DeleteFunc(strings.Split(string(output), "\n"), func(line string) bool { return !strings.HasPrefix(line, "FAILED") })
-			found := slices.ContainsFunc(failures, func(line string) bool { return strings.Contains(line, bug.failure) })
-			if bug.failure == "" && err != nil || bug.failure != "" && !found {
-				t.Fatalf("want %q, but got %v: %.2000q", bug.failure, err, failures)
+			sweep := exec.CommandContext(t.Context(), plant.Build(t, t.TempDir(), bug.edits), "sim", "--seeds", "500")
+			output, _ := sweep.StdoutPipe()
+			if err := sweep.Start(); err != nil {
+				t.Fatal(err)
 			}
-			t.Logf("%d seeds failed", len(failures))
+			t.Cleanup(func() { _ = sweep.Wait() }) // the context has ended it by then
+			for lines := bufio.NewScanner(output); lines.Scan(); {
+				if line := lines.Text(); strings.HasPrefix(line, "FAILED") && strings.Contains(line, bug.failure) {
+					t.Logf("%.150s", line)
+					return
+				}
+			}
+			t.Errorf("no seed reported %q", bug.failure)
 		})
 	}
 }

@@ -111,7 +111,10 @@ func (c *clients) planBot(at time.Duration) {
 	w.mark("bot sends more than the sequencer takes")
 	for nonce := range uint64(protocol.MaxPending + 100) {
 		at += w.between(0, ms/5)
-		tx := c.mix.sign(s.account, nonce, choose())
+		tx := c.mix.sign(s.account, nonce, func(tx *types.LegacyTx) {
+			choose()(tx)
+			tx.Value = nil // each that it can't afford would be refused only once all before it have run
+		})
 		c.at(at, func() { c.send(s, tx) })
 	}
 }

@@ -9,18 +9,23 @@ import (
 // Only a light entry is answered ahead of its hosts: waiting for them is what keeps a sender from outrunning them.
 const lightRun = 500 * time.Microsecond
 
+// After maxAssuming questions about an attempt, its host is left to find all the inputs. If predictions
+// keep being wrong, each would cost a round trip, and a question about every attempt after it.
+const maxAssuming = 4
+
 // An inquiry is an ordered attempt's question to a host.
 //
 // The host is told to assume the inputs that come from this gateway's other attempts, so it need not wait
 // for those. Its answer is final once each assumed input has been computed by a host, in the final outcome
 // of the very entry that the sequencer named as its writer. So no receipt, settlement or witness rests on a prediction.
 type inquiry struct {
-	chained bool // the entry's Previous is the attempt in previous
-	asked   bool
-	number  uint32 // of the question, so that the answer to an earlier one is ignored
-	assumed entry.Assumptions
-	outcome *entry.Outcome
-	final   bool
+	chained   bool // the entry's Previous is the attempt in previous
+	asked     bool
+	questions int    // so far
+	number    uint32 // of the question, so that the answer to an earlier one is ignored
+	assumed   entry.Assumptions
+	outcome   *entry.Outcome
+	final     bool
 	// verified means that it is final, and that a host computed it.
 	verified bool
 }
@@ -171,20 +176,22 @@ func (u *use) isUnvouched() bool {
 
 func (p *Pool) ask(a *attempt) {
 	a.asked, a.assumed = true, entry.Assumptions{}
+	a.questions++
+	assumes := a.questions <= maxAssuming
 	for i := range a.uses {
 		u := &a.uses[i]
 		if !u.carried {
 			continue
 		}
 		// What no host has vouched for, the host has to find for itself.
-		if u.from.isUnvouched() {
+		if !assumes || u.from.isUnvouched() {
 			u.carried = false
 			continue
 		}
 		u.in = u.from.out
 		a.assumed.Assume(i, &u.in)
 	}
-	if a.chained && (!a.previous.final || a.previous.verified) {
+	if assumes && a.chained && (!a.previous.final || a.previous.verified) {
 		if a.assumed.Previous = entry.Committed; a.previous.void {
 			a.assumed.Previous = entry.Void
 		}

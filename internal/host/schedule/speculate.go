@@ -19,13 +19,13 @@ type speculation struct {
 // has all its inputs anyway. So a chain of entries can run at once, on many cores and in many groups.
 //
 // The outcome of that task changes no state and is nobody's input. It only
-// spares t a second run, if t's inputs turn out to be the same.
+// spares t a second run, if t's inputs turn out to be the same, and likewise a question that is repeated.
 func (g *Graph) Speculate(t *Task, assumed *entry.Assumptions) *Task {
 	if t.stage >= settled {
 		return nil
 	}
 	e := t.Entry
-	s := &Task{Work: entry.Work{Entry: e, Inputs: make([]common.Hash, len(e.Claims))}, Data: t.Data, slot: &slot{}, stage: started, original: t}
+	s := &Task{Work: entry.Work{Entry: e, Inputs: make([]common.Hash, len(e.Claims))}, Data: t.Data, slot: &slot{}, stage: started, original: t, speculation: t.speculation}
 	next := 0
 	findUpTo := func(end int) {
 		for ; next < end; next++ {
