@@ -11,7 +11,8 @@
 #   review.sh record OUT AT FLAGS... only the set-up and the load; judge OUT/record.gz with weft-lab review check
 #   review.sh holder DATA            succeeds on the machine whose gateway holds most leases, if it has work in flight
 #
-# BIN  default: bin/check     RATE  of the review's own errands (200)     MARKET  of real contracts (500)     PORT  on loopback (32000)
+# BIN       default: bin/check              PORT    the first on loopback (32000)
+# RATE      of the review's own load (200)  MARKET  the rate of WORKLOAD (500), which is market unless it is set
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 bin=${BIN:-$root/bin/check}
@@ -136,7 +137,7 @@ do_record() {
 	hostile=$("$bin/weft" team add hostile --gas unlimited --state unlimited --calls unlimited --cluster "$file")
 	noisy=$("$bin/weft" team add noisy --gas $noisy_gas --calls unlimited --cluster "$file")
 	"$bin/weft-lab" review load "$out/record.gz" --rpc "$(of_gateways rpc | sed 's|^|http://|' | paste -sd,)" --at "$start" --duration ${seconds}s \
-		--rate "${RATE:-200}" --market "${MARKET:-500}" --cache "$bin/bytecode" --hostile "$hostile" --noisy "$noisy" "${@:3}"
+		--rate "${RATE:-200}" --market "${MARKET:-500}" --workload "${WORKLOAD:-market}" --cache "$bin/bytecode" --hostile "$hostile" --noisy "$noisy" "${@:3}"
 }
 
 do_client() {

@@ -273,9 +273,7 @@ func (h *history) checkOutage(v *verdicts, o outage) {
 	for _, s := range h.ran {
 		sent, free := s.sent(), previous[s.from]
 		previous[s.from] = max(free, s.heard)
-		patient := slices.ContainsFunc(s.submissions, func(c *call) bool {
-			return c.Method == sendSync && c.Team == "" && decode[int64](c.Params[1]) == sendWait.Milliseconds()
-		})
+		patient := slices.ContainsFunc(s.submissions, (*call).patient)
 		switch {
 		case s.submissions[0].Team != "": // held by its quota, or hostile
 		case sent < o.from || sent > o.to-outageSlack:

@@ -64,6 +64,11 @@ func (c *call) refused() bool {
 // retryable says whether a refusal was for want of room.
 func (c *call) retryable() bool { return c.refused() && strings.Contains(c.Error, "try again") }
 
+// patient says whether a client without a key sent a transaction, and waited for its receipt.
+func (c *call) patient() bool {
+	return c.Method == sendSync && c.Team == "" && decode[int64](c.Params[1]) == sendWait.Milliseconds()
+}
+
 func (c *call) overQuota() bool { return strings.HasPrefix(c.Error, "quota exceeded:") }
 
 func (c *call) saved() bool {

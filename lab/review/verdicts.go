@@ -92,7 +92,7 @@ func (h *history) summarize(v *verdicts) {
 		if s.receipt.Status == 0 {
 			reverted++
 		}
-		if slices.ContainsFunc(s.submissions, func(c *call) bool { return c.Ended == s.heard }) {
+		if s.submissions[0].patient() && slices.ContainsFunc(s.submissions, func(c *call) bool { return c.Ended == s.heard }) {
 			waits = append(waits, time.Duration(s.heard-s.sent()))
 		}
 	}
