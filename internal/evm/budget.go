@@ -22,6 +22,7 @@ type meter struct {
 	// waiting has, for each frame, the gas that its callers hold.
 	waiting []uint64
 	left    uint64 // in the running frame once its opcode has been paid for, or in compiled frames before the first
+	total   uint64 // in all frames, when it was last checked
 
 	readNumber, readTime bool
 }
@@ -30,11 +31,11 @@ func (m *meter) reset(gas, budget uint64, wanted bool) {
 	if m.hooks == nil {
 		m.hooks = &tracing.Hooks{OnEnter: m.onEnter, OnOpcode: m.onOpcode, OnExit: m.onExit}
 	}
-	*m = meter{on: wanted && budget > 0, hooks: m.hooks, budget: budget, floor: gas - min(gas, budget), waiting: m.waiting[:0]}
+	*m = meter{on: wanted && budget > 0, hooks: m.hooks, budget: budget, floor: gas - min(gas, budget), total: gas, waiting: m.waiting[:0]}
 }
 
 func (m *meter) check(gas uint64) {
-	if m.waiting[len(m.waiting)-1]+gas < m.floor {
+	if m.total = m.waiting[len(m.waiting)-1] + gas; m.total < m.floor {
 		panic(overBudget{})
 	}
 }

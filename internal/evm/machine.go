@@ -99,6 +99,7 @@ type Machine struct {
 	world     world
 	ancestors ancestors
 	meter     meter
+	spent     uint64
 
 	traces  *compiled.Cache
 	runner  *compiled.Runner
@@ -157,12 +158,16 @@ func (m *Machine) finish(result *Result) *Result {
 }
 
 // aborted is the result of a run that the world has unwound.
-func (m *Machine) aborted(env Env, msg *Message) *Result {
+func (m *Machine) aborted(env Env, msg *Message, compiledGasLeft uint64) *Result {
+	m.spent = msg.Gas - min(m.meter.total, compiledGasLeft, msg.Gas)
 	if m.world.codes.exceeded() {
 		return m.failForCode(env, msg)
 	}
 	return &Result{Aborted: true, Accesses: m.world.copyAccesses()}
 }
+
+// Spent returns about how much gas the last aborted run had used, if it had a budget. It is for sharing cores, and decides no outcome.
+func (m *Machine) Spent() uint64 { return m.spent }
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)
@@ -177,7 +182,7 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 		switch r := recover(); r {
 		case nil:
 		case abort{}:
-			result = m.aborted(env, msg)
+			result = m.aborted(env, msg, msg.Gas)
 		case overBudget{}:
 			result = &Result{OverBudget: true}
 		default:

@@ -99,6 +99,23 @@ func TestAccesses(t *testing.T) {
 	}
 }
 
+// A gateway charges a client for a run by its gas at most, so work before an abort would otherwise be free.
+func TestAnAbortedRunSaysWhatItSpent(t *testing.T) {
+	const burnt = 400_000
+	blake := program.New().Push(burnt).Push(224).Op(vm.SHL, vm.PUSH0, vm.MSTORE).StaticCall(nil, blake2F, 0, 213, 0, 0)
+	state := newMemory(program.New().Call(nil, b, 0, 0, 0, 0, 0), blake.Op(vm.DUP1, vm.SSTORE))
+	state.refuse = &entry.Key{Address: b, Slot: common.Hash{31: 1}}
+	m, env, msg := NewMachine(1), Env{Budget: NoLimit}, &Message{From: sender, To: &a, Nonce: 1, Gas: 1_000_000}
+	for name, run := range map[string]func() *Result{
+		"interpreted": func() *Result { return m.Trace(env, msg, state, nil) },
+		"compiled":    func() *Result { m.answers.reset(state); return m.runCompiled(env, msg) },
+	} {
+		if r := run(); !r.Aborted || m.Spent() < burnt || m.Spent() > burnt+50_000 {
+			t.Errorf("%s: %+v, having spent %d", name, r, m.Spent())
+		}
+	}
+}
+
 func TestMachineOutlivesAnAbort(t *testing.T) {
 	state := newMemory(program.New().StaticCall(nil, b, 0, 0, 0, 0).Sstore(1, 1), program.New().Push(2).Op(vm.SLOAD))
 	machine, msg := NewMachine(1), &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}

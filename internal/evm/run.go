@@ -71,11 +71,14 @@ func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
 	if err != nil || msg.Gas < max(intrinsic, floor) || msg.Gas > MaxTxGas && !msg.Call {
 		return nil
 	}
+	admitted := false
 	defer func() {
 		switch p := recover(); {
 		case p == nil:
+		case p == abort{} && !admitted:
+			result = m.aborted(env, msg, msg.Gas)
 		case p == abort{}:
-			result = m.aborted(env, msg)
+			result = m.aborted(env, msg, m.runner.GasLeft())
 		case p == overBudget{}:
 			result = &Result{OverBudget: true}
 		case m.answers.asking:
@@ -85,7 +88,8 @@ func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
 		}
 	}()
 	w, budget := &m.world, cmp.Or(env.Budget, NoLimit)
-	if m.begin(env, msg, &m.answers, nil); !w.admit(msg) {
+	m.begin(env, msg, &m.answers, nil)
+	if admitted = w.admit(msg); !admitted {
 		return nil
 	}
 	w.senderNonce++

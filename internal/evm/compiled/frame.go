@@ -130,7 +130,7 @@ func (r *Runner) call(f *frame, op vm.OpCode, gasLimit *uint256.Int, to common.A
 		callee.self, callee.caller, callee.value = f.self, f.caller, f.value
 	}
 	returned, reverted := r.enter(callee, to, &sent)
-	f.gas += callee.gas
+	r.running, f.gas = f, f.gas+callee.gas
 	f.returned = append(f.returned[:0], returned...)
 	copy(output, f.returned)
 	return !reverted
@@ -159,6 +159,7 @@ func (r *Runner) create(f *frame, op vm.OpCode, value, offset *uint256.Int) comm
 // enter moves the value sent and runs the code of an account in f. The output is valid until f is entered again.
 func (r *Runner) enter(f *frame, account common.Address, sent *uint256.Int) (output []byte, reverted bool) {
 	w := r.world
+	r.running = f
 	f.floor, f.bytecode = max(0, r.floor-f.waiting), w.GetCode(account)
 	if _, delegated := types.ParseDelegation(f.bytecode); delegated {
 		panic(GaveUp)

@@ -75,8 +75,10 @@ type Runner struct {
 	gas      int64 // that the transaction has
 	floor    int64 // the least that all frames together may have left
 	work     int64 // of compiling, so far
+	gasLeft  int64 // in all frames, when the last run ended
 	exit     Exit
 	frames   []*frame // by depth, kept for later runs
+	running  *frame
 	links    []link
 	compiler compiler
 	hashes   hashes
@@ -114,6 +116,7 @@ func (r *Runner) Run(call *Call) (exit Exit) {
 	r.origin, r.gas, r.floor = call.From, int64(call.Gas), int64(call.Gas-min(call.Gas, call.Budget))
 	r.work, r.exit, r.links = 0, Exit{}, r.links[:0]
 	defer func() {
+		r.gasLeft, r.running = r.running.waiting+r.running.gas, nil
 		r.release()
 		if p := recover(); p != nil {
 			status, ours := p.(Status)
@@ -131,6 +134,9 @@ func (r *Runner) Run(call *Call) (exit Exit) {
 	}
 	return r.exit
 }
+
+// GasLeft returns about how much gas the last run had when it ended, even by a panic of the world's.
+func (r *Runner) GasLeft() uint64 { return uint64(max(r.gasLeft, 0)) }
 
 // Unchecked reports whether the last run entered a trace by a way that no confirmed run has taken.
 func (r *Runner) Unchecked() bool { return len(r.links) > 0 }

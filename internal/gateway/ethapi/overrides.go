@@ -20,10 +20,24 @@ type stateOverrides map[common.Address]accountOverride
 type accountOverride struct {
 	Balance        *hexutil.U256               `json:"balance"`
 	Nonce          *hexutil.Uint64             `json:"nonce"`
-	Code           *hexutil.Bytes              `json:"code"`
+	Code           *hashedCode                 `json:"code"`
 	State          map[common.Hash]common.Hash `json:"state"` // all of the storage
 	StateDiff      map[common.Hash]common.Hash `json:"stateDiff"`
 	MovePrecompile *common.Address             `json:"movePrecompileToAddress"`
+}
+
+// hashedCode is hashed once. It may be megabytes, and each of thousands of calls asks for its hash at no cost in gas.
+type hashedCode struct {
+	bytes hexutil.Bytes
+	hash  common.Hash // zero if it is empty
+}
+
+func (c *hashedCode) UnmarshalJSON(input []byte) error {
+	err := c.bytes.UnmarshalJSON(input)
+	if c.hash = (common.Hash{}); len(c.bytes) > 0 {
+		c.hash = crypto.Keccak256Hash(c.bytes)
+	}
+	return err
 }
 
 type blockOverrides struct {
@@ -95,7 +109,7 @@ func (o stateOverrides) apply(message *evm.Message, result *evm.Result) {
 		case entry.Nonce:
 			account.Nonce = new(hexutil.Uint64(value.Uint64()))
 		case entry.Code:
-			account.Code = new(deployed[a.After])
+			account.Code = &hashedCode{deployed[a.After], a.After}
 		case entry.Storage:
 			account.store(a.Key.Slot, a.After)
 		}
@@ -128,10 +142,7 @@ func (s overridden) Get(key entry.Key) (common.Hash, bool) {
 	case key.Kind == entry.Nonce && account.Nonce != nil:
 		return uint256.NewInt(uint64(*account.Nonce)).Bytes32(), true
 	case key.Kind == entry.Code && account.Code != nil:
-		if len(*account.Code) == 0 {
-			return common.Hash{}, true
-		}
-		return crypto.Keccak256Hash(*account.Code), true
+		return account.Code.hash, true
 	case key.Kind == entry.Storage && account.State != nil:
 		return account.State[key.Slot], true
 	case key.Kind == entry.Storage:
@@ -144,7 +155,7 @@ func (s overridden) Get(key entry.Key) (common.Hash, bool) {
 
 func (s overridden) Code(address common.Address, hash common.Hash) ([]byte, bool) {
 	if code := s.overrides[address].Code; code != nil {
-		return *code, true
+		return code.bytes, true
 	}
 	return s.State.Code(address, hash)
 }

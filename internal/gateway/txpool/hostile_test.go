@@ -157,3 +157,28 @@ func TestACallThatAimsFarAheadKeepsNoLocksUntilItsBlock(t *testing.T) {
 		t.Errorf("a mint waited for %v", longest)
 	}
 }
+
+func TestARunThatIsCutShortIsChargedForItsWork(t *testing.T) {
+	// It burns a million gas, and then meets more new keys than a first run may.
+	greedy := addressIn(0, "greedy")
+	code := program.New().Push(700_000).Op(vm.MLOAD)
+	for slot := range 130 {
+		code.Push(slot).Op(vm.CALLER, vm.ADD, vm.SLOAD, vm.POP)
+	}
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{greedy: {Code: code.Bytes()}}})
+	g := n.gateways[0]
+	g.take(n.newAccount().call(0, greedy, nil)).runs(promptly) // which fetches the code
+	g.busy = cores                                             // so that the test takes the tasks
+	s := g.take(n.newAccount().call(0, greedy, nil))
+	for !s.answered && n.now < time.Second {
+		if task := g.Work(); task != nil {
+			g.worker.Run(task)
+			if gas, _ := task.Gas(); gas > 100_000 && gas < 1_000_000 {
+				t.Errorf("a run is charged for %d gas", gas)
+			}
+			g.Step(n.now, func() { g.Done(task, 0) })
+		}
+		n.step()
+	}
+	s.runs(0)
+}

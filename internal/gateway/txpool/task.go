@@ -72,7 +72,8 @@ type run struct {
 	order   []int32      // of the accesses that have cells, with each contract's together
 	extra   entry.Claims // those that need no witness
 
-	// Why it was cut short, if it was:
+	// If it was cut short, how far it had come, and why:
+	spent    uint64 // gas
 	leased   *cell
 	lacks    Code
 	overflow *cell
@@ -254,8 +255,8 @@ func (t *Task) Gas() (gas uint64, checkedSignature bool) {
 	case t.run == nil || t.run.result == nil:
 	case t.run.result.OverBudget:
 		gas = fair.GasBudget
-	case t.run.result.Aborted: // it does not say, but each key costs at least this
-		gas = uint64(len(t.run.cells)) * 2100
+	case t.run.result.Aborted:
+		gas = t.run.spent
 	default:
 		gas = t.run.result.PeakGas
 	}
@@ -308,7 +309,7 @@ func (w *Worker) Run(t *Task) {
 	r := t.run
 	w.task = t
 	r.result = w.machine.Run(r.env, &t.tx.Message, (*overlayState)(w))
-	r.cells = slices.Clone(w.cells)
+	r.cells, r.spent = slices.Clone(w.cells), w.machine.Spent()
 	clear(w.cells)
 	clear(w.codes)
 	if w.task, w.cells = nil, w.cells[:0]; !r.result.Aborted && !r.result.OverBudget {
