@@ -27,6 +27,7 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 ## The gateway
 
 - [Predicting claims](prediction.md) without holding any state.
+- [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): admission control.
 - [Sizes](sizes.md): limits that nest, the limit on code, and a share for each client.
 - [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group.

@@ -9,6 +9,13 @@ import (
 	"weft.dev/weft/internal/gateway/fair"
 )
 
+// A client's calls may have hosts read a key every keyCost, after a burst. Calls that
+// read hundreds each take a gateway so little time that they could otherwise swamp a host.
+const (
+	keyCost  = 5 * time.Microsecond
+	keyBurst = 100 * time.Millisecond
+)
+
 // cores shares some of a gateway's cores among clients' calls, in the two classes of package fair.
 // A core is held only while the EVM runs, never while a call waits for state.
 type cores struct {
@@ -26,6 +33,8 @@ type client struct {
 	id    uint64
 	users int           // its calls, and its place in the slow class
 	cost  time.Duration // of its recent runs
+	// paidUntil is when the keys that it has asked for will have been earned.
+	paidUntil time.Time
 
 	slow      list.List // of its turns that wait in the slow class
 	slowTaken bool      // it has a turn there coming, under way, or just behind it
@@ -161,4 +170,21 @@ func (c *cores) end(t *turn, gas uint64) {
 		c.slow.PushBack(who)
 		c.grant()
 	})
+}
+
+// payForKeys waits until a client may fetch so many.
+func (c *cores) payForKeys(ctx context.Context, who *client, keys int) error {
+	c.mu.Lock()
+	debt := max(time.Until(who.paidUntil), 0)
+	who.paidUntil = time.Now().Add(debt + time.Duration(keys)*keyCost)
+	c.mu.Unlock()
+	if keys == 0 || debt <= keyBurst {
+		return nil
+	}
+	select {
+	case <-time.After(debt - keyBurst):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -38,6 +38,9 @@ func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error
 		if c.err != nil {
 			return nil, c.err
 		}
+		if err := v.runner.cores.payForKeys(ctx, c.client, len(v.guesses)); err != nil {
+			return nil, err
+		}
 		if v.steered && !guessedWell && len(v.guesses) > 0 {
 			c.load(v.guesses[0].key)
 		}

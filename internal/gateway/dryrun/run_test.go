@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/hostile"
 )
 
 // A pagedList is a source and a guide. Each slot below the last holds the number of the next, and each Load adds a page of guesses.
@@ -148,4 +149,38 @@ func flood(t *testing.T, gas uint64, machine int) {
 	if c, idle := runner.cores, newCores(machine); len(c.clients) > 0 || c.fastFree != idle.fastFree || c.slowFree != idle.slowFree {
 		t.Errorf("left behind: %d clients, %d and %d free cores", len(c.clients), c.fastFree, c.slowFree)
 	}
+}
+
+// slowZeros takes a millisecond over any number of keys, and counts them.
+type slowZeros struct {
+	Source
+	keys atomic.Int64
+}
+
+func (s *slowZeros) Read(ctx context.Context, at entry.Position, keys []entry.Key) ([]Answer, error) {
+	time.Sleep(time.Millisecond)
+	s.keys.Add(int64(len(keys)))
+	return new(zeros).Read(ctx, at, keys)
+}
+
+func TestCallsPayForWhatTheyMakeHostsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lasts, readers = 200 * time.Millisecond, 16
+		source, message := new(slowZeros), &evm.Message{Gas: evm.MaxTxGas, Data: hostile.ReadSlots(650), Call: true}
+		runner := On(source, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), lasts)
+		defer cancel()
+		var flood sync.WaitGroup
+		for range readers {
+			flood.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = runner.At(1).Do(ctx, evm.Env{}, running(message))
+				}
+			})
+		}
+		flood.Wait()
+		if keys := source.keys.Load(); keys > 2*int64(lasts/keyCost) {
+			t.Errorf("hosts read %d keys in %v", keys, lasts)
+		}
+	})
 }
