@@ -23,6 +23,7 @@ queue, digests and revived leases, guests and homes, resends that are put off, a
 |---|---|---|
 | The pool as first written | 14 s | 29 s |
 | A long run ignores changes to what it only reads | 39 ms | 142 ms |
+| The same, later, on a quieter machine | 6 ms | 24 ms |
 
 The pool's reserves changed during each run, so the run was made again under locks, and then kept them until its block came. But
 the reserves did not decide its keys, and a host computes the outcome anyway. So a long run now stands, and is trusted until its first void.
@@ -48,3 +49,5 @@ One chaos run failed with over 100 runnable threads on 18 cores: even reads took
 the gateway that held the leases had 16,914 transactions queued and idle workers. Attempts took 150 ms, so the backlog's window stayed at 64, which is 430 a
 second against 500 arriving. The window shrinks to spare hosts that the backlog is crowding, and here it was not. If attempts stay slow for a second with a
 small window, that time now counts as the usual. A first test with a constant delay passed without the fix: its attempts ended in bursts, and the window grew between them.
+
+On real processes with a round trip of 20 ms, that seed passed both with and without the change. So only the scripted test shows the difference.
