@@ -58,7 +58,7 @@ type admission struct {
 	largest               *client // the one with most of backlogActive; nil until there has been one
 }
 
-// A client is an API key, or else an IP address. It is forgotten with its last job.
+// A client is an API key, or else an IP address. It is forgotten with its last job, unless it has voids to pay for.
 type client struct {
 	name                string
 	id                  uint64
@@ -68,6 +68,8 @@ type client struct {
 
 	unfinished, backlogActive int           // its part of what maxUnfinished and the window bound
 	locksPaidAt               time.Duration // see chargeLocks
+	voidsPaidAt               time.Duration // see chargeOutcome
+	expiring                  bool          // a timer will forget it
 
 	slow      line // its jobs that need a long run
 	slowTaken bool // it has a turn for one of them coming, under way, or just behind it
@@ -113,7 +115,7 @@ func (p *Pool) makeRoom(j *job, name string) bool {
 func (p *Pool) freeRoom(j *job) {
 	a, c := &p.admission, j.client
 	if a.bytes, c.bytes = a.bytes-j.bytes(), c.bytes-j.bytes(); c.bytes == 0 {
-		delete(a.clients, c.name)
+		p.forgetClient(c)
 	}
 	if j.backlog {
 		a.backlog--

@@ -126,6 +126,9 @@ func (c *census) checkJob(j *job) {
 			if c.demand(!u.linked || !u.cell.evicted, "%v uses a key that was evicted", j); a.stale && u.write {
 				c.repairs[u.cell]++
 			}
+			if a.doubted && u.write {
+				c.repairs[u.cell]++
+			}
 		}
 	}
 }

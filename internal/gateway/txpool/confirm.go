@@ -247,7 +247,7 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 			p.learn(c, entry.Witness{Value: u.in, AsOf: position}, verified)
 		}
 	}
-	if o.Verdict == entry.Void {
+	if p.chargeOutcome(a); o.Verdict == entry.Void {
 		if p.leaseWhatMisled(a); !a.doomed() {
 			j.sender.shrinkWindow()
 		}

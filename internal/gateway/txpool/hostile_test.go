@@ -182,3 +182,49 @@ func TestARunThatIsCutShortIsChargedForItsWork(t *testing.T) {
 	}
 	s.runs(0)
 }
+
+// Each of these mints also follows a slot that one gateway has cached, and the other has set since.
+func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
+	nft, trap := addressIn(0, "nft"), addressIn(0, "trap")
+	// The first word names a slot. With a second it is set, with a third only read.
+	code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP1, vm.SLOAD, vm.SLOAD, vm.POP)
+	code.Op(vm.CALLDATASIZE).Push(32).Op(vm.EQ).Push(25).Op(vm.JUMPI, vm.CALLDATASIZE).Push(64).Op(vm.EQ, vm.CALLER, vm.MUL, vm.SWAP1, vm.SSTORE)
+	for code.Size() < 25 {
+		code.Op(vm.STOP)
+	}
+	code.Op(vm.JUMPDEST).Call(nil, nft, 0, 0, 0, 0, 0)
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, trap: {Code: code.Bytes()}}})
+	n.hostsTake = 5 * ms
+	holder, other := n.gateways[0], n.gateways[1]
+	holder.takeLease(entry.Key{Address: nft})
+	stop := n.stream(2*ms, nft, nil)
+	n.pass(300 * ms)
+
+	const rounds = 200
+	send := func(g *gateway, slot, words int) *submission {
+		return g.takeFrom("flood", n.newAccount().call(0, trap, append(word(1000+slot).Bytes(), make([]byte, 32*(words-1))...)))
+	}
+	var traps []*submission
+	for i := range rounds + 4 {
+		send(holder, i+4, 3)
+		send(other, i+2, 2)
+		traps = append(traps, send(holder, i, 1))
+		n.pass(10 * ms)
+	}
+	stop()
+	own, all := 0, 0
+	for _, s := range traps {
+		s.runs(10 * time.Second)
+		own += len(s.attempts()) - 1
+	}
+	for _, e := range n.log {
+		if e.outcome.Verdict == entry.Void {
+			all++
+		}
+	}
+	t.Log(own, all)
+	if own < rounds/8 || all-own > rounds {
+		t.Errorf("%d voids of its own made %d of others'", own, all-own)
+	}
+	n.isLeftEmpty()
+}

@@ -324,12 +324,18 @@ func (p *Pool) noteConflict(c *cell) {
 	}
 }
 
+// wasMisledBy reports whether a host has found another value for a use, from outside the overlay, than its run had.
+func (a *attempt) wasMisledBy(i int) bool {
+	u := &a.uses[i]
+	return !u.carried && u.inKnown && u.in != a.run.result.Accesses[a.run.order[i]].Before
+}
+
 // leaseWhatMisled leases the keys of a void attempt that other gateways had written. If it was part of a
 // chain of several senders on the same contract, each such void spoils that chain, and the next will be on another key. So it leases the contract.
 func (p *Pool) leaseWhatMisled(a *attempt) {
 	for i := range a.uses {
 		u := &a.uses[i]
-		if u.carried || !u.inKnown || u.in == a.run.result.Accesses[a.run.order[i]].Before || !p.isVolatile(u.cell) {
+		if !a.wasMisledBy(i) || !p.isVolatile(u.cell) {
 			continue
 		}
 		contract := u.cell.contract

@@ -34,7 +34,7 @@ type lockState struct {
 	queue   []queuedJob
 	readers int32
 	writing bool
-	// repairs counts the attempts that write the key and are to be run again. Until they have been, its value is in doubt.
+	// repairs counts the attempts that write the key and are to be run again, or are doubted. Meanwhile its value is in doubt.
 	repairs int32
 	line    *keyLine
 }

@@ -31,6 +31,7 @@ type attempt struct {
 	void         bool // as far as is known
 	withdrawn    bool
 	guessedWrong bool
+	doubted      bool   // nobody is predicted on what it writes
 	stale        bool   // an input has changed since it was run
 	version      uint32 // counts such changes
 	largeBytes   int
@@ -81,6 +82,9 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 			c.writtenAt = p.now
 			p.checkOn(c)
 		}
+	}
+	if a.doubted = p.isDoubted(j.client); a.doubted {
+		a.blockWrites()
 	}
 	if len(p.leases.cells) > 0 {
 		p.useLeases(a)
@@ -220,7 +224,10 @@ func (p *Pool) leaveOverlay(a *attempt) {
 	}
 	a.job.client.largeBytes -= a.largeBytes
 	a.previous = nil
-	p.markSound(a)
+	if p.markSound(a); a.doubted {
+		a.doubted = false
+		p.unblockWrites(a)
+	}
 }
 
 // retry has the job of a withdrawn attempt try again.
@@ -331,19 +338,26 @@ func (p *Pool) markStale(a *attempt) {
 		return
 	}
 	a.stale = true
+	a.blockWrites()
+	heap.Push(&p.work.repairs, a)
+}
+
+func (a *attempt) blockWrites() {
 	for i := range a.uses {
 		if u := &a.uses[i]; u.write {
 			u.cell.repairs++
 		}
 	}
-	heap.Push(&p.work.repairs, a)
 }
 
 func (p *Pool) markSound(a *attempt) {
-	if !a.stale {
-		return
+	if a.stale {
+		a.stale = false
+		p.unblockWrites(a)
 	}
-	a.stale = false
+}
+
+func (p *Pool) unblockWrites(a *attempt) {
 	for i := range a.uses {
 		if u := &a.uses[i]; u.write {
 			if u.cell.repairs--; u.cell.repairs == 0 {

@@ -8,7 +8,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// Fair lines share the cores. This file keeps one client from taking the other two things that all need: room in the overlay, and locks.
+// Fair lines share the cores. This file keeps one client from taking what else all need: room in the overlay, locks, and sound predictions.
 
 // roomFor reports whether a client's new jobs, and those of the backlog, may have a core. The client may be nil, for any but the largest.
 //
@@ -84,7 +84,62 @@ func (p *Pool) chargeLocks(j *job, took time.Duration) {
 
 // givesWay reports whether a job's client is over its share. Its jobs then take their locks one at a
 // time, and behind all others, so that those wait for one of its runs at most. It loses no turn that nobody else wants.
-func (p *Pool) givesWay(j *job) bool { return j.client.locksPaidAt-p.now > lockShare*lockBurst }
+func (p *Pool) givesWay(j *job) bool {
+	return j.client.locksPaidAt-p.now > lockShare*lockBurst || p.isDoubted(j.client)
+}
+
+// A void attempt on a busy key spoils all that was predicted on top of it, and a client can arrange voids at will: it need only
+// change one of its own keys through another gateway. It may have voidBurst of those, and then one in each voidEvery, or for every goodPerVoid other outcomes.
+const (
+	voidBurst   = 4
+	voidEvery   = time.Second
+	goodPerVoid = 100
+)
+
+// isDoubted reports whether a client has had more. Others then wait for the outcomes of its attempts, and build nothing on them.
+func (p *Pool) isDoubted(c *client) bool { return c.voidsPaidAt-p.now > voidBurst*voidEvery }
+
+// chargeOutcome takes a final attempt that is still in the overlay.
+func (p *Pool) chargeOutcome(a *attempt) {
+	c := a.job.client
+	if a.outcome.Verdict != entry.Void {
+		c.voidsPaidAt -= voidEvery / goodPerVoid
+		return
+	}
+	spoils := a.doubted
+	for dependent := range a.dependents {
+		spoils = spoils || dependent.job.client != c
+	}
+	if spoils && a.isMisledByItsOwn() {
+		c.voidsPaidAt = min(max(c.voidsPaidAt, p.now)+voidEvery, p.now+2*voidBurst*voidEvery)
+	}
+}
+
+// isMisledByItsOwn reports whether the attempt was wrong about a key that no other client is using.
+func (a *attempt) isMisledByItsOwn() bool {
+	for i := range a.uses {
+		u := &a.uses[i]
+		isOthers := func(next *use) bool { return next != nil && next.attempt.job.client != a.job.client }
+		if a.wasMisledBy(i) && !u.cell.busy && !isOthers(u.before) && !isOthers(u.after) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Pool) forgetClient(c *client) {
+	switch {
+	case c.bytes > 0 || p.admission.clients[c.name] != c || c.expiring:
+	case c.voidsPaidAt <= p.now:
+		delete(p.admission.clients, c.name)
+	default:
+		c.expiring = true
+		p.after(c.voidsPaidAt-p.now, func() {
+			c.expiring = false
+			p.forgetClient(c)
+		})
+	}
+}
 
 // key names the lock by which a client's jobs go one at a time.
 func (c *client) key() entry.Key {
