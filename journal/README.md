@@ -54,5 +54,6 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md)
 - [The simulation](simulation.md)
+- [The review of the first design](first-review.md)
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [The layout of the tree](layout.md)
