@@ -8,6 +8,8 @@ docs/simulation.md lists what that leaves out. Dry runs block, so simulated code
 fake clock resumes. Pebble has threads of its own, but without a write-ahead log, and with data this small, what survives a crash
 is what was explicitly synced. So the real store replays exactly; a test compares two runs of each of eight seeds.
 
+The first half of this page is about the first design, whose gateway was a model. [The second half](#the-real-pool) is about the real pool.
+
 ## Runs
 
 On 8 cores of a busy machine, `weft sim --seed FIRST --seeds N`:
@@ -103,4 +105,73 @@ Bugs planted in the real cores, one at a time, against seeds 1 to 64:
 | Leases stop nobody | 0: no outcome depends on them |
 | The leader keeps counting what a restarted follower once acknowledged | **not caught.** On one commit a sweep did not end; on a later one 200 seeds passed |
 
-The last is a gap: the simulation gives no evidence for that part of `consensus`.
+The last was a gap, which is closed below.
+
+## The real pool
+
+**The problem.** The gateway held 22 of the 52 bugs on record, and the simulation ran a 270-line model in its place. It could not have
+found the livelock on `block.number`. `txpool` is step functions, so the model is deleted and a small driver runs the real code.
+
+**Choices.**
+- *Time comes from gas,* at a rate that the seed picks. The slow rates matter most. At 100 ns a unit of gas, 300 transactions overload a
+  gateway, so overload costs no more to simulate than calm does; five of the bugs below were found there. A slow call burns its gas in a
+  precompile that fails, which takes no real time.
+- *A run is not atomic.* It is suspended at one in five of its calls for code, so the pool steps between its reads, as it does on real cores.
+- *Hosts keep requests open,* with the real host's watchers, which moved to `schedule` for this. With polling, no speculation would be answered.
+- *A gateway's messages are never repeated by the network.* A copy that the gateway did not know of could run after a refusal, which TCP rules out.
+  Copies come from its own retries instead, and those it is told about.
+- *Wrong predictions are a standing fault,* not a plant: `Task.Mispredict` flips a bit in 2% or 20% of runs, in half of the seeds.
+- *Answers are recorded at the gateway,* so a refusal counts even if its client never hears it.
+- *The pool checks itself.* Progress alone hid every lost wake-up: a periodic probe always came to the rescue, up to 3 s late. One line in
+  `Pool.Check`, that a job which waits for its sender must not be free to go, failed 10 of 200 seeds that had all passed.
+
+Seeds still replay: 240 had the same fingerprints in two processes that ran them in different orders, and so with different compiled traces.
+One difference is possible, and this contract avoids it: a run that passes its budget may read more keys on one engine than on the other.
+
+### What it found
+
+docs/bugs.md has each. The first 600 seeds failed 16 times. One bug gave a wrong answer: a duplicate was refused with "nonce too low" (P4).
+The others were transactions that never ended (slow calls that read the block, in two ways; a clock that went back), collapse under heavy
+calls, room that was not counted, chains that went one round trip at a time (in three ways), and lost wake-ups. No receipt, witness or
+settlement was ever wrong.
+
+### Where the test was wrong
+
+These were changed in the simulation, and not in the system.
+
+- **Recomputation at most 32 deep.** That held while every witness was fresh. A pool carries values along a chain of any length, and nothing
+  in the log ends that chain until it is settled: one seed went 72 deep. The bound is now 32, or the most entries that were unsettled at once if that is more.
+- **No recomputation without faults.** A cached witness can be older than a move, and the new group has no record of the key's last writer.
+  That one case is now allowed.
+- **Clients that could not have finished in 20 s.** One slept before replacing each of 80 unfunded transfers; another sent a thousand, each of
+  which can only be refused once all before it have run.
+- **Hosts slower than real ones.** They asked a paused group again for each input, where a real host remembers that it is suspected; and one that
+  stood by took 16 settlements every 200 ms, where a real one takes 1,024.
+
+### Can it fail?
+
+`WEFT_PLANTED=1 go test ./lab/sim` plants these one at a time. The counts are from an earlier commit of the same day.
+
+| Planted | Of seeds 1 to 64, failed | First caught as |
+|---|---|---|
+| Attempts don't name their block, and voids have no bound: the first design's livelock | 5 | a tenth attempt |
+| Only the first of those | 4 | a tenth attempt |
+| A host's answer is final, whatever it was told to assume | 44 | hosts disagree, or a false settlement |
+| An answer outlives a change of its carried value | not counted; seed 8 | a false witness |
+| The sender's previous verdict is not compared | 26 | hosts disagree, or no progress |
+| A prediction passes for a witness | 2 | a false witness |
+| A host keeps a speculation on other inputs | 29 | hosts disagree |
+| A refusal does not look at the nonce | 2 | a refused duplicate |
+| An unanswered submission is forgotten | 1 | a refused transaction ran |
+| Nothing is shed | 6 | too many wait |
+| A repair wakes nobody | 20 | `Pool.Check` |
+| A contract's cell is never evicted | 64 | an idle pool holds keys |
+| The leader keeps counting what a restarted follower once acknowledged | 2 | a commit without a majority |
+
+Not caught, and so not in that test: taking out only the comparison of values in `check`, because a changed value has already retracted
+the question; and taking away only the bound on voids, since a sender's window now keeps nearly all transactions far from it. The
+opposite guess was wrong: the comparison does not make up for a missing retraction, because the repair's output then passes for a host's.
+
+**Why the Raft bug was missed.** No client can see it. The follower that forgot has surveyed the leader, so it refuses to vote for any log
+without the record; and its first rejection makes the leader forget its progress in another place. The simulation now watches the
+messages that reach a leader, and a fault makes a follower lose a record between its acknowledgement and the commit.

@@ -106,7 +106,11 @@ func (p *Pool) Work() *Task {
 	if fresh, _ := p.roomFor(nil); !fresh {
 		return nil
 	}
-	for n := w.slow.len(); n > 0 && w.slowCores < max(p.config.Cores/2, 1); n-- {
+	slowCores := p.config.Cores / 2
+	if slowCores == 0 && w.fast.fresh.Len() == 0 { // the only core goes to new light jobs first
+		slowCores = 1
+	}
+	for n := w.slow.len(); n > 0 && w.slowCores < slowCores; n-- {
 		c := w.slow.pop()
 		if fresh, _ := p.roomFor(c); !fresh {
 			w.slow.push(c)
