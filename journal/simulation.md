@@ -126,7 +126,8 @@ found the livelock on `block.number`. `txpool` is step functions, so the model i
   `Pool.Check`, that a job which waits for its sender must not be free to go, failed 10 of 200 seeds that had all passed.
 
 Seeds still replay: 240 had the same fingerprints in two processes that ran them in different orders, and so with different compiled traces.
-One difference is possible, and this contract avoids it: a run that passes its budget may read more keys on one engine than on the other.
+That did not last: once a run that is cut short was charged for the gas it had spent, which differs a little between the engines, the test of replays
+failed. So simulated gateways now predict on the interpreter. Hosts, repairs and exact answers still use the traces.
 
 ### What it found
 

@@ -57,7 +57,8 @@ func (g *gateway) boot() {
 	}
 	g.pool = txpool.New(config, outside{g})
 	for range w.cores {
-		g.idle = append(g.idle, txpool.NewWorker(chainID))
+		worker := txpool.NewWorker(chainID)
+		worker.Interprets, g.idle = true, append(g.idle, worker)
 	}
 	g.flushWithin(0)
 	g.every(inspectEvery, g.inspect)

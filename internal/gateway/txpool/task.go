@@ -272,6 +272,10 @@ func (t *Task) IsSlow() bool { return t.slow != nil || t.run != nil && t.run.env
 
 // A Worker runs one task at a time.
 type Worker struct {
+	// Interprets keeps predictions from using compiled traces. What a run that is cut short has read and spent
+	// depends a little on which traces the process has, so a simulation needs this to replay.
+	Interprets bool
+
 	chainID  uint64
 	machine  *evm.Machine
 	executor *execute.Executor
@@ -312,7 +316,11 @@ func (w *Worker) Run(t *Task) {
 	}
 	r := t.run
 	w.task = t
-	r.result = w.machine.Run(r.env, &t.tx.Message, (*overlayState)(w))
+	if w.Interprets {
+		r.result = w.machine.Trace(r.env, &t.tx.Message, (*overlayState)(w), nil)
+	} else {
+		r.result = w.machine.Run(r.env, &t.tx.Message, (*overlayState)(w))
+	}
 	r.cells, r.spent = slices.Clone(w.cells), w.machine.Spent()
 	clear(w.cells)
 	clear(w.codes)
