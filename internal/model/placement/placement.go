@@ -118,15 +118,15 @@ func (m *Map) GroupsOf(r entry.Range) []entry.Group {
 	return slices.Compact(groups)
 }
 
-// Home returns the gateway that looks after a sender whose transactions arrive
-// through several, or are orphaned. Few senders move when a gateway comes or goes.
-func Home(sender common.Address, gateways []string) string {
-	var home string
+// Adopter returns the gateway that takes over a sender's attempts if their
+// own has dropped them. Few senders move when a gateway comes or goes.
+func Adopter(sender common.Address, gateways []string) string {
+	var adopter string
 	var best uint64
 	for _, name := range gateways {
 		if score := xxhash.Sum64(append(sender[:], name...)); score >= best {
-			home, best = name, score
+			adopter, best = name, score
 		}
 	}
-	return home
+	return adopter
 }

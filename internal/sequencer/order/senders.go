@@ -154,7 +154,7 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	gateways, _ := m.liveGateways()
 	var addresses []common.Address
 	for address, pending := range m.senders.pending {
-		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || placement.Home(address, gateways) == request.Gateway) {
+		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || placement.Adopter(address, gateways) == request.Gateway) {
 			addresses = append(addresses, address)
 		}
 	}
