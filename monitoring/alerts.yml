@@ -32,7 +32,7 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations:
-          summary: A saved transaction has gone void {{ $value }} times. "weft status" names it and its contract.
+          summary: A saved transaction has gone void {{ $value }} times. That is a bug. "weft status" names it and its contract.
 
       - alert: WeftGatewaySilent
         expr: |
@@ -148,7 +148,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: Over a tenth of the transactions are mispredicted and tried again.
+          summary: There is more than one void attempt for every ten transactions. Each was mispredicted, and is tried again.
 
       - alert: WeftGatewayFull
         expr: sum by (node, limit) (rate(weft_rpc_limited_total{limit!~"rate|key|request size"}[5m])) > 1

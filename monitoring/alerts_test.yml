@@ -75,7 +75,7 @@ tests:
         alertname: WeftRepeatedVoids
         exp_alerts:
           - exp_labels: {severity: page, node: sequencer-0}
-            exp_annotations: {summary: A saved transaction has gone void 30 times. "weft status" names it and its contract.}
+            exp_annotations: {summary: A saved transaction has gone void 30 times. That is a bug. "weft status" names it and its contract.}
       - eval_time: 1m
         alertname: WeftGatewaySilent
         exp_alerts:

@@ -78,12 +78,12 @@ function showMap(groups) {
   ])));
 }
 
-function showWaiting({groups, atGate}) {
+function showWaiting({groups, atGate: inLine}) {
   const holding = groups.filter(g => g.waiting > 0).sort((a, b) => b.waiting - a.waiting).slice(0, 6);
   fill('waiting',
     holding.map(g => row(groupTag(g.number), bar(g.waiting / holding[0].waiting, g.state), el('span.count', {}, number(g.waiting)))),
-    atGate > 0 && row('Their turn at a hot key', el('span.count.end', {}, number(atGate))),
-    holding.length + atGate === 0 && note('No transaction is held up.'));
+    inLine > 0 && row('In line for a hot key', el('span.count.end', {}, number(inLine))),
+    holding.length + inLine === 0 && note('No transaction is held up.'));
 }
 
 function showRebuilds(nodes) {
