@@ -3,6 +3,10 @@
 A page for each decision: the problem, the options with their numbers, the choice, and what failed. A page describes the code
 of its time, in the words and folders of its time. [docs/](../docs/README.md) says what is true now.
 
+**† marks a page about mechanisms that are gone.** The gateway's first core had a gate, lobbies, turns, crowds, a home gateway for each sender and a lane,
+and the sequencer put off what came "too soon". [The transaction pool](../docs/architecture.md#a-contended-mint) replaced them all. Such a page's problems and measurements
+are still of use, but not as a guide to the code.
+
 ## Ordering and delivery
 
 - [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.
@@ -14,11 +18,11 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 
 ## Execution and state
 
-- [How call results travel](call-results.md) between groups.
-- [The hot pool's chain](hot-chain.md): 10,000 dependent swaps a second, across machines.
-- [Trade-offs built both ways](trade-offs.md)
+- [How call results travel](call-results.md) between groups. † In part: the lane and the gate.
+- [The hot pool's chain](hot-chain.md): 10,000 dependent swaps a second, across machines. † In part: "too soon".
+- [Trade-offs built both ways](trade-offs.md) † In part: the lane and its leases.
 - [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
-- [Straight-line programs](straight-line-programs.md), and the [compiled traces](compiled-traces.md) that replaced them.
+- [Straight-line programs](straight-line-programs.md) †, and the [compiled traces](compiled-traces.md) that replaced them.
 - [The store](store.md): a host's state on disk, and reads of the past.
 - [History](history.md): a receipt is for ever, in segments in object storage.
 - [Rebuilding, voting and backups](rebuild.md)
@@ -26,11 +30,11 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 
 ## The gateway
 
-- [Predicting claims](prediction.md) without holding any state.
+- [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
-- [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): admission control.
+- [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): the first admission control. † All three.
 - [Sizes](sizes.md): limits that nest, the limit on code, and a share for each client.
-- [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group.
+- [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group. † Its remedies; the meaning remains.
 - [Teams and quotas](teams.md); also the largest contracts, full disks, and the release.
 - [Serving JSON-RPC](json-rpc.md)
 - [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
@@ -41,10 +45,10 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 
 ## Cost and scale
 
-- [The baseline](baseline.md): the first complete version's figures.
+- [The baseline](baseline.md): the first complete version's figures. †
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
-- [The ceiling at 400 groups](ceiling.md)
+- [The ceiling at 400 groups](ceiling.md) † In part: the gate.
 
 ## Measuring and testing
 
@@ -52,8 +56,8 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 - [Workloads that don't suit Weft](real-workloads.md)
 - [Making round trips visible, and measuring against R](measuring.md)
 - [What anvil and geth hold](peers.md)
-- [Chaos: what was tested, and what broke](chaos.md)
+- [Chaos: what was tested, and what broke](chaos.md) † In part: the lane's bugs.
 - [The simulation](simulation.md)
-- [The review of the first design](first-review.md)
+- [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [The layout of the tree](layout.md)
