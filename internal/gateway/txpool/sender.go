@@ -215,7 +215,7 @@ func (p *Pool) wentAhead(j *job) {
 		return
 	}
 	p.wakeAt(s, j.tx.Nonce+1)
-	from := max(s.woken, j.tx.Nonce+2)
+	from := min(max(s.woken, j.tx.Nonce+2), j.tx.Nonce+lookahead)
 	s.woken = j.tx.Nonce + lookahead + 1
 	for _, k := range s.jobs[s.index(from):] {
 		if k.tx.Nonce >= s.woken {
