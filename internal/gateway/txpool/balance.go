@@ -9,19 +9,26 @@ import (
 // Leases that transactions use together form a set, which one gateway has to hold. The sets are found anew in
 // each period, so they split again when nothing joins them. A busy holder of several gives one to an idle gateway.
 const (
-	// A move costs a few voids, so it has to take leastGain thousandths of a core off this gateway.
+	// A move costs a few voids and round trips. So this gateway must carry shareAt thousandths of a core, and be rid of leastGain.
+	shareAt   = 450
 	leastGain = 50
-	giveEvery = time.Second
+	giveEvery = 2 * leasePeriod
+	// A lease joins a set once it has been used this often in the period. One that is used less follows its next attempt.
+	usesToJoin = 16
 )
 
 // useLeases notes which of this gateway's leases an attempt uses.
 func (p *Pool) useLeases(a *attempt) {
 	var set *cell
-	use := func(c *cell, joins bool) {
+	reasons := 0
+	use := func(c *cell, counts bool) {
 		if !p.holds(c) {
 			return
 		}
-		if c.leaseUses++; !joins {
+		if c.leaseUses++; counts {
+			reasons++
+		}
+		if !counts || c.leaseUses < usesToJoin {
 			return
 		}
 		if root := c.root(); set == nil {
@@ -39,15 +46,17 @@ func (p *Pool) useLeases(a *attempt) {
 	for i := range a.uses {
 		if u := &a.uses[i]; u.write && u.cell.contract != last && p.holds(u.cell.contract) {
 			last = u.cell.contract
-			if last.leaseUses, last.writtenAt = last.leaseUses+1, p.now; set == nil {
+			if last.leaseUses, last.writtenAt = last.leaseUses+1, p.now; reasons == 0 {
 				last.onlyUses++
-			} else {
+			} else if set != nil {
 				last.set = set // so that it is given away with that set, but joins no other to it
 			}
 		}
 	}
 	if set != nil {
 		set.setWork += a.job.cost + stepCost
+	}
+	if reasons > 0 {
 		p.leases.work += a.job.cost + stepCost
 	}
 }
@@ -66,13 +75,19 @@ func (c *cell) root() *cell {
 // shareLoad gives away the largest set that leaves the receiver with less to do than this gateway has now.
 func (p *Pool) shareLoad(period time.Duration) {
 	l := &p.leases
+	if l.load < shareAt || p.now-l.givenAt < giveEvery {
+		return
+	}
 	var idlest *gateway
-	for _, g := range l.live {
-		if g != l.self && !p.isFailing(g) && (idlest == nil || g.load < idlest.load) {
-			idlest = g
+	var least uint32
+	for i, g := range l.live {
+		// Busy gateways decide at the same time, and must not all pick the same one.
+		load := g.load + uint32(mix(p.config.Seed+uint64(p.now), uint64(i))%(2*leastGain))
+		if g != l.self && !p.isFailing(g) && (idlest == nil || load < least) {
+			idlest, least = g, load
 		}
 	}
-	if idlest == nil || p.now-l.givenAt < giveEvery {
+	if idlest == nil {
 		return
 	}
 	own, other := int(1000*l.work/period), int(idlest.load)

@@ -64,7 +64,7 @@ func (p *Pool) placed(a *attempt, place *entry.Place, writers []entry.Position, 
 	p.order(a.job)
 	if a.chained = previous != 0 && a.previous != nil && a.previous.place.Position == previous; !a.chained {
 		if previous != 0 {
-			p.noteConflict(a.job.sender.cell)
+			p.leaseIfFast(a.job.sender)
 		}
 		if a.doomed() {
 			p.markStale(a)

@@ -143,7 +143,7 @@ func (p *Pool) recall(g *gateway) {
 	}
 }
 
-func (c *cell) isContract() bool { return c.key == protocol.ContractKey(c.key.Address) }
+func (c *cell) isContract() bool { return protocol.IsContractKey(c.key) }
 
 func (p *Pool) holds(c *cell) bool { return c.holder == p.leases.self }
 
@@ -176,7 +176,7 @@ func (p *Pool) leaseOver(j *job) (other *cell) {
 		}
 	}
 	for i, c := range r.cells {
-		if c != nil && c.holder != nil && (c.busy || j.exact || isWrite(&r.result.Accesses[i])) {
+		if c != nil && c.holder != nil && (c.busy || j.exact || j.defers && j.replaces != 0 || isWrite(&r.result.Accesses[i])) {
 			meet(c)
 		}
 	}

@@ -226,7 +226,7 @@ func (p *Pool) turnedDown(a *attempt, admission *protocol.Admission, spoiled boo
 		if j.sawGap = true; admission.Next == j.tx.Nonce { // too many of the sender's attempts are unsettled
 			p.rest(j, retryAfter)
 		}
-		p.noteConflict(s.cell)
+		p.leaseIfFast(s)
 	case protocol.Full:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.Leased:

@@ -18,6 +18,7 @@ const (
 	maxAsides     = 20
 	// A key that another gateway has written within volatileFor is fetched anew for each transaction.
 	volatileFor = 10 * time.Second
+	spareRounds = 4
 	keptNeeds   = 8 // of a run's unknown keys, the last so many show whether they move
 	// retryAfter is the pause before something that failed is tried again.
 	retryAfter = 20 * time.Millisecond
@@ -247,6 +248,8 @@ func (p *Pool) advance(j *job) {
 		p.schedule(j)
 	case len(v.missing) > 0 && stands && fits && turn == mayGo && p.mayGuess(j, &v):
 		p.enter(j, previous, v.missing)
+	case len(v.missing) > 0 && whole && !j.holding && turn != notYet && len(s.jobs) > 1 && v.odds >= safeOdds && !v.overdue && p.now >= j.asideUntil && !j.isLong():
+		p.lock(j) // its successors would all wait for the fetch
 	case len(v.missing) > 0:
 		p.awaitWitnesses(j, &v)
 	case v.absent != nil && !v.astray:
@@ -295,8 +298,8 @@ func (p *Pool) mayGuess(j *job, v *review) bool {
 
 // runAgain has a job whose run does not stand make another: under locks, if others would spoil that one too.
 func (p *Pool) runAgain(j *job, v *review, turn turn) {
-	// One that a wrong guess has cut short has yet to find its keys.
-	found := !j.run.result.Aborted && !(v.astray && j.run.result.Err != nil)
+	// One that a wrong guess has cut short has yet to find its keys. One that waits for its nonce has time to make sure of them.
+	found := !j.run.result.Aborted && !(v.astray && (j.run.result.Err != nil || turn == notYet && j.rounds <= spareRounds))
 	spoiled := j.moving || j.rank < 0 || found && (v.stale && !v.astray || v.blocked || v.contended || len(j.sender.jobs) > 1)
 	if j.isLong() {
 		spoiled = v.raced

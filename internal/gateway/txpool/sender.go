@@ -18,12 +18,16 @@ const (
 	// A missing nonce is waited for this long, and much longer while it may be held up by trouble in the network.
 	gapPatience     = 5 * time.Second
 	longGapPatience = time.Minute
-	// While a sender waits, the log is asked about it ever more rarely, but within gapPatience.
+	// While a sender waits, the log is asked about it ever more rarely, which adds at most one part in probeShare to the wait.
+	probeShare   = 6
 	soonestProbe = time.Millisecond
 	rarestProbe  = 3 * time.Second
 	probesAtOnce = 4096
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
+	// Nonces that are spread over gateways take a few round trips each. So a sender is leased if its nonces rise by
+	// fastNonces in half a leasePeriod, or twice as many wait here. How long they wait says nothing: in a stall everybody's do.
+	fastNonces = 8
 )
 
 // A sender is one account's jobs, and what is known of its nonces. It lasts as long as its cell.
@@ -42,6 +46,10 @@ type sender struct {
 	movedAt      time.Duration // when a job last went ahead, or the first began to wait
 	probeAt      time.Duration // 0 if no probe is planned or under way
 	probePending bool
+
+	markedNonce uint64 // of the job that came at markedAt
+	markedAt    time.Duration
+	fastUntil   time.Duration
 }
 
 var errRivals = fmt.Errorf("%d other transactions with the same sender and nonce are waiting", maxRivals)
@@ -59,6 +67,11 @@ func (p *Pool) joinSender(j *job) {
 	s := c.sender
 	if len(s.jobs) == 0 {
 		s.movedAt = p.now
+	}
+	if nonce := j.tx.Nonce; s.markedAt == 0 || p.now-s.markedAt > leasePeriod/2 {
+		s.markedNonce, s.markedAt = nonce, p.now
+	} else if max(nonce, s.markedNonce)-min(nonce, s.markedNonce) >= fastNonces {
+		s.fastUntil = p.now + leasePeriod
 	}
 	j.sender, c.usedAt = s, p.now
 	s.jobs = slices.Insert(s.jobs, s.index(j.tx.Nonce)+len(s.at(j.tx.Nonce)), j)
@@ -168,7 +181,7 @@ func (s *sender) turnOf(j *job, mustBeSure bool) (turn, *attempt) {
 	if nonce > s.jobs[0].tx.Nonce {
 		for _, before := range s.at(nonce - 1) {
 			switch a := before.attempt; {
-			case a != nil && (a.withdrawn || a.void || j.exact):
+			case a != nil && (a.withdrawn || a.void || j.exact || a.place.Position != 0 && s.next < nonce):
 				return notYet, nil
 			case a != nil:
 				return mayGo, a
@@ -236,7 +249,7 @@ func (p *Pool) awaitNonce(j *job) {
 	} else if !s.known {
 		p.probeWithin(s, 0)
 	} else {
-		p.probeWithin(s, min((p.now-s.movedAt)/2, backlogAge))
+		p.probeWithin(s, min((p.now-s.movedAt)/probeShare, backlogAge))
 	}
 }
 
@@ -288,17 +301,21 @@ func (p *Pool) reviewSender(s *sender) {
 	if first := s.jobs[0]; !woken && first.state == awaitingNonce && first.tx.Nonce > s.next {
 		p.bearGap(s)
 	}
-	p.probeWithin(s, min(max((p.now-s.movedAt)/2, soonestProbe), rarestProbe))
+	p.probeWithin(s, min(max((p.now-s.movedAt)/probeShare, soonestProbe), rarestProbe))
 }
 
-// bearGap is called while a sender's next nonce is not here. It is probably at another gateway, and a lease brings them together.
+// leaseIfFast is called when another gateway has one of the sender's transactions.
+func (p *Pool) leaseIfFast(s *sender) {
+	if p.now < s.fastUntil || len(s.jobs) >= 2*fastNonces {
+		p.takeLease(s.cell)
+	}
+}
+
+// bearGap is called while a sender's next nonce is not here. It is probably at another gateway.
 func (p *Pool) bearGap(s *sender) {
 	first, waited := s.jobs[0], p.now-s.movedAt
-	if first.sawGap = true; len(s.jobs) > 2 || waited > backlogAge/2 {
-		p.takeLease(s.cell)
-	} else if waited < 4*soonestProbe {
-		p.noteConflict(s.cell)
-	}
+	first.sawGap = true
+	p.leaseIfFast(s)
 	patience := gapPatience
 	if p.now-p.admission.troubledAt < gapPatience || p.groups.suspected > 0 {
 		patience = longGapPatience

@@ -77,10 +77,13 @@ const MaxPending = 1024
 // SenderKey stands for a sender in leases. Its holder submits all the sender's transactions.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
 
-// ContractKey stands for all of a contract's storage in leases. Unlike a key's, its lease does not merge two busy holders.
+// ContractKey stands for all of a contract's storage in leases. Unlike a key's, its lease never draws a busy key to its holder.
 func ContractKey(contract common.Address) entry.Key {
 	return entry.Key{Address: contract, Kind: entry.Logs, Slot: common.Hash{31: 1}}
 }
+
+// IsContractKey reports whether ContractKey made the key.
+func IsContractKey(k entry.Key) bool { return k.Kind == entry.Logs && k == ContractKey(k.Address) }
 
 // LeaseTerm is how long a lease lasts unless it is renewed, or its holder falls silent.
 const LeaseTerm = 3 * time.Second

@@ -2,7 +2,6 @@ package order
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,13 +18,13 @@ const (
 	maxLeases = 1 << 18
 	// Two gateways whose leases each take this many thousandths of a core are not merged, since one could not carry both.
 	heavyLoad = 500
+	// One that carries enoughLoad draws no lease that is hotter than its own.
+	enoughLoad = 300
 	// mergeAfterVoids is when a transaction merges them all the same.
 	mergeAfterVoids = 2
-	// A contract's lease merges two holders only if one carries less than this.
-	lightLoad = 50
 
 	// A key that is this hot, some 60 writes a second, is leased to its last writer's gateway
-	// if another's attempt follows within raceMs: that one can't have seen the write.
+	// if another's attempt follows within raceMs: that one can't have seen the write. A lease that is this hot is strong.
 	leaseHeat = 12
 	raceMs    = 10
 )
@@ -34,19 +33,26 @@ const (
 type lease struct {
 	Holder  string
 	UntilMs int64
+	// Heat counts the attempts under it, as a key's heat counts writes.
+	Heat   uint32
+	UsedMs int64
+}
+
+func cooled(heat uint32, sinceMs, clockMs int64) uint32 {
+	return heat >> min(clockMs/heatMs-sinceMs/heatMs, 32)
 }
 
 // A gateway is what the log knows of one.
 type gateway struct {
 	HeardMs int64
 	Load    uint32 // as it last said
-	// Heat counts its attempts under leases, as a key's heat counts writes. It knows sooner than Load who is busiest.
+	// Heat is that of all its leases. It knows sooner than Load who is busiest.
 	Heat uint32
 }
 
 func (m *Machine) hear(request *protocol.SubmitRequest) {
 	g := m.gateways[request.Gateway]
-	g.Heat >>= min(m.clockMs/heatMs-g.HeardMs/heatMs, 32)
+	g.Heat = cooled(g.Heat, g.HeardMs, m.clockMs)
 	if g.HeardMs = m.clockMs; request.Load != 0 {
 		g.Load = request.Load
 	}
@@ -80,7 +86,9 @@ func (m *Machine) holder(k entry.Key) string {
 }
 
 func (m *Machine) grant(k entry.Key, holder string) {
-	m.leases[k] = lease{holder, m.clockMs + protocol.LeaseTerm.Milliseconds()}
+	l := m.leases[k]
+	l.Holder, l.UntilMs = holder, m.clockMs+protocol.LeaseTerm.Milliseconds()
+	m.leases[k] = l
 }
 
 func (m *Machine) describeLease(k entry.Key) protocol.Lease {
@@ -115,65 +123,105 @@ func (m *Machine) leaseOnRace(k entry.Key, w writer, caller uint32) {
 	}
 }
 
-// A meeting is the leases that one attempt falls under.
+// A meeting is the leases that one attempt falls under. They go to the holder of the one that ranks highest.
 type meeting struct {
 	keys    []entry.Key
-	winner  string // the busiest holder
-	lighter uint32 // the most that another of them carries
+	winner  string
+	rank    rank
+	lighter uint32 // the most that another holder of a strong lease carries
 }
 
-func (m *Machine) meet(k entry.Key, unlessBothCarry uint32) {
+type rank struct {
+	strong bool
+	heat   uint32
+	holder gateway
+}
+
+// above prefers the hotter lease, so a user's goes to the pool that they trade on, and never draws that pool to another's gateway.
+// But strong leases would go to and fro that way. They merge at the busier holder, unless that has enough to do.
+func (r rank) above(other rank) bool {
+	switch {
+	case r.strong != other.strong:
+		return r.strong
+	case r.strong && r.holder != other.holder && max(r.holder.Load, other.holder.Load) < enoughLoad:
+		return r.holder.Heat > other.holder.Heat
+	}
+	return r.heat > other.heat
+}
+
+// warm counts a use of a key's lease, if it has one.
+func (m *Machine) warm(k entry.Key) lease {
+	l, ok := m.leases[k]
+	if ok {
+		l.Heat, l.UsedMs = cooled(l.Heat, l.UsedMs, m.clockMs)+1, m.clockMs
+		m.leases[k] = l
+	}
+	return l
+}
+
+// meet adds a key's lease to the meeting, if it has one.
+func (m *Machine) meet(k entry.Key) {
 	met, holder := &m.meeting, m.holder(k)
 	if holder == "" {
 		return
 	}
-	if met.winner != "" && holder != met.winner {
-		other, winner := m.gateways[holder], m.gateways[met.winner]
-		if min(other.Load, winner.Load) >= unlessBothCarry {
-			return
-		}
-		if met.lighter = max(met.lighter, min(other.Load, winner.Load)); other.Heat <= winner.Heat {
-			holder = met.winner
-		}
+	l := m.warm(k)
+	r := rank{l.isStrong(k), l.Heat, m.gateways[holder]}
+	if r.strong && met.rank.strong && holder != met.winner {
+		met.lighter = max(met.lighter, min(r.holder.Load, met.rank.holder.Load))
 	}
-	met.keys, met.winner = append(met.keys, k), holder
+	if met.keys = append(met.keys, k); r.above(met.rank) || met.winner == "" {
+		met.winner, met.rank = holder, r
+	}
 }
 
+// isStrong is never true of a contract's lease, since the users of a token have nothing else in common.
+func (l lease) isStrong(k entry.Key) bool { return l.Heat >= leaseHeat && !protocol.IsContractKey(k) }
+
 // passesLeases reports whether the caller may submit an attempt. The leases that count are those of its sender, of
-// the keys and contracts that it writes, and of the keys that it reads if they are busy or it must be exact.
+// the keys and contracts that it writes, and of the keys that it reads if they are busy, if it must be exact,
+// or if it has been void and another gateway has written them lately.
 //
-// No gateway can predict an attempt that falls under the leases of several. So these
-// merge, at the busiest holder: fewer transactions have to move that way.
+// No gateway can predict an attempt that falls under the leases of several, so these merge.
 func (m *Machine) passesLeases(caller string, a *entry.Attempt, voids int, reply *protocol.SubmitReply) bool {
 	met, id := &m.meeting, gatewayID(caller)
 	*met = meeting{keys: met.keys[:0]}
-	m.meet(protocol.SenderKey(a.Sender), math.MaxUint32)
+	m.meet(protocol.SenderKey(a.Sender))
 	for i := range a.Claims {
 		c, w := &a.Claims[i], m.lastWriters[i]
 		if c.Write && w.position > c.AsOf {
 			m.leaseOnRace(c.Key, w, id)
 		}
-		if c.AsOf != entry.Forever && (c.Write || voids >= maxVoids || w.heatAt(m.clockMs) >= busyHeat) {
-			m.meet(c.Key, math.MaxUint32)
+		misled := voids > 0 && w.position != 0 && w.gateway != id
+		if c.AsOf != entry.Forever && (c.Write || misled || voids >= maxVoids || w.heatAt(m.clockMs) >= busyHeat) {
+			m.meet(c.Key)
+		} else if w.position != 0 {
+			m.warm(c.Key)
 		}
 	}
 	var last *common.Address
 	for i := range a.Claims {
 		if c := &a.Claims[i]; c.Write && c.Kind == entry.Storage && (last == nil || *last != c.Address) {
 			last = &c.Address
-			m.meet(protocol.ContractKey(c.Address), lightLoad)
+			m.meet(protocol.ContractKey(c.Address))
 		}
 	}
 	merge := met.lighter < heavyLoad || voids >= mergeAfterVoids
 	if met.winner == "" || !merge && slices.ContainsFunc(met.keys, func(k entry.Key) bool { return m.holder(k) == caller }) {
 		return true
 	}
+	move := func(k entry.Key) {
+		m.grant(k, met.winner)
+		reply.Leases = append(reply.Leases, m.describeLease(k))
+	}
 	for _, k := range met.keys {
-		moves := merge && m.holder(k) != met.winner
-		if moves {
-			m.grant(k, met.winner)
-		}
-		if moves || met.winner != caller {
+		if holder := m.holder(k); merge && holder != met.winner && !protocol.IsContractKey(k) {
+			// A contract's lease stays with its busy keys.
+			if contract := protocol.ContractKey(k.Address); m.leases[k].isStrong(k) && m.holder(contract) == holder {
+				move(contract)
+			}
+			move(k)
+		} else if met.winner != caller {
 			reply.Leases = append(reply.Leases, m.describeLease(k))
 		}
 	}

@@ -62,6 +62,8 @@ type leaseImage struct {
 	Key     entry.Key
 	Holder  string
 	UntilMs int64
+	Heat    uint32
+	UsedMs  int64
 }
 
 type gatewayImage struct {
@@ -88,7 +90,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		}
 	}
 	for k, l := range m.leases {
-		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs})
+		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.Heat, l.UsedMs})
 	}
 	for name, g := range m.gateways {
 		im.Gateways[name] = gatewayImage(g)
@@ -130,7 +132,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.senders.add((*attempt)(&a))
 	}
 	for _, l := range im.Leases {
-		m.leases[l.Key] = lease{l.Holder, l.UntilMs}
+		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.Heat, l.UsedMs}
 	}
 	for name, g := range im.Gateways {
 		m.gateways[name] = gateway(g)

@@ -204,15 +204,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
 	for za0005 := range z.Leases {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Leases[za0005].Key.MarshalMsg(o)
+		o, err = z.Leases[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0005, "Key")
+			err = msgp.WrapError(err, "Leases", za0005)
 			return
 		}
-		o = msgp.AppendString(o, z.Leases[za0005].Holder)
-		o = msgp.AppendInt64(o, z.Leases[za0005].UntilMs)
 	}
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
@@ -386,61 +382,41 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Leases = make([]leaseImage, zb0007)
 			}
 			for za0005 := range z.Leases {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Leases[za0005].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leases", za0005)
 					return
 				}
-				if zb0008 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0008}
-					return
-				}
-				bts, err = z.Leases[za0005].Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005, "Key")
-					return
-				}
-				z.Leases[za0005].Holder, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005, "Holder")
-					return
-				}
-				z.Leases[za0005].UntilMs, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005, "UntilMs")
-					return
-				}
 			}
 		case "Gateways":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]gatewayImage, zb0009)
+				z.Gateways = make(map[string]gatewayImage, zb0008)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				var za0007 gatewayImage
-				zb0009--
+				zb0008--
 				var za0006 string
 				za0006, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways", za0006)
 					return
 				}
-				if zb0010 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0010}
+				if zb0009 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0009}
 					return
 				}
 				za0007.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
@@ -461,16 +437,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Gateways[za0006] = za0007
 			}
 		case "Placements":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0011) {
-				z.Placements = (z.Placements)[:zb0011]
+			if cap(z.Placements) >= int(zb0010) {
+				z.Placements = (z.Placements)[:zb0010]
 			} else {
-				z.Placements = make([]entry.Placement, zb0011)
+				z.Placements = make([]entry.Placement, zb0010)
 			}
 			for za0008 := range z.Placements {
 				bts, err = z.Placements[za0008].UnmarshalMsg(bts)
@@ -480,16 +456,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0012) {
-				z.Moves = (z.Moves)[:zb0012]
+			if cap(z.Moves) >= int(zb0011) {
+				z.Moves = (z.Moves)[:zb0011]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0012)
+				z.Moves = make([]protocol.MoveState, zb0011)
 			}
 			for za0009 := range z.Moves {
 				bts, err = z.Moves[za0009].UnmarshalMsg(bts)
@@ -528,7 +504,7 @@ func (z *image) Msgsize() (s int) {
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0005 := range z.Leases {
-		s += 1 + z.Leases[za0005].Key.Msgsize() + msgp.StringPrefixSize + len(z.Leases[za0005].Holder) + msgp.Int64Size
+		s += z.Leases[za0005].Msgsize()
 	}
 	s += 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
@@ -552,8 +528,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -561,6 +537,8 @@ func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendInt64(o, z.UntilMs)
+	o = msgp.AppendUint32(o, z.Heat)
+	o = msgp.AppendInt64(o, z.UsedMs)
 	return
 }
 
@@ -572,8 +550,8 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -591,13 +569,23 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UntilMs")
 		return
 	}
+	z.Heat, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Heat")
+		return
+	}
+	z.UsedMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UsedMs")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *leaseImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
