@@ -54,6 +54,7 @@ are still of use, but not as a guide to the code.
 
 - [A load generator that checks fifteen million answers](load-generator.md)
 - [Workloads that don't suit Weft](real-workloads.md)
+- [Two workloads that were held back](held-back-workloads.md)
 - [Making round trips visible, and measuring against R](measuring.md)
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md) † In part: the lane's bugs.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math"
@@ -191,6 +192,60 @@ var traits = map[string]func(*testing.T, *Plan, history){
 	"entry-point": func(t *testing.T, _ *Plan, h history) {
 		h.want(t, "pay", 0.95, 1, emits("Transfer(address,address,uint256)", 1))
 		h.want(t, "have an operation that fails", 0.01, 0.06, emits("UserOperationRevertReason(bytes32,address,uint256,bytes)", 1))
+	},
+	"balancer-v2": func(t *testing.T, plan *Plan, h history) {
+		const swap, liquidity = "Swap(bytes32,address,address,uint256,uint256)", "PoolBalanceChanged(bytes32,address,address[],int256[],uint256[])"
+		for kind, name := range []string{"the stable pool", "the pool of five tokens", "a pool of two"} {
+			h.want(t, "swap in "+name, 0.1, 0.7, func(r ran) bool {
+				return slices.ContainsFunc(r.events(swap), func(log *types.Log) bool { return int(log.Topics[1][21]) == kind })
+			})
+		}
+		h.want(t, "swap three times or more", 0.05, 0.25, emits(swap, 3))
+		h.want(t, "settle inside the vault", 0.2, 0.35, emits("InternalBalanceChanged(address,address,int256)", 1))
+		changesLiquidity := func(transferTopic int) func(ran) bool { // a pool mints from nobody, and burns to nobody
+			return func(r ran) bool { return emits(liquidity, 1)(r) && r.logs[0].Topics[transferTopic] == common.Hash{} }
+		}
+		h.want(t, "join a pool", 0.03, 0.07, changesLiquidity(1))
+		h.want(t, "leave one", 0.015, 0.05, changesLiquidity(2))
+		h.want(t, "gain tokens for nothing", 0.002, 0.03, func(r ran) bool {
+			return emits(swap, 3)(r) && len(r.logs) == len(r.events(swap))+1 && r.logs[len(r.logs)-1].Address == plan.Landmarks()["token"]
+		})
+		h.want(t, "are late in a burst", 0.01, 0.2, h.lateInBurst)
+	},
+	"seaport": func(t *testing.T, _ *Plan, h history) {
+		const fill = "OrderFulfilled(bytes32,address,address,address,(uint8,address,uint256,uint256)[],(uint8,address,uint256,uint256,address)[])"
+		h.want(t, "fill an order", 0.65, 0.85, emits(fill, 1))
+		h.want(t, "fill several", 0.05, 0.1, emits(fill, 2))
+		h.want(t, "pay in native value", 0.3, 0.5, func(r ran) bool { return r.ok && r.Value != nil && r.Value.Sign() > 0 })
+		fills, moves := map[common.Hash]int{}, map[[2]common.Hash]int{}
+		h.want(t, "fill a part of a bid that another has begun", 0.1, 0.25, func(r ran) bool {
+			all := r.events(fill)
+			if len(all) == 0 {
+				return false
+			}
+			order := common.Hash(all[0].Data)
+			fills[order]++
+			return fills[order] > 1
+		})
+		h.want(t, "sell an item again", 0.02, 0.13, func(r ran) (again bool) {
+			for _, log := range r.events("Transfer(address,address,uint256)") {
+				if len(log.Topics) == 4 {
+					item := [2]common.Hash{common.BytesToHash(log.Address[:]), log.Topics[3]}
+					moves[item]++
+					again = again || moves[item] > 1
+				}
+			}
+			return again
+		})
+		h.want(t, "buy at a price that has fallen since it was signed", 0.01, 0.06, func(r ran) bool {
+			const offeredKind, price = 6*32 - 1, 13 * 32 // in the event
+			all := r.events(fill)
+			return len(all) == 1 && all[0].Data[offeredKind] == 2 && !bytes.Contains(r.Data, all[0].Data[price:price+32])
+		})
+		h.want(t, "lose a race", 0.015, 0.05, reverted)
+		h.want(t, "cancel bids", 0.08, 0.2, emits("OrderCancelled(bytes32,address,address)", 1))
+		h.want(t, "cancel all their orders", 0.005, 0.02, emits("CounterIncremented(uint256,address)", 1))
+		h.want(t, "are late in a burst", 0.01, 0.2, h.lateInBurst)
 	},
 	"busy-sender": func(t *testing.T, plan *Plan, h history) {
 		h.want(t, "come from one account", 0.75, 0.92, func(r ran) bool { return r.From == &plan.Accounts[0] })

@@ -33,6 +33,7 @@ func setUp(t testing.TB, config Config) (*Plan, *verify.Oracle) {
 func runSetup(t testing.TB, plan *Plan) *verify.Oracle {
 	oracle := verify.New(1)
 	oracle.Load(types.GenesisAlloc{plan.Treasury.Address: {Balance: plan.Funding}})
+	oracle.SetBlockHashes(func(number uint64) (common.Hash, error) { return common.Hash{1, byte(number)}, nil })
 	for _, stage := range plan.Setup {
 		for _, tx := range stage {
 			if receipt, err := oracle.Apply(tx.Message(), verify.Block{}); err != nil || !receipt.OK {

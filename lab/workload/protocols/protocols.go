@@ -85,6 +85,7 @@ var workloads = func() map[string]func(market) traffic {
 	all := map[string]func(market) traffic{
 		"market": laySaltmarsh, "v3-pool": layOneV3Pool, "busy-sender": layBusySender,
 		"one-market": layTrading, "two-markets": layTwoMarkets,
+		"balancer-v2": layBalancer, "seaport": laySeaport,
 	}
 	for _, p := range protocols {
 		all[p.name] = p.lay

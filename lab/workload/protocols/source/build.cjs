@@ -8,6 +8,7 @@ const run = require("node:util").promisify(execFile);
 const compiler = "solc@0.8.39";
 
 // Each package's version, and the contracts to take from it as their authors compiled them.
+// Where a package has several files of one name, the end of the path says which.
 const packages = {
   "@openzeppelin/contracts": ["5.4.0", "ERC1967Proxy TransparentUpgradeableProxy UpgradeableBeacon BeaconProxy"],
   "@openzeppelin/contracts-upgradeable": ["5.4.0", ""],
@@ -23,20 +24,36 @@ const packages = {
      AToken StableDebtToken VariableDebtToken
      BorrowLogic BridgeLogic ConfiguratorLogic EModeLogic FlashLoanLogic LiquidationLogic PoolLogic SupplyLogic`,
   ],
+  "@balancer-labs/v2-deployments": [
+    "3.2.0",
+    `artifact/Authorizer artifact/Vault 20210624-stable-pool/artifact/StablePoolFactory
+     20210418-weighted-pool/artifact/WeightedPoolFactory 20210418-weighted-pool/artifact/WeightedPool2TokensFactory`,
+  ],
+  "@opensea/seaport-js": ["4.3.0", "Seaport LocalConduitController Conduit"],
 };
 
 // take unpacks one package without its dependencies, and returns its contracts.
+// One that has no file of its own comes from the compiler's output, which Hardhat keeps beside the others.
 async function take([name, [version, wanted]]) {
   const { stdout } = await run("npm", ["pack", "--silent", "--ignore-scripts", `${name}@${version}`]);
   fs.mkdirSync(name, { recursive: true });
   await run("tar", ["xzf", stdout.trim(), "-C", name, "--strip-components=1"]);
   const files = (await run("find", [name, "-name", "*.json"])).stdout.split("\n").sort();
   return (wanted.match(/\S+/g) ?? []).map((contract) => {
-    const file = files.find((file) => path.basename(file) === `${contract}.json`);
-    const { abi, bytecode, linkReferences } = JSON.parse(fs.readFileSync(file, "utf8"));
-    return [contract, { abi, bytecode, libraries: Object.assign({}, ...Object.values(linkReferences ?? {})) }];
+    const file = files.find((file) => file.endsWith(`/${contract}.json`));
+    if (!file) return contractsIn(readJSON(files.find((file) => file.endsWith(".output.json"))).output).find(([name]) => name === contract);
+    const { abi, bytecode, linkReferences } = readJSON(file);
+    return [path.basename(contract), { abi, bytecode, libraries: Object.assign({}, ...Object.values(linkReferences ?? {})) }];
   });
 }
+
+const readJSON = (file) => JSON.parse(fs.readFileSync(file, "utf8"));
+
+// contractsIn lists the contracts in the compiler's output.
+const contractsIn = ({ contracts }) =>
+  Object.values(contracts)
+    .flatMap(Object.entries)
+    .map(([name, { abi, evm }]) => [name, { abi, bytecode: evm.bytecode.object }]);
 
 function compile() {
   const files = fs.readdirSync(".").filter((file) => file.endsWith(".sol"));
@@ -54,9 +71,7 @@ function compile() {
   const { errors = [], contracts } = JSON.parse(output);
   const failures = errors.filter((error) => error.severity === "error");
   if (failures.length > 0) throw new Error(failures.map((error) => error.formattedMessage).join("\n"));
-  return Object.values(contracts)
-    .flatMap(Object.entries)
-    .map(([name, { abi, evm }]) => [name, { abi, bytecode: evm.bytecode.object }]);
+  return contractsIn({ contracts });
 }
 
 async function main() {
