@@ -26,8 +26,9 @@ const (
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
 	// Nonces that are spread over gateways take a few round trips each. So a sender is leased if its nonces rise by
-	// fastNonces in half a leasePeriod, or twice as many wait here. How long they wait says nothing: in a stall everybody's do.
+	// fastNonces in half a leasePeriod, or manyNonces wait here. How long they wait says nothing: in a stall everybody's do.
 	fastNonces = 8
+	manyNonces = 64
 )
 
 // A sender is one account's jobs, and what is known of its nonces. It lasts as long as its cell.
@@ -68,9 +69,11 @@ func (p *Pool) joinSender(j *job) {
 	if len(s.jobs) == 0 {
 		s.movedAt = p.now
 	}
-	if nonce := j.tx.Nonce; s.markedAt == 0 || p.now-s.markedAt > leasePeriod/2 {
-		s.markedNonce, s.markedAt = nonce, p.now
-	} else if max(nonce, s.markedNonce)-min(nonce, s.markedNonce) >= fastNonces {
+	switch nonce, at := j.tx.Nonce, j.timeline.Arrived; {
+	case !j.own:
+	case s.markedAt == 0 || (at - s.markedAt).Abs() > max(leasePeriod/2, fastNonces*p.log.roundTrip):
+		s.markedNonce, s.markedAt = nonce, at
+	case max(nonce, s.markedNonce)-min(nonce, s.markedNonce) >= fastNonces:
 		s.fastUntil = p.now + leasePeriod
 	}
 	j.sender, c.usedAt = s, p.now
@@ -306,7 +309,7 @@ func (p *Pool) reviewSender(s *sender) {
 
 // leaseIfFast is called when another gateway has one of the sender's transactions.
 func (p *Pool) leaseIfFast(s *sender) {
-	if p.now < s.fastUntil || len(s.jobs) >= 2*fastNonces {
+	if p.now < s.fastUntil || len(s.jobs) >= manyNonces {
 		p.takeLease(s.cell)
 	}
 }

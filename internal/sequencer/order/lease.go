@@ -24,22 +24,26 @@ const (
 	mergeAfterVoids = 2
 
 	// A key that is this hot, some 60 writes a second, is leased to its last writer's gateway
-	// if another's attempt follows within raceMs: that one can't have seen the write. A lease that is this hot is strong.
+	// if another's attempt follows within raceMs: that one can't have seen the write.
 	leaseHeat = 12
 	raceMs    = 10
+
+	// A lease's heat halves every coolMs. That outlasts a stall, in which a pool would else look as idle as its users.
+	coolMs     = 512
+	strongHeat = 32
 )
 
 // A lease sends a key's writers to one gateway, which can then predict each on top of the one before.
 type lease struct {
 	Holder  string
 	UntilMs int64
-	// Heat counts the attempts under it, as a key's heat counts writes.
+	// Heat counts the recent attempts under it.
 	Heat   uint32
 	UsedMs int64
 }
 
 func cooled(heat uint32, sinceMs, clockMs int64) uint32 {
-	return heat >> min(clockMs/heatMs-sinceMs/heatMs, 32)
+	return heat >> min(clockMs/coolMs-sinceMs/coolMs, 32)
 }
 
 // A gateway is what the log knows of one.
@@ -176,7 +180,7 @@ func (m *Machine) meet(k entry.Key) {
 }
 
 // isStrong is never true of a contract's lease, since the users of a token have nothing else in common.
-func (l lease) isStrong(k entry.Key) bool { return l.Heat >= leaseHeat && !protocol.IsContractKey(k) }
+func (l lease) isStrong(k entry.Key) bool { return l.Heat >= strongHeat && !protocol.IsContractKey(k) }
 
 // passesLeases reports whether the caller may submit an attempt. The leases that count are those of its sender, of
 // the keys and contracts that it writes, and of the keys that it reads if they are busy, if it must be exact,
