@@ -71,7 +71,7 @@ func (p *Pool) joinSender(j *job) {
 	}
 	switch nonce, at := j.tx.Nonce, j.timeline.Arrived; {
 	case !j.own:
-	case s.markedAt == 0 || (at - s.markedAt).Abs() > max(leasePeriod/2, fastNonces*p.log.roundTrip):
+	case s.markedAt == 0 || (at-s.markedAt).Abs() > max(leasePeriod/2, fastNonces*p.log.roundTrip):
 		s.markedNonce, s.markedAt = nonce, at
 	case max(nonce, s.markedNonce)-min(nonce, s.markedNonce) >= fastNonces:
 		s.fastUntil = p.now + leasePeriod
