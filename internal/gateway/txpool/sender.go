@@ -184,7 +184,7 @@ func (s *sender) turnOf(j *job, mustBeSure bool) (turn, *attempt) {
 	if nonce > s.jobs[0].tx.Nonce {
 		for _, before := range s.at(nonce - 1) {
 			switch a := before.attempt; {
-			case a != nil && (a.withdrawn || a.void || j.exact || a.place.Position != 0 && s.next < nonce):
+			case a != nil && (a.withdrawn || a.void || j.exact):
 				return notYet, nil
 			case a != nil:
 				return mayGo, a
