@@ -47,16 +47,17 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+var historyRuns = []Config{
+	{Load: Load{Seed: 8, Rate: 100, Retention: 4 * time.Second}, Rounds: 1, Faults: []string{"kill-writer"}}, // three nodes with a store each
+	{Load: Load{Seed: 5, Rate: 100, Retention: 4 * time.Second}, Rounds: 2, Faults: []string{"store-away"}},  // two that share one
+}
+
 func TestEveryReceiptOutlastsTheFaultsOfHistory(t *testing.T) {
 	binary, err := devnet.BuildLab(t.Context(), t.TempDir())
 	must(t, err)
-	for _, config := range []Config{
-		{Load: Load{Seed: 8}, Rounds: 1, Faults: []string{"kill-writer"}}, // three nodes with a store each
-		{Load: Load{Seed: 5}, Rounds: 2, Faults: []string{"store-away"}},  // two that share one
-	} {
+	for _, config := range historyRuns {
 		t.Run(config.Faults[0], func(t *testing.T) {
 			t.Parallel()
-			config.Rate, config.Retention = 100, 4*time.Second
 			config.Binary, config.Dir, config.Progress = binary, filepath.Join(t.TempDir(), "run"), t.Output()
 			result, err := Run(t.Context(), config)
 			must(t, err)

@@ -27,7 +27,7 @@ func historyOf(seed uint64) (nodes int, store string) {
 // outlast keeps a fault in force for longer than a short retention, so that whatever could be pruned would be.
 func (s *stage) outlast(r *rand.Rand) {
 	s.while(r)
-	s.sleep(s.record.Retention * 3 / 2)
+	s.sleep(s.record.Retention * 5 / 2) // relays prune a whole era at a time, and some seconds late
 }
 
 // killWriter kills whichever history node seals, again and again. At last it leaves all of them dead for a while.

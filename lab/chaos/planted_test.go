@@ -75,6 +75,26 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+// TestPlantedPruning shows that the faults of history last long enough to lose whatever does not wait for it.
+func TestPlantedPruning(t *testing.T) {
+	plant.SkipUnlessAsked(t)
+	binary := plant.Build(t, t.TempDir(), []edit{hastyPruning})
+	for _, config := range historyRuns {
+		t.Run(config.Faults[0], func(t *testing.T) {
+			t.Parallel()
+			config.Binary, config.Dir, config.Progress = binary, filepath.Join(t.TempDir(), "run"), io.Discard
+			result, err := Run(t.Context(), config)
+			must(t, err)
+			if result.Err() == nil {
+				t.Fatal("nothing was missed")
+			}
+			t.Logf("broken: %v; %.400v", result.Broken(), result.Err())
+		})
+	}
+}
+
+var hastyPruning = edit{"relay/sealed.go", "if len(seals) == 0 {", "if true {"}
+
 // wrongPredictions changes what one attempt in eight is predicted to write. Those after it are predicted, and run by hosts, on that.
 var wrongPredictions = edit{"gateway/txpool/overlay.go", "if p.link(u); u.write {",
 	"if u.write && c.key.Kind == entry.Storage && a.serial%8 == 0 { u.out[31] ^= 1 }; if p.link(u); u.write {"}
@@ -130,7 +150,7 @@ func TestPlantedLimits(t *testing.T) {
 }
 
 func TestEveryPlantedBugStillApplies(t *testing.T) {
-	plant.Apply(t, t.TempDir(), []edit{wrongPredictions, unconfirmed})
+	plant.Apply(t, t.TempDir(), []edit{wrongPredictions, unconfirmed, hastyPruning})
 	for _, bug := range plantedLimits {
 		plant.Apply(t, t.TempDir(), []edit{bug.edit})
 	}

@@ -92,6 +92,7 @@ func (l *load) startProbes() {
 		otherChain := types.NewEIP155Signer(new(big.Int).SetUint64(l.record.ChainID + 1))
 		l.send(l.active, l.any(), l.stir(pick(r, l.knots)).Sign(otherChain, new(big.Int)), sendWait)
 	})
+	l.every(121, 3, l.repeatLast)
 	l.clients.Go(l.overdraw)
 }
 
@@ -114,6 +115,19 @@ func (l *load) rivals(r *rand.Rand) {
 		tx := l.callKnot(pick(r, l.knots), "stir", big.NewInt(int64(gateway)))
 		tx.From = from
 		l.clients.Go(func() { l.insist(l.ctx, gateway%len(l.gateways), l.sign(tx)) })
+	}
+}
+
+// repeatLast sends an account's second transaction again, once it has finished, to every gateway. It touches no
+// busy key, so a gateway that has not met the account submits it without asking, and only the sequencer stands in its way.
+func (l *load) repeatLast(*rand.Rand) {
+	tx, gateway := &workload.Tx{From: l.account(), To: &l.account().Address, Gas: params.TxGas}, l.any()
+	l.insist(l.ctx, gateway, l.sign(tx))
+	tx.Nonce++
+	if raw := l.sign(tx); l.insist(l.ctx, gateway, raw) > 0 && pipe.Sleep(l.active, 300*time.Millisecond) {
+		for other := range l.gateways {
+			l.send(l.ctx, other, raw, sendWait)
+		}
 	}
 }
 
