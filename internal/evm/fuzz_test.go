@@ -114,7 +114,18 @@ func (tw twins) compareWithGoEthereum(env Env, msg *Message, before *memory, got
 		after.values[access.Key] = access.After
 	}
 	for k, value := range after.values {
-		if k.Kind == entry.Storage && db.GetState(k.Address, k.Slot) != value || k.Kind == entry.Balance && db.GetBalance(k.Address).Bytes32() != value {
+		var theirs common.Hash
+		switch {
+		case k.Kind == entry.Storage:
+			theirs = db.GetState(k.Address, k.Slot)
+		case k.Kind == entry.Balance:
+			theirs = db.GetBalance(k.Address).Bytes32()
+		case k.Kind == entry.Nonce:
+			theirs = uint256.NewInt(db.GetNonce(k.Address)).Bytes32()
+		case db.GetCodeSize(k.Address) > 0:
+			theirs = db.GetCodeHash(k.Address)
+		}
+		if theirs != value {
 			tw.Fatalf("%v is %v, but not for go-ethereum", k, value)
 		}
 	}

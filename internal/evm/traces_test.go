@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -180,6 +181,79 @@ func TestContractsShareTracesOnlyIfJustTheirImmutablesDiffer(t *testing.T) {
 		if n := tw.quick.traces.Compiled.Load(); n != c.traces {
 			t.Errorf("%s: %d traces", name, n)
 		}
+	}
+}
+
+// The second contract runs on the first one's traces, and must not get its immutable.
+func TestSharedTracesSeeEachContractsOwnCode(t *testing.T) {
+	push32 := func(n byte) *program.Program { return program.New().Op(vm.PUSH32).Append(common.Hash{31: n}.Bytes()) }
+	copying := func(from, size int) func(byte) *program.Program {
+		return func(n byte) *program.Program {
+			return push32(n).Push(size).Push(from).Op(vm.PUSH0, vm.CODECOPY).Push(64).Op(vm.PUSH0, vm.KECCAK256, vm.PUSH0, vm.SSTORE)
+		}
+	}
+	for name, code := range map[string]func(byte) *program.Program{
+		"copied whole":    copying(0, 64),
+		"copied in part":  copying(32, 1),
+		"a jump's target": func(n byte) *program.Program { return push32(33+n).Op(vm.JUMP, vm.JUMPDEST, vm.JUMPDEST).Sstore(1, 1) },
+	} {
+		for _, to := range []common.Address{a, b} { // through a caller, and directly
+			t.Run(name, func(t *testing.T) {
+				tw := newTwins(t)
+				for _, n := range []byte{1, 2} {
+					state := newMemory(program.New().Call(nil, b, 0, 0, 0, 0, 0), code(n))
+					tw.run(Env{}, &Message{From: sender, To: &to, Nonce: 1, Gas: 100_000}, state, 0)
+				}
+				tw.wantHits(1)
+			})
+		}
+	}
+}
+
+func TestChainsThatShareTracesKeepTheirIDs(t *testing.T) {
+	traces, state := compiled.NewCache(), newMemory(program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE))
+	for _, chainID := range []uint64{1, 2} {
+		tw := twins{t, NewMachine(chainID), NewMachine(chainID)}
+		tw.quick.use(traces)
+		tw.run(Env{}, callWith(100_000, 0), state, 0)
+		tw.wantHits(1)
+	}
+}
+
+// Each case compiles a call to a, and then changes something that random contracts seldom depend on.
+func TestTracesNoticeRareChanges(t *testing.T) {
+	p := program.New
+	argument := func(p *program.Program) *program.Program { return p.Op(vm.PUSH0, vm.CALLDATALOAD) }
+	landings := func(p *program.Program) *program.Program { // at 16 and 17
+		return p.Append(make([]byte, 16-p.Size())).Op(vm.JUMPDEST, vm.JUMPDEST).Sstore(1, 1) // which lifts the gas above its floor
+	}
+	pay := func(to common.Address) *program.Program {
+		return argument(p().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0)).Push(to).Op(vm.GAS, vm.CALL)
+	}
+	setArgument := func(to byte) func(*Message, *memory) { return func(m *Message, _ *memory) { m.Data[31] = to } }
+	for name, c := range map[string]struct {
+		a, b     *program.Program
+		argument uint64
+		change   func(*Message, *memory)
+	}{
+		"a jump's target":               {landings(argument(p()).Op(vm.JUMP)), p(), 16, setArgument(17)},
+		"a branch's target":             {landings(argument(p().Push(1)).Op(vm.JUMPI)), p(), 16, setArgument(17)},
+		"value in a static frame":       {argument(p()).Op(vm.PUSH0, vm.MSTORE).StaticCall(nil, b, 0, 32, 0, 0), pay(sender), 0, setArgument(1)},
+		"the recipient is a precompile": {p().Op(vm.STOP), p(), 0, func(m *Message, _ *memory) { m.To = &common.Address{19: 4} }},
+		"the callee delegates, and the gas ends there": {pay(b), p().Op(vm.STOP), 1, func(m *Message, s *memory) {
+			s.deploy(b, types.AddressToDelegation(nobody))
+			m.Gas = 34_000
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tw, state, msg := newTwins(t), newMemory(c.a, c.b), callWith(100_000, c.argument)
+			state.values[entry.Key{Address: a, Kind: entry.Balance}] = common.Hash{31: 1}
+			state.values[entry.Key{Address: b, Kind: entry.Balance}] = common.Hash{31: 1}
+			tw.run(Env{}, msg, state, 0)
+			tw.wantHits(1)
+			c.change(msg, state)
+			tw.run(Env{}, msg, state, 0)
+		})
 	}
 }
 
