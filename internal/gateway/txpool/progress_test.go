@@ -188,6 +188,32 @@ func TestHeavyCallsHoldUpNeitherLightOnesNorTheirRivals(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+// Above, the flood may be shed before its senders are known. Here the loser is surely among its sender's jobs.
+func TestTheExcessHoldsUpNeitherItsRivalNorWhatFollowsThat(t *testing.T) {
+	for name, code := range map[string]*program.Program{"calls": burn(program.New()), "mints": burn(mint())} {
+		t.Run(name, func(t *testing.T) {
+			heavy := addressIn(0, "heavy")
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{heavy: {Code: code.Bytes()}}})
+			n.perGas = 20 * time.Nanosecond
+			g := n.gateways[0]
+			var losers []*submission
+			var accounts []account
+			for i := range 100 + len(n.gateways) {
+				a := n.newAccount()
+				if s := g.takeFrom("flood", a.call(0, heavy, nil)); i >= 100 {
+					losers, accounts = append(losers, s), append(accounts, a)
+				}
+			}
+			for i, a := range accounts {
+				n.until("its sender is known", 5*time.Second, func() bool { return g.Pending(losers[i].request.Tx.Hash) != nil })
+				n.gateways[i].take(a.into(0, 0)).runs(promptly)
+				g.take(a.into(0, 1)).runs(250 * ms)
+				losers[i].isRefused(promptly, "nonce too low")
+			}
+		})
+	}
+}
+
 // Each gateway has predicted a whole chain that the other's first attempt makes wrong.
 func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
 	tally := addressIn(0, "tally")

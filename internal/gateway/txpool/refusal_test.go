@@ -134,6 +134,30 @@ func TestWhatTheLogMayHaveTakenIsNeverRefused(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+// The holder's first submission may yet be applied, and by the next forward the holder has forgotten that.
+func TestWhatAHolderMayHaveSubmittedIsNeverRefused(t *testing.T) {
+	for name, handsBack := range map[string]bool{"it gives up": false, "it hands the sender over": true} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, setup{gateways: 2})
+			g, holder, tx := n.gateways[0], n.gateways[1], n.newAccount().into(0, 1)
+			key := protocol.SenderKey(tx.From)
+			holder.takeLease(key)
+			holder.repeats = true
+			s := g.take(tx)
+			n.pass(promptly)
+			if holder.repeats = false; holder.Pending(tx.Hash) == nil {
+				t.Fatal("the holder does not have it")
+			}
+			if handsBack {
+				n.apply(&protocol.SubmitRequest{Gateway: holder.name, Leases: []protocol.LeaseRequest{{Key: key, Action: protocol.GiveLease, To: g.name}}})
+			}
+			if s.await(2 * time.Minute); s.err == nil || s.refusal() != nil {
+				t.Errorf("the answer is %v, though the holder's submission may yet be applied", s.err)
+			}
+		})
+	}
+}
+
 func TestAForgedSignatureTakesNoNonce(t *testing.T) {
 	n := start(t, setup{})
 	g, tx := n.gateways[0], n.newAccount().into(0, 0)

@@ -95,6 +95,11 @@ func (p *Pool) leaveSender(j *job) {
 			p.wake(next)
 		}
 	}
+	for _, k := range s.jobs[:s.index(min(j.tx.Nonce+1, s.free))] {
+		if k.line != nil && s.passed(k) { // its nonce is used, and to say so takes neither a core nor a key
+			p.wake(k)
+		}
+	}
 	if j.exposure == saved {
 		s.window = min(s.window+1, maxSenderAttempts)
 	}
