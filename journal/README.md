@@ -30,6 +30,11 @@ are still of use, but not as a guide to the code.
 
 ## The gateway
 
+- [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys.
+- [Which gateway predicts what](leases.md): leases, and why they merged too much.
+- [Who steps the pool](pool-loop.md): a mutex, a spin lock, or one goroutine.
+- [Admission by age](admission.md)
+- [Keys that steer nobody](loose-keys.md): where the second core is slower than the first, and a cure that failed.
 - [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): the first admission control. † All three.

@@ -1,0 +1,47 @@
+# Which gateway predicts what
+
+A gateway's [overlay](overlay.md) is right about a key only if all its writers pass through that gateway. A lease sends them there.
+An attempt that falls under the leases of two gateways makes them merge. The hard part was to keep them from merging too much.
+
+Figures are single runs of 8 to 15 s on separate machines, most with tracing on.
+
+## Leases on whole contracts
+
+`nft-drops` had 34 to 39% void, although the drop's counter was leased. Gifts of an item touch no busy key, so any gateway sent them. They changed an owner's list,
+which the holder had cached, and each void spoiled the whole chain of mints behind it. The next void was on another key, so leasing keys never caught up.
+
+So a void in a chain of several senders leases the *contract*. That brought it to 0.6 to 1.1%. Our first trigger required a busy key in the same contract, and left free drops at 15%.
+A token that everybody uses must not be leased this way for long: its holder gives it up if most of its users had no other reason to come.
+
+## Everything ended up at one gateway
+
+`market` has eight protocols that share only users and tokens. At 25,000 tx/s on 400 groups:
+
+| Rule | Carried, tx/s | p99, ms | What we saw |
+|---|---|---|---|
+| Leases merge at the busiest gateway | 17,200; 11,300 | 14,600; 24,000 | One gateway of six made about half of all runs. A user's lease was enough to draw a whole pool there |
+| The hotter lease wins; only strong leases merge at the busiest | 24,900; 12,700 | 250; 21,600 | In a stall every user's nonces wait, so every user was leased. Each of their trades then moved the lease, and all their waiting transactions with it |
+| Only senders whose nonces rise fast are leased | 24,800; 16,400 | 210; 7,200 | In the bad run one gateway had drawn most protocols again |
+| A gateway with enough to do draws nothing hotter than its own | 23,700; 12,000 | 790; 62,600 | Sets were handed to and fro. Between these two runs, giving away was limited to busy gateways |
+| A lease's heat halves in 512 ms, not 128; a sender's speed is judged only from clients' own sends | 24,900 | 870 | It recovered from the cold start, to about 105 ms from the eighth second |
+
+The last row is the rule today. It is **one run**, and each rule before it also had one good run, so we do not claim that `market` is stable at this rate.
+Our reading of the fourth row, which we did not confirm, is that in a stall a pool's heat falls to that of its users, who then drag it about with its whole backlog.
+
+The lesson: every signal that we first used (how long a sender waits, how many of its transactions are here, a lease's recent heat) rises or falls *because of* a stall.
+A rule that reacts to such a signal by moving work makes the stall worse. Signals from the clients' own rate do not.
+
+## What makes the tail of `market`
+
+From traces of slow transactions in the best run:
+
+- **Price feeds.** The reporter's gateway held a feed, and order books at another gateway read it. Each report could void a maker's chain. Now a transaction that has been void also falls under the leases of what it reads.
+- **The busiest users,** at about 25 tx/s each. Their nonces are spread over gateways, and each has to hear from the log that the one before is in. That takes 10 to 25 ms, so they queue.
+  Leasing them costs more than it saves (the second row). The sequencer could hold a submission that is one nonce early; we have not built that.
+
+## Giving sets away
+
+A busy holder finds which of its leases are used together, and gives one such set to an idle gateway. Leases that are little used join no set, or users would tie all sets into one.
+At first several gateways gave to the same idle one at once, and gave whenever a burst made them look busy.
+
+It is too slow after a cold start. `two-markets` at 10,000 tx/s needed ten seconds to recover and then relapsed once; at 13,000 it never did. `one-market` carries 9,000. So the aim of twice the rate is **missed**.

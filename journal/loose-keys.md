@@ -1,0 +1,31 @@
+# Keys that steer nobody
+
+## The problem
+
+`hot-pool` at 25,000 tx/s was the first core's best result, and **the new core does not hold it**. On 37 machines with 400 groups it carried 14,500 and 14,800 tx/s in two runs.
+
+A Uniswap V2 swap uses the same keys whatever the reserves are. So the first core let any gateway predict it on old values, and one group of hosts computed the chain, at up to 27,000 swaps a second.
+The new core leases every key that gateways race for. Here the pools share fee counters, so all swaps, 14,000 a second, go through [one gateway's loop](pool-loop.md). That loop was 75 to 85% busy.
+
+The loop is not the only limit. From order to outcome took 99 ms at the holder and 20 to 47 ms elsewhere, against 3 ms with the first core, while no host used a whole core.
+We think that the two ways of passing inputs mix badly. Hosts answer the holder on assumed inputs, and finish the real chain only when settlements come.
+A transfer from another gateway needs a real value from that chain, and a later swap needs the transfer's. We did not confirm this. Some machines also lost up to 39% of their time to neighbours, and we did not run the first core on them.
+
+## The other way, built
+
+[The patch](patches/loose-keys.patch) leases nothing on a race. A key that other gateways keep writing becomes *loose*: it is not locked, and not in the overlay, and a prediction on an old value stands.
+A key earns credit each time that a wrong value of it did no harm, and pays for each void; one that can't pay is leased. A busy holder gives up a key whose value has not changed any run's keys.
+
+| `hot-pool`, 25,000 tx/s offered, 6 s | Carried | Void | From order to outcome |
+|---|---|---|---|
+| Lease on a race, as now | 14,800 | 0.09% | 20 to 99 ms |
+| Loose keys, with no credit at first | 14,600 | 2.6% | 27 to 66 ms. The pool was leased in the first 300 ms |
+| Loose keys, with credit for four voids | 13,200 | 4.7% | 37 to 87 ms. Values were thousands of positions old, swaps missed their limits, and the pools were leased after all |
+
+It won nothing, so it is not in the product. But it did not get a fair trial: outcomes were slow in every variant, and that is what made its values old.
+Nothing bounds how far loose attempts run ahead of the hosts, which the first core's gate did.
+
+## Next
+
+Find first why outcomes take tens of milliseconds at 400 groups, when with 32 groups and 15,000 tx/s whole waits have a median of 25. Then try the patch again, with a window for each loose key.
+It would also keep a shared fee counter from tying two markets to one gateway.
