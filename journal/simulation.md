@@ -136,6 +136,39 @@ The others were transactions that never ended (slow calls that read the block, i
 calls, room that was not counted, chains that went one round trip at a time (in three ways), and lost wake-ups. No receipt, witness or
 settlement was ever wrong.
 
+### Runs
+
+Seeds 1 to 10,000, on 16 cores of a busy machine. Every failure was fixed before the next run.
+
+| Commit | Result |
+|---|---|
+| 7f84a8f | 1 failed: a light call took over a second |
+| 637cccf | stopped at seed 6055, a lost wake-up |
+| 586a8c2 | all passed, in 4 min 19 s. Recomputation went at most 97 deep |
+
+Some marks of the last:
+
+```
+  2782444  entry
+   428970  fault: a prediction has a wrong value
+   393688  forward is redirected
+  2143885  host speculates
+    18137  leases merge
+    25079  pool adopts an orphan
+  1665604  pool forwards a transaction
+   654139  pool goes ahead on a guess
+   199269  pool loads a page
+     2369  pool misses a block
+   614277  pool repairs an attempt
+   269969  pool retries a void attempt
+   175090  pool takes a lease
+   945183  pool withdraws a prediction
+       10  refusal: a contract that this transaction uses is overloaded
+    19641  refusal: the gateway is overloaded
+    11015  submission must be exact
+      745  transaction needs its last attempt
+```
+
 ### Where the test was wrong
 
 These were changed in the simulation, and not in the system.
