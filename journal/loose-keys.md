@@ -9,7 +9,16 @@ The new core leases every key that gateways race for. Here the pools share fee c
 
 The loop is not the only limit. From order to outcome took 99 ms at the holder and 20 to 47 ms elsewhere, against 3 ms with the first core, while no host used a whole core.
 We think that the two ways of passing inputs mix badly. Hosts answer the holder on assumed inputs, and finish the real chain only when settlements come.
-A transfer from another gateway needs a real value from that chain, and a later swap needs the transfer's. We did not confirm this. Some machines also lost up to 39% of their time to neighbours, and we did not run the first core on them.
+A transfer from another gateway needs a real value from that chain, and a later swap needs the transfer's. Some machines also lost up to 39% of their time to neighbours, and we did not run the first core on them.
+
+So a host now starts the real run beside the speculative one. On one busy machine, with 64 groups, `--rtt 2ms` and 15,000 or 16,000 tx/s offered, in alternating runs of 6 s:
+
+| | Carried, tx/s | p99, ms |
+|---|---|---|
+| The real run waits for its settlement | 7,500; 11,900; all | 9,100; 4,200; 230 |
+| It starts at once | 14,700 of 16,000; all; all | 630; 250; 260 |
+
+`uniswap-v3` lost nothing by it. The figures below are from before this change.
 
 ## The other way, built
 
@@ -23,9 +32,10 @@ A key earns credit each time that a wrong value of it did no harm, and pays for 
 | Loose keys, with credit for four voids | 13,200 | 4.7% | 37 to 87 ms. Values were thousands of positions old, swaps missed their limits, and the pools were leased after all |
 
 It won nothing, so it is not in the product. But it did not get a fair trial: outcomes were slow in every variant, and that is what made its values old.
-Nothing bounds how far loose attempts run ahead of the hosts, which the first core's gate did.
+With the change above they still took 200 ms. A chain of loose keys crosses between groups, at a round trip each time, and the first core's sequencer [put off attempts that would do that too often](hot-chain.md).
+Nor does anything bound how far loose attempts run ahead of the hosts, which the first core's gate did.
 
 ## Next
 
-Find first why outcomes take tens of milliseconds at 400 groups, when with 32 groups and 15,000 tx/s whole waits have a median of 25. Then try the patch again, with a window for each loose key.
+Try the patch again with a window for each loose key, and with something in place of the sequencer's spacing.
 It would also keep a shared fee counter from tying two markets to one gateway.

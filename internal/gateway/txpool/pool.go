@@ -8,8 +8,8 @@
 // contended key to one gateway, so that its overlay is right. docs/architecture.md follows an example.
 //
 // Safety rests on two places. confirm.go decides when a host's answer is final, and which values
-// count as witnesses. refuse, in admission.go, is the only way to a refusal. All the rest decides
-// only how long things take: any gateway may attempt any transaction, and the log lets it run once.
+// count as witnesses. refuse, in admission.go, is the only way to a refusal, but for a nonce that the log says is used.
+// All the rest decides only how long things take: any gateway may attempt any transaction, and the log lets it run once.
 //
 // A Pool has no goroutines, clock or sockets, and is not safe for concurrent use. Its driver must:
 //

@@ -19,16 +19,13 @@ type Watcher struct {
 // Watchers holds those who wait for each position, oldest first.
 type Watchers map[entry.Position][]Watcher
 
-// Start gets a task going for those who watch it.
+// Start gets a task going for those who watch it. The real run starts beside a speculative one. Otherwise an
+// entry from another gateway that needs its output would wait for the whole chain before it to be settled.
 func (all Watchers) Start(g *Graph, t *Task) {
 	watchers := all[t.Entry.Position]
 	for i := range watchers {
-		w := &watchers[i]
-		if w.Assumed.Any() && w.run == nil {
-			w.run = g.Speculate(t, &w.Assumed)
-		}
-		if w.run == nil {
-			g.Urge(t)
+		if g.Urge(t); watchers[i].Assumed.Any() && watchers[i].run == nil {
+			watchers[i].run = g.Speculate(t, &watchers[i].Assumed)
 		}
 	}
 }
