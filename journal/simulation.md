@@ -174,11 +174,12 @@ Some marks of the last:
 These were changed in the simulation, and not in the system.
 
 - **Recomputation at most 32 deep.** That held while every witness was fresh. A pool carries values along a chain of any length, and nothing
-  in the log ends that chain until it is settled: one seed went 72 deep. The bound is now 32, or the most entries that were unsettled at once if that is more.
+  in the log ends that chain until it is settled: one seed went 72 deep. The bound is now 32, or the longest chain of dependent entries
+  that were unsettled at once if that is more. At first it counted all unsettled entries, which allowed 152 in a seed that went 2 deep.
 - **No recomputation without faults.** A cached witness can be older than a move, and the new group has no record of the key's last writer.
-  That one case is now allowed.
+  That one case is now allowed, and every recomputed entry is held to it, at any depth.
 - **Clients that could not have finished in 20 s.** One slept before replacing each of 80 unfunded transfers; another sent a thousand, each of
-  which can only be refused once all before it have run.
+  which can only be refused once all before it have run. Now only every 32nd of those may carry value.
 - **Hosts slower than real ones.** They asked a paused group again for each input, where a real host remembers that it is suspected; and one that
   stood by took 16 settlements every 200 ms, where a real one takes 1,024.
 

@@ -65,8 +65,8 @@ func (w *world) check() {
 			w.replayOnGroups(groups)
 		}
 	}
-	if w.report.Depth > max(maxOutageDepth, w.log.mostUnsettled) && scenarioOf(w.report.Seed) == outage {
-		failf("one group's outage led to recomputation %d deep, with at most %d entries unsettled", w.report.Depth, w.log.mostUnsettled)
+	if w.report.Depth > max(maxOutageDepth, w.log.longestChain) && scenarioOf(w.report.Seed) == outage {
+		failf("one group's outage led to recomputation %d deep, but no chain of unsettled entries was longer than %d", w.report.Depth, w.log.longestChain)
 	}
 }
 

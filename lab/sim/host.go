@@ -120,7 +120,7 @@ func (h *host) execute(t *schedule.Task) {
 	}
 	if t.Depth > 0 {
 		w.mark("host recomputes an entry", h, o.Position, "depth", t.Depth)
-		if t.Depth == 1 && scenarioOf(w.report.Seed) == healthy && !w.log.movedSince(t.Entry) {
+		if scenarioOf(w.report.Seed) == healthy && !w.log.movedSince(t.Entry) {
 			failf("a healthy network recomputed entry %d", o.Position)
 		}
 		w.report.Depth = max(w.report.Depth, t.Depth)

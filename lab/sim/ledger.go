@@ -24,9 +24,10 @@ type ledger struct {
 	placements []*placement.Map        // after 0, 1, … switches
 	code       map[common.Hash][]byte
 
-	mostUnsettled int                            // at once
-	attempts      map[common.Hash][]*entry.Entry // by transaction
-	unfinished    map[common.Hash]bool           // saved, and not known to have run
+	unsettled    []*entry.Entry                 // in order
+	longestChain int                            // of entries that were unsettled at once, each depending on the one before
+	attempts     map[common.Hash][]*entry.Entry // by transaction
+	unfinished   map[common.Hash]bool           // saved, and not known to have run
 }
 
 // maxAttempts is how many entries one transaction may take. The last is exact, so it can't be void.
@@ -58,7 +59,7 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	w.fingerprint.Write(encoded)
 	l.proposals, l.batches = append(l.proposals, proposal), append(l.batches, encoded)
 	l.entries, l.settled = append(l.entries, b.Entries...), append(l.settled, b.Settled...)
-	l.mostUnsettled = max(l.mostUnsettled, len(l.entries)-len(l.settled))
+	l.measureChains(b)
 	for _, s := range b.Settled {
 		if s.Verdict != entry.Void {
 			delete(l.unfinished, l.entries[s.Position-1].Hash)
@@ -86,6 +87,21 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 		if e.Previous != 0 {
 			w.mark("entry chained to the sender's previous", e.Previous)
 		}
+	}
+}
+
+// measureChains follows each unsettled entry back through its writers and its sender's previous attempt.
+func (l *ledger) measureChains(b *entry.Batch) {
+	l.unsettled = slices.DeleteFunc(append(l.unsettled, b.Entries...), func(e *entry.Entry) bool {
+		return slices.ContainsFunc(b.Settled, func(s entry.Settlement) bool { return s.Position == e.Position })
+	})
+	lengths := map[entry.Position]int{}
+	for _, e := range l.unsettled {
+		before := lengths[e.Previous]
+		for _, c := range e.Claims {
+			before = max(before, lengths[c.Writer])
+		}
+		lengths[e.Position], l.longestChain = before+1, max(l.longestChain, before+1)
 	}
 }
 

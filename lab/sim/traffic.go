@@ -113,7 +113,9 @@ func (c *clients) planBot(at time.Duration) {
 		at += w.between(0, ms/5)
 		tx := c.mix.sign(s.account, nonce, func(tx *types.LegacyTx) {
 			choose()(tx)
-			tx.Value = nil // each that it can't afford would be refused only once all before it have run
+			if nonce%32 != 0 { // each that it can't afford is refused only once all before it have run, so few may be such
+				tx.Value = nil
+			}
 		})
 		c.at(at, func() { c.send(s, tx) })
 	}
