@@ -7,13 +7,14 @@ import (
 )
 
 // Leases that transactions use together form a set, which one gateway has to hold. The sets are found anew in
-// each period, so they split again when nothing joins them. A busy holder of several gives one to an idle gateway.
+// each setPeriod, so they split again when nothing joins them. A busy holder of several gives one to an idle gateway.
 const (
 	// A move costs a few voids and round trips. So this gateway must carry shareAt thousandths of a core, and be rid of leastGain.
-	shareAt   = 450
+	shareAt   = 650
 	leastGain = 50
-	giveEvery = 2 * leasePeriod
-	// A lease joins a set once it has been used this often in the period. One that is used less follows its next attempt.
+	// A set must be whole, with the bots that send only now and then. What is left behind would draw it back.
+	setPeriod = 2 * time.Second
+	// A lease joins a set once it has been used this often in a leasePeriod. One that is used less follows its next attempt.
 	usesToJoin = 16
 )
 
@@ -75,7 +76,11 @@ func (c *cell) root() *cell {
 // shareLoad gives away the largest set that leaves the receiver with less to do than this gateway has now.
 func (p *Pool) shareLoad(period time.Duration) {
 	l := &p.leases
-	if l.load < shareAt || p.now-l.givenAt < giveEvery {
+	if l.load < shareAt {
+		l.giveGap = max(l.giveGap-period/4, 0)
+		return
+	}
+	if p.now-l.givenAt < l.giveGap {
 		return
 	}
 	var idlest *gateway
@@ -90,7 +95,12 @@ func (p *Pool) shareLoad(period time.Duration) {
 	if idlest == nil {
 		return
 	}
-	own, other := int(1000*l.work/period), int(idlest.load)
+	own, other := 0, int(idlest.load)
+	for _, c := range l.cells {
+		if p.holds(c) && c.set == nil {
+			own += int(1000 * c.setWork / period)
+		}
+	}
 	var best *cell
 	bestGain := max(leastGain, own/5)
 	for _, c := range l.cells {
@@ -103,7 +113,8 @@ func (p *Pool) shareLoad(period time.Duration) {
 	if best == nil {
 		return
 	}
-	l.givenAt = p.now
+	// If the set comes back, something rare ties it to the rest. So each further try waits twice as long.
+	l.givenAt, l.giveGap = p.now, min(2*l.giveGap+setPeriod/2, time.Minute)
 	for _, c := range l.cells {
 		if p.holds(c) && c.root() == best {
 			p.log.leases = append(p.log.leases, protocol.LeaseRequest{Key: c.key, Action: protocol.GiveLease, To: idlest.name})

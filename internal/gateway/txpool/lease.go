@@ -24,14 +24,15 @@ const (
 )
 
 type leases struct {
-	self       *gateway
-	gateways   map[string]*gateway
-	live       []*gateway
-	cells      []*cell
-	reviewedAt time.Duration
-	work       time.Duration // on leased keys, in this period
-	load       uint32        // as in protocol.SubmitRequest
-	givenAt    time.Duration
+	self             *gateway
+	gateways         map[string]*gateway
+	live             []*gateway
+	cells            []*cell
+	reviewedAt       time.Duration
+	work             time.Duration // on leased keys, in this period
+	load             uint32        // as in protocol.SubmitRequest
+	setsSince        time.Duration
+	givenAt, giveGap time.Duration
 }
 
 type gateway struct {
@@ -56,7 +57,7 @@ type leaseState struct {
 	conflicts  int32
 	conflictAt time.Duration
 
-	set     *cell // another of the keys that this period's attempts have used together with it
+	set     *cell // another of the keys that recent attempts have used together with it
 	setWork time.Duration
 }
 
@@ -405,7 +406,11 @@ func (p *Pool) reviewLeases() {
 		return
 	}
 	l.load = (l.load + uint32(1000*l.work/period)) / 2
-	p.shareLoad(period)
+	setsEnd := p.now-l.setsSince >= setPeriod || l.load < leastGain
+	if setsEnd {
+		p.shareLoad(p.now - l.setsSince)
+		l.setsSince = p.now
+	}
 	l.reviewedAt, l.work = p.now, 0
 	l.cells = slices.DeleteFunc(l.cells, func(c *cell) bool {
 		ask := func(action protocol.LeaseAction) {
@@ -428,7 +433,9 @@ func (p *Pool) reviewLeases() {
 		case p.holds(c) && c.leaseUses > 0 && !c.busy && !c.isContract():
 			ask(protocol.AskLease) // it may have become busy
 		}
-		c.leaseUses, c.onlyUses, c.set, c.setWork, c.tracked = 0, 0, nil, 0, c.holder != nil
+		if c.leaseUses, c.onlyUses, c.tracked = 0, 0, c.holder != nil; setsEnd || !c.tracked {
+			c.set, c.setWork = nil, 0
+		}
 		return !c.tracked
 	})
 }

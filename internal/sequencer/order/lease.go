@@ -30,16 +30,18 @@ const (
 
 	// A lease's heat halves every coolMs. That outlasts a stall, in which a pool would else look as idle as its users.
 	coolMs     = 512
-	strongHeat = 32
+	strongHeat = 16
+	// A strong lease that has moved this often lately belongs with the leases that it moves between.
+	restlessMoves = 3
 )
 
 // A lease sends a key's writers to one gateway, which can then predict each on top of the one before.
 type lease struct {
 	Holder  string
 	UntilMs int64
-	// Heat counts the recent attempts under it.
-	Heat   uint32
-	UsedMs int64
+	// Heat counts the recent attempts under it, and Moves those that took it to another gateway.
+	Heat, Moves uint32
+	UsedMs      int64
 }
 
 func cooled(heat uint32, sinceMs, clockMs int64) uint32 {
@@ -136,18 +138,18 @@ type meeting struct {
 }
 
 type rank struct {
-	strong bool
-	heat   uint32
-	holder gateway
+	strong, restless bool
+	heat             uint32
+	holder           gateway
 }
 
 // above prefers the hotter lease, so a user's goes to the pool that they trade on, and never draws that pool to another's gateway.
-// But strong leases would go to and fro that way. They merge at the busier holder, unless that has enough to do.
+// But strong leases would go to and fro that way. They merge at the busier holder: at once if neither has enough to do, and else once one of them is restless.
 func (r rank) above(other rank) bool {
 	switch {
 	case r.strong != other.strong:
 		return r.strong
-	case r.strong && r.holder != other.holder && max(r.holder.Load, other.holder.Load) < enoughLoad:
+	case r.strong && r.holder != other.holder && (r.restless || other.restless || max(r.holder.Load, other.holder.Load) < enoughLoad):
 		return r.holder.Heat > other.holder.Heat
 	}
 	return r.heat > other.heat
@@ -157,7 +159,7 @@ func (r rank) above(other rank) bool {
 func (m *Machine) warm(k entry.Key) lease {
 	l, ok := m.leases[k]
 	if ok {
-		l.Heat, l.UsedMs = cooled(l.Heat, l.UsedMs, m.clockMs)+1, m.clockMs
+		l.Heat, l.Moves, l.UsedMs = cooled(l.Heat, l.UsedMs, m.clockMs)+1, cooled(l.Moves, l.UsedMs, m.clockMs), m.clockMs
 		m.leases[k] = l
 	}
 	return l
@@ -170,17 +172,20 @@ func (m *Machine) meet(k entry.Key) {
 		return
 	}
 	l := m.warm(k)
-	r := rank{l.isStrong(k), l.Heat, m.gateways[holder]}
+	r := rank{l.isStrong(k), l.isStrong(k) && l.Moves >= restlessMoves || met.rank.restless, l.Heat, m.gateways[holder]}
 	if r.strong && met.rank.strong && holder != met.winner {
 		met.lighter = max(met.lighter, min(r.holder.Load, met.rank.holder.Load))
 	}
 	if met.keys = append(met.keys, k); r.above(met.rank) || met.winner == "" {
 		met.winner, met.rank = holder, r
 	}
+	met.rank.restless = r.restless
 }
 
 // isStrong is never true of a contract's lease, since the users of a token have nothing else in common.
-func (l lease) isStrong(k entry.Key) bool { return l.Heat >= strongHeat && !protocol.IsContractKey(k) }
+func (l lease) isStrong(k entry.Key) bool {
+	return l.Heat >= strongHeat && !protocol.IsContractKey(k)
+}
 
 // passesLeases reports whether the caller may submit an attempt. The leases that count are those of its sender, of
 // the keys and contracts that it writes, and of the keys that it reads if they are busy, if it must be exact,
@@ -215,6 +220,9 @@ func (m *Machine) passesLeases(caller string, a *entry.Attempt, voids int, reply
 		return true
 	}
 	move := func(k entry.Key) {
+		l := m.leases[k]
+		l.Moves++
+		m.leases[k] = l
 		m.grant(k, met.winner)
 		reply.Leases = append(reply.Leases, m.describeLease(k))
 	}

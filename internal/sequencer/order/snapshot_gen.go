@@ -528,8 +528,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -538,6 +538,7 @@ func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendInt64(o, z.UntilMs)
 	o = msgp.AppendUint32(o, z.Heat)
+	o = msgp.AppendUint32(o, z.Moves)
 	o = msgp.AppendInt64(o, z.UsedMs)
 	return
 }
@@ -550,8 +551,8 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -574,6 +575,11 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Heat")
 		return
 	}
+	z.Moves, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
+		return
+	}
 	z.UsedMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "UsedMs")
@@ -585,7 +591,7 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *leaseImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
