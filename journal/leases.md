@@ -25,8 +25,11 @@ A token that everybody uses must not be leased this way for long: its holder giv
 | A gateway with enough to do draws nothing hotter than its own | 23,700; 12,000 | 790; 62,600 | Sets were handed to and fro. Between these two runs, giving away was limited to busy gateways |
 | A lease's heat halves in 512 ms, not 128; a sender's speed is judged only from clients' own sends | 24,900 | 870 | It recovered from the cold start, to about 105 ms from the eighth second |
 
-The last row is the rule today. It is **one run**, and each rule before it also had one good run, so we do not claim that `market` is stable at this rate.
-Our reading of the fourth row, which we did not confirm, is that in a stall a pool's heat falls to that of its users, who then drag it about with its whole backlog.
+Each rule had a good run, so one good run shows little, and we do not claim that `market` is stable at this rate.
+
+The fourth rule also had a fault of its own, which `one-market` showed on one machine. Two gateways with enough to do each held some books, and a maker's lease went between them
+a hundred times, with its whole backlog each time. Now a strong lease that has moved three times lately is *restless*, and merges its holders whatever their load.
+In a cold start at 6,000 tx/s the worst second's p99 fell from 2.0 and 3.3 s to 0.6 and 1.3 s.
 
 The lesson: every signal that we first used (how long a sender waits, how many of its transactions are here, a lease's recent heat) rises or falls *because of* a stall.
 A rule that reacts to such a signal by moving work makes the stall worse. Signals from the clients' own rate do not.
@@ -44,4 +47,8 @@ From traces of slow transactions in the best run:
 A busy holder finds which of its leases are used together, and gives one such set to an idle gateway. Leases that are little used join no set, or users would tie all sets into one.
 At first several gateways gave to the same idle one at once, and gave whenever a burst made them look busy.
 
-It is too slow after a cold start. `two-markets` at 10,000 tx/s needed ten seconds to recover and then relapsed once; at 13,000 it never did. `one-market` carries 9,000. So the aim of twice the rate is **missed**.
+Sets were first found in a quarter of a second. A maker who had paused was left behind, and drew the set back within 200 ms, twice a second.
+Now they are found over two seconds. A holder also used to give away its only set. Sets still come back on `one-market`, at the cost of a second with a p99 of 600 ms, and we have not found which lease draws them.
+So a holder gives only when it is nearly full, and waits twice as long after each try.
+
+Before those changes, `two-markets` at 10,000 tx/s needed ten seconds to recover and then relapsed once; at 13,000 it never did. `one-market` carries 9,000. So the aim of twice the rate is **missed**.
