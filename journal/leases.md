@@ -48,7 +48,7 @@ A busy holder finds which of its leases are used together, and gives one such se
 At first several gateways gave to the same idle one at once, and gave whenever a burst made them look busy.
 
 Sets were first found in a quarter of a second. A maker who had paused was left behind, and drew the set back within 200 ms, twice a second.
-Now they are found over two seconds. A holder also used to give away its only set. Sets still come back on `one-market`, at the cost of a second with a p99 of 600 ms, and we have not found which lease draws them.
-So a holder gives only when it is nearly full, and waits twice as long after each try.
+A holder also used to give away its only set. Found over two seconds, sets still came back on `one-market`, at the cost of a second with a p99 of 600 ms, and we have not found which lease draws them.
+So after each try a holder watches its sets for four times as long.
 
 Before those changes, `two-markets` at 10,000 tx/s needed ten seconds to recover and then relapsed once; at 13,000 it never did. `one-market` carries 9,000. So the aim of twice the rate is **missed**.

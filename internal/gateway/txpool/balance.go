@@ -6,14 +6,15 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// Leases that transactions use together form a set, which one gateway has to hold. The sets are found anew in
-// each setPeriod, so they split again when nothing joins them. A busy holder of several gives one to an idle gateway.
+// Leases that transactions use together form a set, which one gateway has to hold. The sets are found anew
+// now and then, so they split again when nothing joins them. A busy holder of several gives one to an idle gateway.
 const (
 	// A move costs a few voids and round trips. So this gateway must carry shareAt thousandths of a core, and be rid of leastGain.
-	shareAt   = 650
+	shareAt   = 450
 	leastGain = 50
 	// A set must be whole, with the bots that send only now and then. What is left behind would draw it back.
-	setPeriod = 2 * time.Second
+	// So after each gift, sets are watched for longer, up to longestWatch.
+	longestWatch = 32 * time.Second
 	// A lease joins a set once it has been used this often in a leasePeriod. One that is used less follows its next attempt.
 	usesToJoin = 16
 )
@@ -77,10 +78,7 @@ func (c *cell) root() *cell {
 func (p *Pool) shareLoad(period time.Duration) {
 	l := &p.leases
 	if l.load < shareAt {
-		l.giveGap = max(l.giveGap-period/4, 0)
-		return
-	}
-	if p.now-l.givenAt < l.giveGap {
+		l.watchFor = max(l.watchFor-period/4, 0)
 		return
 	}
 	var idlest *gateway
@@ -113,8 +111,7 @@ func (p *Pool) shareLoad(period time.Duration) {
 	if best == nil {
 		return
 	}
-	// If the set comes back, something rare ties it to the rest. So each further try waits twice as long.
-	l.givenAt, l.giveGap = p.now, min(2*l.giveGap+setPeriod/2, time.Minute)
+	l.watchFor = min(4*period, longestWatch)
 	for _, c := range l.cells {
 		if p.holds(c) && c.root() == best {
 			p.log.leases = append(p.log.leases, protocol.LeaseRequest{Key: c.key, Action: protocol.GiveLease, To: idlest.name})

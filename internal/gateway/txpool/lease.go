@@ -24,15 +24,15 @@ const (
 )
 
 type leases struct {
-	self             *gateway
-	gateways         map[string]*gateway
-	live             []*gateway
-	cells            []*cell
-	reviewedAt       time.Duration
-	work             time.Duration // on leased keys, in this period
-	load             uint32        // as in protocol.SubmitRequest
-	setsSince        time.Duration
-	givenAt, giveGap time.Duration
+	self       *gateway
+	gateways   map[string]*gateway
+	live       []*gateway
+	cells      []*cell
+	reviewedAt time.Duration
+	work       time.Duration // on leased keys, in this period
+	load       uint32        // as in protocol.SubmitRequest
+	setsSince  time.Duration
+	watchFor   time.Duration
 }
 
 type gateway struct {
@@ -406,7 +406,7 @@ func (p *Pool) reviewLeases() {
 		return
 	}
 	l.load = (l.load + uint32(1000*l.work/period)) / 2
-	setsEnd := p.now-l.setsSince >= setPeriod || l.load < leastGain
+	setsEnd := p.now-l.setsSince >= l.watchFor || l.load < leastGain
 	if setsEnd {
 		p.shareLoad(p.now - l.setsSince)
 		l.setsSince = p.now
