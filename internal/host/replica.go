@@ -34,6 +34,7 @@ type replica struct {
 	store    *store.Store
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
+	cutOff   atomic.Bool // it was last found to be stranded
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 }
@@ -77,6 +78,7 @@ func (r *replica) advance(ctx context.Context) error {
 			pause(ctx, watchEvery)
 			continue
 		}
+		r.cutOff.Store(false)
 		err := r.followUntilBehind(ctx)
 		stranded = rpc.CodeOf(err) == rpc.Pruned
 		if !stranded && !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
@@ -95,7 +97,7 @@ func (r *replica) stranded(ctx context.Context) bool {
 	p := r.position()
 	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
 	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
-	if rpc.CodeOf(err) == rpc.Pruned {
+	if r.cutOff.Store(rpc.CodeOf(err) == rpc.Pruned); r.cutOff.Load() {
 		why := fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
 			"start one that has, or use weft restore", p)
 		if why != r.env.NotReady() {

@@ -240,6 +240,7 @@ type StockReply struct {
 	Results        uint64 // up to Stored
 	DiskBytes      uint64
 	Disputed       bool // its replicas disagree, and none has a majority
+	Stranded       bool // the log no longer reaches back to Stored
 
 	At    entry.Position // as asked, but within Oldest and Stored
 	Tally Tally

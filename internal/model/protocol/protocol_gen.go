@@ -8563,9 +8563,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Oldest"
-	o = append(o, 0x87, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x88, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -8579,6 +8579,9 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Disputed"
 	o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Disputed)
+	// string "Stranded"
+	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Stranded)
 	// string "At"
 	o = append(o, 0xa2, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.At))
@@ -8653,6 +8656,12 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Disputed")
 				return
 			}
+		case "Stranded":
+			z.Stranded, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stranded")
+				return
+			}
 		case "At":
 			{
 				var zb0004 uint64
@@ -8718,7 +8727,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 

@@ -17,14 +17,17 @@ import (
 )
 
 // snapshot replaces a group's snapshot, but only with one that is newer and whole.
-func (k *keeper) snapshot(ctx context.Context, g entry.Group) error {
+func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	old, had, err := k.root.newest(groupPrefix(g))
 	if err != nil {
 		return err
 	}
-	sources, results := k.sources(ctx, g, entry.Position(old))
+	sources, results, current := k.sources(ctx, g, entry.Position(old))
 	if len(sources) == 0 {
 		return errors.New("no host has a state to copy")
+	}
+	if !current { // what they have is still worth copying
+		defer func() { err = errors.Join(err, errors.New("no host has a state from which the log goes on")) }()
 	}
 	if before, ok := k.results[g]; had && ok && before == results {
 		return nil // the group has run nothing since
@@ -78,17 +81,17 @@ func (k *keeper) fetch(ctx context.Context, sources []*peers.Member, to folder, 
 	}
 }
 
-// sources returns the hosts worth copying, and the most results that one of them has.
-func (k *keeper) sources(ctx context.Context, g entry.Group, since entry.Position) (sources []*peers.Member, results uint64) {
+// sources returns the hosts worth copying, the most results that one of them has, and whether one can still follow the log.
+func (k *keeper) sources(ctx context.Context, g entry.Group, since entry.Position) (sources []*peers.Member, results uint64, current bool) {
 	for _, m := range k.net.Hosts(g) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		stock, err := protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: since})
 		cancel()
 		if err == nil && !stock.Disputed && stock.Stored >= since {
-			sources, results = append(sources, m), max(results, stock.Results)
+			sources, results, current = append(sources, m), max(results, stock.Results), current || !stock.Stranded
 		}
 	}
-	return sources, results
+	return sources, results, current
 }
 
 // inspect reads a whole store, so that no damage goes unnoticed, and returns its position and how many results it has.
