@@ -12,7 +12,7 @@ figures are compared with it.
 
 It gave no wrong answer, but it collapsed above about 3,000 tx/s. The reasons, in the order found, are in
 [prediction.md](prediction.md), [hot-chain.md](hot-chain.md), [straight-line-programs.md](straight-line-programs.md) and
-[gate.md](gate.md). [docs/results.md](../docs/results.md) has the alternating runs against the final code.
+[gate.md](gate.md). [first-core-results.md](first-core-results.md) has the alternating runs against the final code.
 
 Where it departs from the starting design:
 

@@ -1,6 +1,6 @@
 # The ceiling at 400 groups
 
-400 groups held 25,000 tx/s on quiet machines and fell behind on noisy ones. All runs here are single, on the machines of [scale.md](../docs/scale.md).
+400 groups held 25,000 tx/s on quiet machines and fell behind on noisy ones. All runs here are single, on the machines of [first-core-scale.md](first-core-scale.md).
 
 ## Wrong guess: direct calls to the pool
 

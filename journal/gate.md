@@ -26,7 +26,7 @@ A backlog is also full of senders with several transactions. Chained across grou
 so while others wait at the gate such a transaction first waits for its predecessor. Before that change 25,000 tx/s offered carried
 about 15,000; after it, no more. It was kept for the drain after a pause, which reaches 20,000 tx/s, but that was not measured without it.
 
-The figures for each event are in [docs/results.md](../docs/results.md).
+The figures for each event are in [first-core-results.md](first-core-results.md).
 
 ## Against the baseline
 

@@ -19,7 +19,7 @@ and 65,000 more swaps a second for 10 s. Alone, the pool ran 21,900 a second the
 | and shrink the window when the others slow down (kept) | 9,700 | 177 ms | 0 |
 
 The last step is a trade: on a machine with no core to spare, what the others gain the pool loses. We chose the others, because they are what is promised.
-[The results](../docs/results.md#faults-on-one-machine) have the final figures.
+[The results](first-core-results.md#faults-on-one-machine) have the final figures.
 
 ## Knowing the excess without running it
 

@@ -3,7 +3,7 @@
 Weft has to beat one machine that holds all the state, so those must be measured at their best. `scripts/peers.sh` gives
 each rate a fresh node: anvil 1.7.1 in memory, and geth 1.17.10 `--dev`. Every receipt was checked.
 
-[docs/results.md](../docs/results.md#beside-anvil-and-geth) has them beside Weft, in one run on a quiet machine. The figures here are the earlier
+[first-core-results.md](first-core-results.md#beside-anvil-and-geth) has them beside Weft, in one run on a quiet machine. The figures here are the earlier
 search for their best settings, and **are rough**: each is one run of 5 s, on a shared 32-core machine with a load average between 30 and 140.
 
 p99 in ms at the offered rate, with 1,000 senders and 100 contracts unless noted. Two figures are two runs. A transaction

@@ -1,4 +1,4 @@
-# On separate machines
+# The first core on separate machines
 
 Virtual machines of 8 cores (relays and some sequencers: 4), about 1 ms apart through a tunnel that uses their own cores. They lost little CPU time
 to neighbours at first, and up to half of it on some machines later, so **each figure is one run, and runs differ**. Networks were laid out by `weft init` and
@@ -23,7 +23,7 @@ weft bench --cluster conf/cluster.json --workload hot-pool --uniswap UNISWAP --r
 | `steady` | 400; 60,000 | 5, 10, 8, 20 | `e0cabe7` | 19.5 | 63.5 | 1,755 |
 | `steady`, sequencers on 4 cores | 400; 60,000 | 5, 6, 6, 20 | `bba6bd2` | 28.9 | **137.3** | 424 |
 
-![p99 second by second](pictures/ten-minutes.svg)
+![p99 second by second](../docs/pictures/ten-minutes.svg)
 
 Bold figures miss their target. p50 was 13 to 14 ms in the quiet stretches of the first run. About 6 ms of a wait is ordering, of which the Raft commit is 2;
 prediction and execution take about 3 each. In the last run the sequencers' machines were up to 83% busy, and ordering took 20 ms.
@@ -31,12 +31,12 @@ prediction and execution take about 3 each. In the last run the sequencers' mach
 In the first run the largest host grew to 861 MiB in five minutes and stayed there. The largest sequencer went from 971 MiB after one minute to 1,497 after nine,
 and to 1,678 in the second run: within 2 GiB, but **not flat**. It keeps a nonce for each of the million senders; we did not find what else grew.
 
-**Since then** hosts have become cheaper, and the [gate](../journal/ceiling.md) wider. A repeat of `hot-pool` at 400 groups from a cold start (`8e4821f`) was ended by a slip
+**Since then** hosts have become cheaper, and the [gate](ceiling.md) wider. A repeat of `hot-pool` at 400 groups from a cold start (`8e4821f`) was ended by a slip
 of ours after 479 s, before its check, so it is **unchecked**. It kept up throughout. The median second had p50 18 ms and p99 43; 14 seconds had a p99 over 100, the worst 646, at the start.
 
 **Runs that did not hold**, before those changes. With 32 groups, one run while machines lost up to half their CPU time carried 18,000 tx/s. At 400 groups there was little headroom:
 
-- Two ten-minute runs of `steady` began with a burst of 50,000 and never caught up. [The journal](../journal/call-results.md#a-burst-still-sank-it) has what we changed.
+- Two ten-minute runs of `steady` began with a burst of 50,000 and never caught up. [The journal](call-results.md#a-burst-still-sank-it) has what we changed.
 - A cold `hot-pool` took some seconds to catch up when the machines were quiet (p99 309 ms over 36 s). An hour later, three runs carried only about 21,000 tx/s, on
   older and newer code alike.
 - `steady` with 20,000 contracts, from a cold start in that same hour, fell behind at 25,000. We did not find out why.
@@ -57,7 +57,7 @@ figures (`95a7653`, `e0cabe7`), from other machines and with 10 relays; 100 grou
 | connections to a relay, on average | 43 | (143) | 674, after many runs (306) | |
 | connections to a host, on average; at most | 18; 44 | (36; 179) | 30; 844 | |
 
-Hosts miss the target of 1.5, and relays just miss it. A quiet host wakes for each entry and runs it on cold caches. [That now costs a third less](../journal/quiet-hosts.md), but busy hosts gained nearly as much.
+Hosts miss the target of 1.5, and relays just miss it. A quiet host wakes for each entry and runs it on cold caches. [That now costs a third less](quiet-hosts.md), but busy hosts gained nearly as much.
 An idle host takes 0.28% of a core and 44 MB. After quiet load it keeps 47 MiB, and after heavy load **53**, of which 36 is the shared binary.
 
 ## The ceiling
@@ -74,7 +74,7 @@ An idle host takes 0.28% of a core and 44 MB. After quiet load it keeps 47 MiB, 
 
 So the ceiling is about 29,000 tx/s, with the machines half idle. The bottlenecks, in the order met: calls between hosts (removed), senders' chains across groups (removed), sequencers on 4 cores (given 8), packets at
 gateways (given more machines), the gate's estimate of a swap (corrected), and chains of entries that cross groups, which remain. **Past the ceiling `steady` recovers slowly:** its backlog drains at
-3,000 to 13,000 tx/s. [The journal](../journal/ceiling.md) has what we know of why.
+3,000 to 13,000 tx/s. [The journal](ceiling.md) has what we know of why.
 
 **With 10 ms between three zones** (32 groups; in each zone a sequencer, a relay, 2 gateways and 4 machines for hosts; 8 s; at `95a7653`), `steady` just holds
 10,000 tx/s: p50 50 ms, p99 99.8. It carries 20,000 with p99 148 ms, and `hot-pool` 15,000 with p99 144. The client was in one zone and used the gateways of all three.
@@ -114,7 +114,7 @@ A cold group touches 5% of the transactions, but their senders' later ones wait 
 One run of `hot-pool` for 150 s at `39f9d32`, with 60,000 contracts and a million senders. All 3,751,273 receipts were right, none was refused, and 1,200 hosts' digests agreed.
 The group is an ordinary one, which 0.7% of the transactions touch; its hosts had a core each, on machines of their own. The host is the first of the fee contract's group, in which we expect the pool's chain to run.
 
-![the others' p99, second by second](pictures/faults-at-400.svg)
+![the others' p99, second by second](../docs/pictures/faults-at-400.svg)
 
 | Event | The others' p99 during; after, ms | Longest time without a receipt, ms | Backlog gone |
 |---|---|---|---|
@@ -133,9 +133,9 @@ Three more runs on the same network:
 |---|---|
 | one sender burns the maximum gas 100 times a second | the others' p99 76 ms |
 | the pool gets 50,000 more swaps a second, which with its own is 2.2 times the most that we have seen it run | it ran **22,600** a second (84% of that); the others' p99 **271** ms, and 139 afterwards; none refused |
-| `dynamic` at 2,000 tx/s, the group paused | the others' p99 **9.4 s**; of the [free](results.md#faults-on-one-machine) ones 53 ms, and **533** as the backlog drained, in **2.6 s** |
+| `dynamic` at 2,000 tx/s, the group paused | the others' p99 **9.4 s**; of the [free](first-core-results.md#faults-on-one-machine) ones 53 ms, and **533** as the backlog drained, in **2.6 s** |
 
-Ten minutes down was run only on [one machine](results.md#faults-on-one-machine).
+Ten minutes down was run only on [one machine](first-core-results.md#faults-on-one-machine).
 
 ## Rebuilding under load
 
