@@ -19,6 +19,7 @@ So a host now starts the real run beside the speculative one. On one busy machin
 | It starts at once | 14,700 of 16,000; all; all | 630; 250; 260 |
 
 `uniswap-v3` lost nothing by it. The figures below are from before this change.
+It did not bring back the old rate at 400 groups, where a later run, on much slower machines, carried 9,100 of 20,000.
 
 ## The other way, built
 

@@ -15,8 +15,8 @@ const (
 	blockSize  = 32
 	portBlocks = (32768 - firstPort) / blockSize
 	// A search starts at random in the lower blocks, so that a stopped network
-	// is likely to find its ports unused.
-	lowerBlocks = 256
+	// is likely to find its ports unused. They end well below 16384, where some systems' ephemeral range begins.
+	lowerBlocks = 128
 )
 
 // Ports reserves loopback ports for networks that share a machine. The zero value holds none.
