@@ -23,7 +23,7 @@ It did not bring back the old rate at 400 groups, where a later run, on much slo
 
 ## The other way, built
 
-[The patch](patches/loose-keys.patch) leases nothing on a race. A key that other gateways keep writing becomes *loose*: it is not locked, and not in the overlay, and a prediction on an old value stands.
+[The patch](patches/loose-keys.patch), which applies to `371e3eb`, leases nothing on a race. A key that other gateways keep writing becomes *loose*: it is not locked, and not in the overlay, and a prediction on an old value stands.
 A key earns credit each time that a wrong value of it did no harm, and pays for each void; one that can't pay is leased. A busy holder gives up a key whose value has not changed any run's keys.
 
 | `hot-pool`, 25,000 tx/s offered, 6 s | Carried | Void | From order to outcome |
