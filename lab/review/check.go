@@ -104,6 +104,7 @@ func (h *history) checkStory(v *verdicts, s *story) {
 // checkChain holds blocks, logs and the end of the log to the receipts.
 func (h *history) checkChain(v *verdicts) {
 	blocks := map[hexutil.Uint64]json.RawMessage{}
+	var served []servedBlock // every copy
 	for _, c := range h.calls {
 		if !c.found() {
 			continue
@@ -120,7 +121,7 @@ func (h *history) checkChain(v *verdicts) {
 			if first, seen := blocks[block.Number]; seen {
 				v.expect(1, "blocks unchanged", bytes.Equal(first, c.Result), "block %d was %s, then %s", block.Number, first, c.Result)
 			}
-			blocks[block.Number] = c.Result
+			blocks[block.Number], served = c.Result, append(served, block)
 			v.expect(1, "hashes of headers", decode[*types.Header](c.Result).Hash() == block.Hash, "block %d is called %s", block.Number, block.Hash)
 			if len(h.ran) > 0 && block.Number > h.ran[0].receipt.BlockNumber { // earlier ones may hold another run's
 				want := h.inBlocks(block.Number, block.Number)
@@ -139,9 +140,9 @@ func (h *history) checkChain(v *verdicts) {
 			v.expect(3, "ranges of logs equal to the receipts", reflect.DeepEqual(got, want), "blocks %d to %d gave %d logs, and the receipts have %d", asked.From, asked.To, len(got), len(want))
 		}
 	}
-	for number, text := range blocks {
-		if parent, ok := blocks[number-1]; ok {
-			v.expect(1, "blocks linked", decode[servedBlock](text).ParentHash == decode[servedBlock](parent).Hash, "block %d does not name its parent", number)
+	for _, block := range served {
+		if parent, ok := blocks[block.Number-1]; ok {
+			v.expect(1, "blocks linked", block.ParentHash == decode[servedBlock](parent).Hash, "block %d does not name its parent", block.Number)
 		}
 	}
 }
