@@ -172,12 +172,15 @@ func beyondTheEnd(c *call) bool {
 	return strings.Contains(c.Error, "beyond the end") || c.Error == "header not found"
 }
 
-func pruned(c *call) bool { return strings.Contains(c.Error, "pruned") }
+// pruned says whether a read of state was told that its position is no longer kept.
+func pruned(c *call) bool {
+	return strings.Contains(c.Error, "pruned") && slices.Contains([]string{"eth_getStorageAt", "eth_getBalance", "eth_getTransactionCount", "eth_call"}, c.Method)
+}
 
 // checkPruning demands that state is kept for the retention. It says how many receipts came when only history had to have them.
 func (h *history) checkPruning(v *verdicts, retention time.Duration) {
 	for _, c := range h.calls {
-		if !pruned(c) || subject(c) == (common.Address{}) || c.Method == "eth_getLogs" {
+		if !pruned(c) {
 			continue
 		}
 		at := uint64(decode[atPosition](c.Params[len(c.Params)-1]).Position)
@@ -299,7 +302,7 @@ func (h *history) checkReadsInOutage(v *verdicts, o outage) {
 		}
 		if g, known := h.groups[subject(c)]; known && g != o.group {
 			waits = append(waits, time.Duration(c.Ended-c.Began))
-			v.expect(5, "reads answered while another group was down", (c.found() || beyondTheEnd(c) || pruned(c) && c.Method != "eth_getLogs") && c.Ended < o.to,
+			v.expect(5, "reads answered while another group was down", (c.found() || beyondTheEnd(c) || pruned(c)) && c.Ended < o.to,
 				"%s %s, asked at %d, took %v: %s", c.Method, c.Params, c.Began, waits[len(waits)-1], c.Error)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
@@ -52,6 +54,16 @@ func lastRan(h *history) *story {
 	return last(h.ran, func(s *story) bool { return s.submissions[0].found() && s.submissions[0].Method == sendSync })
 }
 
+// lastBlock returns a copy of a block that has receipts. It is after the first such, so its parent was served too.
+func lastBlock(h *history) *call {
+	return last(h.calls, func(c *call) bool {
+		number := decode[servedBlock](c.Result).Number
+		return c.Method == "eth_getBlockByNumber" && number > h.ran[0].receipt.BlockNumber && len(h.inBlocks(number, number)) > 0
+	})
+}
+
+func spoilParent(c *call) { c.Result = spoil(c.Result, "parentHash") }
+
 // rewrite changes all of a transaction's receipts alike.
 func rewrite(s *story, change func(json.RawMessage) json.RawMessage) {
 	for _, c := range s.receipts() {
@@ -66,6 +78,13 @@ func moveTo(s *story, position uint64) {
 }
 
 func spoilGas(text json.RawMessage) json.RawMessage { return spoil(text, "gasUsed") }
+
+// prune has a read at a position, or at a tag, told after the record's end that its state is gone.
+func prune(h *history, method string, at any) {
+	c := again(h, lastCall(h, method, ""))
+	c.Params = []json.RawMessage{c.Params[0], must(json.Marshal(at))}
+	c.Result, c.Code, c.Error = nil, -32000, "pruned"
+}
 
 func refuse(c *call) { c.Result, c.Code, c.Error = nil, 5, "no" }
 
@@ -92,12 +111,13 @@ func again(h *history, c *call) *call {
 }
 
 // mutations has, for each check, a change to a good record that it must notice.
+// Each must work on any call that it could pick. The set-up, oneOfEach or the client's last demands supply at least one.
 var mutations = []struct {
 	check  string
 	mutate func(h *history)
 }{
 	{"receipts equal to the first", func(h *history) { c := again(h, lastRan(h).submissions[0]); c.Result = spoilGas(c.Result) }},
-	{"receipts still there", func(h *history) { again(h, lastRan(h).lookups[0]).Result = []byte("null") }},
+	{"receipts still there", func(h *history) { again(h, last(lastRan(h).lookups, (*call).found)).Result = []byte("null") }},
 	{"positions after all heard of before the send", func(h *history) { moveTo(lastRan(h), 1) }},
 	{"positions distinct, with blocks and time in order", func(h *history) { moveTo(h.ran[9], h.ran[8].position()) }},
 	{"blocks unchanged", func(h *history) {
@@ -146,12 +166,14 @@ var mutations = []struct {
 		c := lastCall(h, "eth_getBlockByNumber", "")
 		c.Result = bytes.Replace(c.Result, []byte(`"gasUsed":"0x0"`), []byte(`"gasUsed":"0x1"`), 1)
 	}},
-	{"blocks linked", func(h *history) {
-		c := lastCall(h, "eth_getBlockByNumber", lastRan(h).Hash().Hex())
-		c.Result = bytes.Replace(c.Result, []byte(decode[servedBlock](c.Result).ParentHash.Hex()), []byte(common.Hash{1}.Hex()), 1)
+	{"blocks linked", func(h *history) { spoilParent(again(h, lastBlock(h))) }},
+	{"blocks linked", func(h *history) { // and a right copy came later
+		c := lastBlock(h)
+		again(h, c)
+		spoilParent(c)
 	}},
 	{"blocks equal to the receipts", func(h *history) {
-		c := lastCall(h, "eth_getBlockByNumber", lastRan(h).Hash().Hex())
+		c := lastBlock(h)
 		c.Result = bytes.Replace(c.Result, []byte(`"transactions"`), []byte(`"lost"`), 1)
 	}},
 	{"ranges of logs equal to the receipts", func(h *history) {
@@ -182,9 +204,7 @@ var mutations = []struct {
 		last(h.calls, func(c *call) bool { return c.Owed != 0 }).Result = []byte("[]")
 	}},
 	{"subscriptions that did not fall silent", func(h *history) { // after its first log
-		c := last(h.calls, func(c *call) bool {
-			return c.Owed != 0 && uint64(decode[[]event](c.Result)[0].Position) < c.Owed
-		})
+		c := last(h.calls, owesALaterLog)
 		c.Result = must(json.Marshal(decode[[]json.RawMessage](c.Result)[:1]))
 	}},
 	{"others not refused", func(h *history) { turnAway(h, "a contract that this transaction uses is overloaded") }},
@@ -221,13 +241,20 @@ var mutations = []struct {
 			return bytes.ReplaceAll(text, hash, []byte(common.Hash{1}.Hex()))
 		})
 	}},
-	{"pruned reads older than the retention", func(h *history) {
-		c := again(h, lastCall(h, "eth_getBalance", ""))
-		c.Result, c.Code, c.Error = nil, -32000, "pruned"
+	{"pruned reads older than the retention", func(h *history) { prune(h, "eth_getBalance", "latest") }},
+	{"pruned reads older than the retention", func(h *history) { prune(h, "eth_getTransactionCount", atPosition{1}) }},
+	{"outages with traffic around them", func(h *history) { // no transaction is known to avoid the group
+		h.calls = slices.DeleteFunc(h.calls, func(c *call) bool { return c.Method == "weft_groupOf" })
 	}},
 	{"duplicates not refused by a quota", func(h *history) { overQuota(h, noisyTeam) }},
 	{"quotas' refusals that went to their team", func(h *history) { overQuota(h, "") }},
-	{"runs that ended with digests", func(h *history) { refuse(lastCall(h, "weft_digests", "")) }},
+	{"runs that ended with digests", func(h *history) { // the client asks more than once if a host is behind
+		for _, c := range h.calls {
+			if c.Method == "weft_digests" && c.Final {
+				refuse(c)
+			}
+		}
+	}},
 }
 
 func isTransfer(s *story) bool {
@@ -235,19 +262,82 @@ func isTransfer(s *story) bool {
 		bytes.HasPrefix(s.Data(), token.ABI.Methods["transfer"].ID)
 }
 
-func TestEveryCheckCanFail(t *testing.T) {
+// oneOfEach puts in the record what the mutations need, and the load has only by chance.
+func oneOfEach(t *testing.T, c *client) {
+	stranger := func() *sender { return newSender(must(crypto.GenerateKey())) }
+	// ran sends from new accounts until one gets its receipt in answer to its only submission.
+	ran := func(to common.Address, data []byte) receipt {
+		for time.Now().Before(c.deadline) {
+			if answer := c.send(0, c.sign(stranger(), deed{&to, 0, data}), sendWait); answer.found() {
+				return decode[receipt](answer.Result)
+			}
+		}
+		t.Fatal("no transaction ran")
+		return receipt{}
+	}
+	hot := c.knots[0]
+	groupOf := func(a common.Address) int { return decode[int](c.insist("weft_groupOf", a).Result) }
+	elsewhere := last(c.knots, func(a common.Address) bool { return groupOf(a) != groupOf(hot) })
+
+	c.invalid(stranger())
+	ran(c.tokens[0], token.Call("transfer", holder(), big.NewInt(1)))
+	ran(c.stamps[0], []byte("mark"))
+	ran(hot, knot.Call("hop", []common.Address{elsewhere, hot}, new(big.Int)))
+	stirred := ran(hot, knot.Call("stir", big.NewInt(1)))
+	c.insist("eth_call", callArgs{Data: almanac}, atPosition{stirred.Position})
+	c.insist("eth_getBlockByNumber", stirred.BlockNumber, false)
+	c.insist("eth_getLogs", logRange{stirred.BlockNumber, stirred.BlockNumber, []common.Address{hot}})
+
+	for watched := false; !watched; {
+		ended := make(chan *call, 1)
+		go func() { ended <- c.watch(hot) }()
+		for ; len(ended) == 0; time.Sleep(listenFor / 20) {
+			ran(hot, knot.Call("stir", big.NewInt(1)))
+		}
+		sub := <-ended
+		watched = sub != nil && owesALaterLog(sub) && len(decode[[]event](sub.Result)) > 2
+	}
+}
+
+func owesALaterLog(c *call) bool {
+	return c.Owed != 0 && slices.ContainsFunc(decode[[]event](c.Result), func(e event) bool { return uint64(e.Position) < c.Owed })
+}
+
+// recordARun returns the calls of a short run on a healthy network.
+func recordARun(t *testing.T) []*call {
 	dir := t.TempDir()
 	binary := must(devnet.Build(t.Context(), dir))
 	network, err := devnet.Start(t.Context(), devnet.Config{Dir: filepath.Join(dir, "net"), Binary: binary, Shape: cluster.Shape{Gateways: 2, Groups: 3, Replicas: 2}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	path := filepath.Join(dir, "record.gz")
-	err = load(path, run{urls: network.URLs(), rate: 200, flood: flood{40, 6000}, duration: 3 * time.Second})
-	if network.Stop(); err != nil {
+	defer network.Stop()
+	path, short := filepath.Join(dir, "record.gz"), run{urls: network.URLs(), rate: 200, flood: flood{40, 6000}, duration: 3 * time.Second}
+	c, err := prepare(path, short)
+	if err != nil {
 		t.Fatal(err)
 	}
-	good := must(readRecord(path))
+	oneOfEach(t, c)
+	if err := c.play(short); err != nil {
+		t.Fatal(err)
+	}
+	return must(readRecord(path))
+}
+
+// mutated returns a changed copy of a record.
+func mutated(good []*call, mutate func(h *history)) []*call {
+	var calls []*call
+	for _, c := range good {
+		calls = append(calls, new(*c))
+	}
+	h := newHistory(calls)
+	h.replay(newVerdicts()) // it finds each transaction's calls
+	mutate(h)
+	return h.calls
+}
+
+func TestEveryCheckCanFail(t *testing.T) {
+	good := recordARun(t)
 	// No group has this number, so everything avoids it.
 	outages := []outage{{group: 99, from: good[0].Began, to: good[len(good)-1].Ended + outageSlack}}
 	if v := check(good, setting{outages: outages}); len(v.broken()) > 0 {
@@ -264,16 +354,15 @@ func TestEveryCheckCanFail(t *testing.T) {
 	if broken := check(good, setting{noisyGas: 1}).broken(); !slices.Equal(broken, []string{"runs in which the quota held"}) {
 		t.Errorf("a quota that refused nothing broke %q", broken)
 	}
+	early := mutated(good, func(h *history) { prune(h, "eth_getBalance", atPosition{h.ran[0].receipt.Position}) })
+	for retention, want := range map[time.Duration][]string{time.Second: nil, time.Hour: {"pruned reads older than the retention"}} {
+		if broken := check(early, setting{retention: retention}).broken(); !slices.Equal(broken, want) {
+			t.Errorf("with a retention of %v, pruning the run's first position broke %q", retention, broken)
+		}
+	}
 	for _, m := range mutations {
 		t.Run(m.check, func(t *testing.T) {
-			var calls []*call
-			for _, c := range good {
-				calls = append(calls, new(*c))
-			}
-			h := newHistory(calls)
-			h.replay(newVerdicts()) // it finds each transaction's calls
-			m.mutate(h)
-			if broken := check(h.calls, setting{outages: outages}).broken(); !slices.Contains(broken, m.check) {
+			if broken := check(mutated(good, m.mutate), setting{outages: outages}).broken(); !slices.Contains(broken, m.check) {
 				t.Errorf("the mutation broke only %q", broken)
 			}
 		})

@@ -75,7 +75,8 @@ type client struct {
 	knots, tokens, stamps  []common.Address
 	mint, factory, furnace common.Address
 	wealthy                []common.Address
-	rich, poor             chan *sender // the idle ones
+	rich, poor             chan *sender   // the idle ones
+	market                 *workload.Plan // nil if the run has none
 
 	echoes          sync.WaitGroup
 	skipped         atomic.Int64
@@ -99,24 +100,36 @@ type run struct {
 
 // load records a run, whatever the network does once it is set up.
 func load(path string, run run) error {
-	r, err := newRecorder(path, run.urls)
+	c, err := prepare(path, run)
 	if err != nil {
 		return err
 	}
+	return c.play(run)
+}
+
+// prepare opens the record, and deploys and funds what the run needs.
+func prepare(path string, run run) (*client, error) {
+	r, err := newRecorder(path, run.urls)
+	if err != nil {
+		return nil, err
+	}
 	c := &client{recorder: r, lastLogs: map[common.Address]mark{}, deadline: time.Now().Add(run.duration + patience)}
 	c.rich, c.poor = make(chan *sender, richCount), make(chan *sender, maxErrand)
-	flood, duration := run.flood, run.duration
-	var market *workload.Plan
-	if err = c.setUp(flood); err == nil && run.market.Rate > 0 {
-		market, err = c.setUpMarket(run.market, duration)
+	if err = c.setUp(run.flood); err == nil && run.market.Rate > 0 {
+		c.market, err = c.setUpMarket(run.market, run.duration)
 	}
 	if err == nil && !run.start.IsZero() && time.Now().After(run.start) {
 		err = fmt.Errorf("the set-up ended %v after the load was to start", time.Since(run.start))
 	}
 	if err != nil {
-		return errors.Join(err, r.close())
+		return nil, errors.Join(err, r.close())
 	}
-	firstBlock := c.block.Load()
+	return c, nil
+}
+
+// play sends the load, asks for everything once more, and closes the record.
+func (c *client) play(run run) error {
+	flood, duration, firstBlock := run.flood, run.duration, c.block.Load()
 	time.Sleep(time.Until(run.start))
 	began := time.Now()
 	end := began.Add(duration)
@@ -138,8 +151,8 @@ func load(path string, run run) error {
 		fmt.Printf("flood from %d to %d\n", from.Unix(), to.Unix())
 		all.Go(func() { c.offer(flood.rate, from, to, lender(sender{hot: true})) })
 	}
-	if market != nil {
-		all.Go(func() { c.trade(market, began) })
+	if c.market != nil {
+		all.Go(func() { c.trade(c.market, began) })
 	}
 	if run.hostileKey != "" {
 		via := c.as(hostileTeam, run.hostileKey)
@@ -155,7 +168,7 @@ func load(path string, run run) error {
 	c.echoes.Wait()
 	fmt.Printf("%d transactions signed, %d errands skipped, drained in %.1f s\n", len(c.sendings), c.skipped.Load(), time.Since(end).Seconds())
 	c.demand(firstBlock)
-	return r.close()
+	return c.close()
 }
 
 // offer starts errands at a rate, however the network answers, and waits for them.

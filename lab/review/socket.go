@@ -99,7 +99,8 @@ func (s *socket) isBroken() bool {
 
 // watch records a short subscription to a contract's logs as one call, which begins when it was granted.
 // Unless its socket breaks, it stays open until it has told of a log that a receipt has shown meanwhile.
-func (c *client) watch(address common.Address) {
+// It returns nil if the subscription was not granted.
+func (c *client) watch(address common.Address) *call {
 	sub := &call{Gateway: rand.N(len(c.urls)), Socket: true, Method: subscribe}
 	sub.Params = []json.RawMessage{[]byte(`"logs"`), must(json.Marshal(struct {
 		Address common.Address `json:"address"`
@@ -108,13 +109,13 @@ func (c *client) watch(address common.Address) {
 	defer cancel()
 	conn, err := c.dial(ctx, sub.Gateway)
 	if err != nil {
-		return
+		return nil
 	}
 	defer conn.Close()
 	var granted reply
 	conn.SetReadDeadline(c.deadline)
 	if conn.WriteMessage(websocket.TextMessage, sub.request(1)) != nil || conn.ReadJSON(&granted) != nil || granted.Result == nil {
-		return
+		return nil
 	}
 	sub.Began = c.now()
 	var told atomic.Uint64
@@ -149,4 +150,5 @@ func (c *client) watch(address common.Address) {
 	}
 	sub.Ended, sub.Result = c.now(), must(json.Marshal(events))
 	c.write(sub)
+	return sub
 }
