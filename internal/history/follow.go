@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -93,7 +94,7 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 			}
 		}
 		if last.Seq >= reply.End {
-			pause(ctx, tailPause)
+			wait.For(ctx, tailPause)
 		}
 	}
 }
@@ -107,7 +108,7 @@ type tailer struct {
 // fetch returns at least one batch.
 func (t *tailer) fetch(ctx context.Context, after uint64) (*protocol.TailReply, error) {
 	var failure error
-	for began := time.Now(); time.Since(began) < longestSilence && ctx.Err() == nil; pause(ctx, tailPause) {
+	for began := time.Now(); time.Since(began) < longestSilence && ctx.Err() == nil; wait.For(ctx, tailPause) {
 		var oldest *protocol.TailReply
 		mayHave := false
 		for _, source := range t.sources() {

@@ -31,6 +31,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -110,7 +111,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 	for {
 		h.report(h.step(ctx))
-		if !pause(ctx, h.round) {
+		if !wait.For(ctx, h.round) {
 			return nil
 		}
 	}
@@ -277,7 +278,7 @@ func (h *historian) report(err error) {
 }
 
 func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {
-	for pause(ctx, h.round) {
+	for wait.For(ctx, h.round) {
 		for more := true; more && h.merges.Load(); {
 			var err error
 			if more, err = h.catalog.Merge(ctx, levels); err != nil && ctx.Err() == nil {
@@ -289,18 +290,9 @@ func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {
 }
 
 func (h *historian) scrub(ctx context.Context) {
-	for pause(ctx, scrubRest) {
-		if err := h.catalog.Scrub(ctx, func() bool { return pause(ctx, scrubStep) }); err != nil {
+	for wait.For(ctx, scrubRest) {
+		if err := h.catalog.Scrub(ctx, func() bool { return wait.For(ctx, scrubStep) }); err != nil {
 			h.env.Log.Warn("can't scrub the store", "error", err)
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func (h *historian) write(ctx context.Context) error {
 	stages.Go(func() error { return w.fill(ctx, blocks) })
 	stages.Go(func() error { return w.store(ctx) })
 	stages.Go(func() error {
-		for ok := true; ok; ok = pause(ctx, leaderEvery) {
+		for ok := true; ok; ok = wait.For(ctx, leaderEvery) {
 			_, _ = env.Network.Latest(ctx) // only to learn who leads
 		}
 		return nil

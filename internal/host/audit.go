@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ func (r *replica) audit(ctx context.Context) error {
 	for round := 0; ; round++ {
 		// By the time that it is asked about, the others have this position too.
 		count, at := r.store.Count(), r.position()
-		if !pause(ctx, auditEvery) {
+		if !wait.For(ctx, auditEvery) {
 			return ctx.Err()
 		}
 		if count != confirmed {

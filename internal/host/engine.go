@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -286,18 +287,12 @@ func (e *engine) storeResults() error {
 }
 
 func (e *engine) forget() error {
-	ticker := time.NewTicker(forgetEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-e.ctx.Done():
-			return e.ctx.Err()
-		}
+	for range wait.Every(e.ctx, forgetEvery) {
 		e.change(e.graph.Forget)
 		e.fetcher.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
+	return e.ctx.Err()
 }
 
 func (e *engine) dismissWatchers(dismiss func(awaited entry.Position, since time.Time) bool) {

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const fetchAtOnce = 64
@@ -87,7 +88,7 @@ func (e *engine) fetchEntries() error {
 				if err := e.askRelays([]entry.Position{p}); err != nil && e.ctx.Err() == nil {
 					e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)
 					time.AfterFunc(maxWait, f.wake.raise)
-					pause(e.ctx, peers.Patience)
+					wait.For(e.ctx, peers.Patience)
 				}
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // A host outlives its replicas, one for each store that it opens. A replica
@@ -55,7 +56,7 @@ func Run(ctx context.Context, env *node.Env) error {
 			return nil
 		case errors.Is(err, syscall.ENOSPC):
 			env.SetNotReady("the disk is full: " + err.Error())
-			pause(ctx, watchEvery)
+			wait.For(ctx, watchEvery)
 		case !errors.Is(err, errCopied):
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
@@ -67,7 +68,7 @@ func (r *replica) advance(ctx context.Context) error {
 		peers := r.compare(ctx, r.position())
 		if r.disputed.Load() {
 			r.env.SetNotReady(errDisputed.Error())
-			pause(ctx, watchEvery/4)
+			wait.For(ctx, watchEvery/4)
 			continue
 		}
 		if err := errors.Join(r.store.Err(), r.catchUp(ctx, peers)); err != nil {
@@ -75,7 +76,7 @@ func (r *replica) advance(ctx context.Context) error {
 		}
 		r.copied = false
 		if stranded && r.stranded(ctx) {
-			pause(ctx, watchEvery)
+			wait.For(ctx, watchEvery)
 			continue
 		}
 		r.cutOff.Store(false)
@@ -119,7 +120,7 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 func (r *replica) watch(ctx context.Context) error {
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
 	var due entry.Position // the log's end at the previous look
-	for pause(ctx, watchEvery) {
+	for wait.For(ctx, watchEvery) {
 		if r.disputed.Load() {
 			return errDisputed
 		}
@@ -143,14 +144,4 @@ func (r *replica) watch(ctx context.Context) error {
 		due = entry.Position(e.follower.last.Load())
 	}
 	return ctx.Err()
-}
-
-// pause reports whether the time passed before the context ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ func (r *replica) sync(ctx context.Context) error {
 	every := min(syncEvery, max(r.env.Cluster.Retention()/4, storeEvery))
 	synced := r.store.Count()
 	// Hosts that start together would otherwise all sync together.
-	for round, wait := 0, rand.N(every); pause(ctx, wait); round, wait = round+1, every {
+	for round, pause := 0, rand.N(every); wait.For(ctx, pause); round, pause = round+1, every {
 		if count := r.store.Count(); count != synced || round%idleSyncRounds == 0 {
 			if err := r.store.Sync(); err != nil {
 				return err
@@ -53,7 +54,7 @@ func (r *replica) prune(ctx context.Context) error {
 	milestones := r.oldMilestones()
 	every := max(retention/prunesPerRetention, storeEvery)
 	var neededAt time.Time
-	for pause(ctx, every) {
+	for wait.For(ctx, every) {
 		milestones = append(milestones, milestone{r.position(), time.Now()})
 		// Whoever copies a snapshot needs all results since, even if that takes longer than the retention.
 		if r.lent.Swap(false) || snapshot.Offered(r.env) {
@@ -97,11 +98,11 @@ func (r *replica) oldMilestones() (milestones []milestone) {
 // scrub finds damage in what is never read, while other replicas still have it whole.
 func (r *replica) scrub(ctx context.Context) (err error) {
 	var place []byte
-	for wait := rand.N(scrubRest); err == nil && pause(ctx, wait); {
+	for pause := rand.N(scrubRest); err == nil && wait.For(ctx, pause); {
 		if place, err = r.store.Scrub(place); place == nil {
-			wait = scrubRest
+			pause = scrubRest
 		} else {
-			wait = scrubStep
+			pause = scrubStep
 		}
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -124,8 +125,8 @@ func (r *Relay) keepFlushed(ctx context.Context) error {
 
 // maintain prunes the archive.
 func (r *Relay) maintain(ctx context.Context) error {
-	for wait := pruneInterval; ctx.Err() == nil; wait = r.prune(ctx) {
-		pause(ctx, wait)
+	for pause := pruneInterval; wait.For(ctx, pause); {
+		pause = r.prune(ctx)
 	}
 	return nil
 }

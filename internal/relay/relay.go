@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -74,7 +75,7 @@ func (r *Relay) AwaitDurable(ctx context.Context, seq uint64) error {
 			offer(r.flushDue, struct{}{})
 		}
 		for start := time.Now(); r.Durable() < seq && ctx.Err() == nil && time.Since(start) < flushInterval; {
-			pause(ctx, retryPause)
+			wait.For(ctx, retryPause)
 		}
 	}
 	return ctx.Err()

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -46,7 +47,7 @@ func (m *recent) setSeal(s seal) {
 // watchHistory keeps the seal and the reason for refusing up to date.
 func (r *Relay) watchHistory(ctx context.Context) {
 	// A node that is down still has its store, so its last answer stands.
-	for heard := map[string]*protocol.SealedReply{}; ctx.Err() == nil; pause(ctx, sealedInterval) {
+	for heard := map[string]*protocol.SealedReply{}; ctx.Err() == nil; wait.For(ctx, sealedInterval) {
 		nodes := r.env.Network.History()
 		replies := make(chan map[string]*protocol.SealedReply, 1)
 		go func() { replies <- health.AskAll(nodes, protocol.Sealed, &protocol.None{}) }()

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -66,7 +67,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 	sources := t.sources()
 	if len(sources) == 0 {
 		t.env.Log.Error("the relay lacks batches, and there is no other to ask", "after", t.recent.end().Seq)
-		pause(ctx, shunTime)
+		wait.For(ctx, shunTime)
 		return nil
 	}
 	source := slices.MinFunc(sources, func(a, b *peers.Member) int { return t.shunned(a).Compare(t.shunned(b)) })
@@ -93,7 +94,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 	if len(t.ahead) > 0 && t.copyArchive(ctx) {
 		return errCopied
 	}
-	pause(ctx, retryPause)
+	wait.For(ctx, retryPause)
 	return nil
 }
 
@@ -106,7 +107,7 @@ func (t *tailer) copyArchive(ctx context.Context) bool {
 	}
 	if t.failures, t.ahead = 0, nil; err != nil {
 		t.env.Log.Warn("the relay could not copy an archive", "error", err)
-		pause(ctx, time.Second)
+		wait.For(ctx, time.Second)
 	}
 	return err == nil
 }
@@ -141,7 +142,7 @@ func (t *tailer) sources() []*peers.Member {
 func (t *tailer) watchHead(ctx context.Context) {
 	for ctx.Err() == nil {
 		head, err := t.env.Network.Latest(ctx)
-		pause(ctx, headInterval)
+		wait.For(ctx, headInterval)
 		if err != nil {
 			t.env.SetNotReady(err.Error())
 			continue
@@ -152,12 +153,5 @@ func (t *tailer) watchHead(ctx context.Context) {
 		} else {
 			t.env.SetReady()
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

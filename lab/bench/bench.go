@@ -23,7 +23,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -179,7 +179,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if !b.StartAt.IsZero() && time.Now().After(b.StartAt) {
 		return nil, fmt.Errorf("the setup ended %v after the time to start", time.Since(b.StartAt).Round(time.Millisecond))
 	}
-	pipe.Sleep(ctx, time.Until(b.StartAt.Add(-time.Second)))
+	wait.For(ctx, time.Until(b.StartAt.Add(-time.Second)))
 	meter := newMeter(ctx, b.Nodes)
 
 	watching, err := b.watch(ctx, by)
@@ -282,7 +282,7 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 		if early > 0 {
 			early = max(early, leastSleep)
 		}
-		if !pipe.Sleep(c.ctx, early) || f.index >= cap(c.records) || c.gaveUp.Load() {
+		if !wait.For(c.ctx, early) || f.index >= cap(c.records) || c.gaveUp.Load() {
 			break
 		}
 		lag.add(uint32((time.Since(c.start) - f.at).Microseconds()), false)
@@ -296,7 +296,7 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 // showProgress prints a line each second until the courier stops, and has it give up if need be.
 func (b *bench) showProgress(c *courier, checked *atomic.Int64) {
 	late := 0 // of those that have their receipts
-	for second := 1; pipe.Sleep(c.ctx, time.Until(c.start.Add(time.Duration(second)*time.Second))); second++ {
+	for second := 1; wait.For(c.ctx, time.Until(c.start.Add(time.Duration(second)*time.Second))); second++ {
 		c.mu.Lock()
 		sent, flying, recent := c.sent, len(c.flying), sample{micros: c.recent}
 		c.recent = nil
@@ -337,7 +337,7 @@ func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error
 	replaying, done := context.WithCancel(ctx)
 	var progress sync.WaitGroup
 	progress.Go(func() {
-		for pipe.Sleep(replaying, 10*time.Second) {
+		for wait.For(replaying, 10*time.Second) {
 			b.sayf("%d checked", r.checked.Load())
 		}
 	})

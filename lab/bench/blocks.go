@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const pollEvery = 2 * time.Millisecond
@@ -29,7 +29,7 @@ func (c *courier) watchBlocks() error {
 		for c.ctx.Err() == nil {
 			var block *struct{ Transactions []common.Hash }
 			if c.CallContext(c.ctx, &block, "eth_getBlockByNumber", last+1, false) != nil || block == nil {
-				pipe.Sleep(c.ctx, pollEvery)
+				wait.For(c.ctx, pollEvery)
 				continue
 			}
 			last++

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // RestartGateways is an AfterSetup for a dev network. The setup passes through the gateways, which remember much of
@@ -35,6 +35,6 @@ func (b *bench) afterSetup(ctx context.Context) error {
 	if err := b.AfterSetup(ctx); err != nil {
 		return fmt.Errorf("after the setup: %w", err)
 	}
-	pipe.Sleep(ctx, time.Second) // for broken connections to be dialled again
+	wait.For(ctx, time.Second) // for broken connections to be dialled again
 	return nil
 }

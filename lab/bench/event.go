@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/probe"
 )
 
@@ -31,7 +31,7 @@ func (b *bench) stage(ctx context.Context, e Event, c *courier, by *split) error
 	if by != nil {
 		group = by.group
 	}
-	if !pipe.Sleep(ctx, time.Until(c.start.Add(e.At))) {
+	if !wait.For(ctx, time.Until(c.start.Add(e.At))) {
 		return nil
 	}
 	lasting, cancel := context.WithCancel(ctx)

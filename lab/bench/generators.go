@@ -17,7 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -240,7 +240,7 @@ func Join(ctx context.Context, addr string, config Config) (failure error) {
 		case time.Now().After(deadline):
 			return fmt.Errorf("no first generator at %s: %w", addr, err)
 		default:
-			pipe.Sleep(ctx, 200*time.Millisecond)
+			wait.For(ctx, 200*time.Millisecond)
 		}
 	}
 	return ctx.Err()

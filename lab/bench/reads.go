@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/workload"
 )
@@ -37,7 +38,7 @@ func (r *reads) run(rate float64) {
 	c := r.courier
 	for n := 0; ; n++ {
 		at := time.Duration(float64(n) / rate * float64(time.Second))
-		if at >= r.plan.Duration || !pipe.Sleep(c.ctx, time.Until(c.start.Add(at))) {
+		if at >= r.plan.Duration || !wait.For(c.ctx, time.Until(c.start.Add(at))) {
 			return
 		}
 		// Holding r.mu keeps the replay from passing the position before the call is listed.
@@ -72,7 +73,7 @@ func (r *reads) await(patience time.Duration) {
 		r.mu.Lock()
 		open := r.open
 		r.mu.Unlock()
-		if open == 0 || !pipe.Sleep(r.courier.ctx, 10*time.Millisecond) {
+		if open == 0 || !wait.For(r.courier.ctx, 10*time.Millisecond) {
 			return
 		}
 	}

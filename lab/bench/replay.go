@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -58,7 +58,7 @@ func (r *replay) follow(ctx context.Context) error {
 	c := r.courier
 	r.pipeline = r.oracle.Pipeline(runtime.GOMAXPROCS(0) / 2)
 	defer r.pipeline.Close()
-	for pipe.Sleep(c.ctx, 20*time.Millisecond) {
+	for wait.For(c.ctx, 20*time.Millisecond) {
 		c.mu.Lock()
 		position, records := c.position, c.records
 		c.mu.Unlock()
@@ -68,7 +68,7 @@ func (r *replay) follow(ctx context.Context) error {
 			c.mu.Unlock()
 			if known {
 				i++
-			} else if !pipe.Sleep(c.ctx, 10*time.Millisecond) {
+			} else if !wait.For(c.ctx, 10*time.Millisecond) {
 				return nil
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -75,7 +75,7 @@ func (b *bench) fund(ctx context.Context, funder *workload.Account, plan *worklo
 		if err := b.node.CallContext(ctx, new(string), "eth_sendRawTransaction", raw); err != nil {
 			failure = err
 		}
-		pipe.Sleep(ctx, 100*time.Millisecond)
+		wait.For(ctx, 100*time.Millisecond)
 	}
 	return failure
 }

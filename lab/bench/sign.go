@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -117,7 +117,7 @@ func take(next draw, n int) (batch []*workload.Drawn) {
 
 // awaitFull returns when signing is as far ahead as it can get.
 func (s *signed) awaitFull(ctx context.Context) {
-	for len(s.batches) < cap(s.batches) && pipe.Sleep(ctx, 10*time.Millisecond) {
+	for len(s.batches) < cap(s.batches) && wait.For(ctx, 10*time.Millisecond) {
 		select {
 		case <-s.drained:
 			return

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -31,7 +31,7 @@ type look struct {
 // lookDuring takes an event's looks, and returns at its end.
 func (c *courier) lookDuring(ctx context.Context, e Event) {
 	for n := 1; n <= looksPerFault; n++ {
-		if !pipe.Sleep(ctx, time.Until(c.start.Add(e.At+e.For*time.Duration(n)/looksPerFault))) {
+		if !wait.For(ctx, time.Until(c.start.Add(e.At+e.For*time.Duration(n)/looksPerFault))) {
 			return
 		}
 		c.mu.Lock()

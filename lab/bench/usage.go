@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/probe"
 )
 
@@ -109,7 +109,7 @@ func (m *meter) watch(ctx context.Context, start time.Time, duration time.Durati
 		m.memory = append(m.memory, memory)
 		for i, node := range m.nodes {
 			due := duration / time.Duration(samples*len(m.nodes)) * time.Duration(sample*len(m.nodes)+i)
-			if !pipe.Sleep(ctx, time.Until(start.Add(due))) {
+			if !wait.For(ctx, time.Until(start.Add(due))) {
 				return nil
 			}
 			scrapes.Go(func() { memory[i] = probe.Scrape(ctx, node)[probe.MetricMemory] })

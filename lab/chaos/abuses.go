@@ -20,7 +20,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/limits"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/hostile"
 	"weft.dev/weft/lab/workload"
 )
@@ -172,7 +172,7 @@ func inspect(codes int, want ending) action {
 // logs waits afterwards, so that no range of blocks that the other clients ask for has more than one answer holds.
 func logs(count, bytes int) action {
 	return func(ctx context.Context, a *attacker, r *rand.Rand) error {
-		defer pipe.Sleep(ctx, 1500*time.Millisecond)
+		defer wait.For(ctx, 1500*time.Millisecond)
 		return a.runAndCall(ctx, r, nil, hostile.Log(count, bytes), succeeds, succeeds)
 	}
 }
@@ -199,7 +199,7 @@ func longRun(ctx context.Context, a *attacker, _ *rand.Rand) error {
 	from := a.account()
 	for nonce := limits.SubmitBytes/limits.TxBytes + 5; nonce >= 0; nonce-- {
 		if nonce == 0 {
-			pipe.Sleep(ctx, 300*time.Millisecond)
+			wait.For(ctx, 300*time.Millisecond)
 		}
 		sends.Go(func() error { return a.run(ctx, a.ofSize(from, uint64(nonce), limits.TxBytes), succeeds) })
 	}
@@ -243,7 +243,7 @@ func hoardFilters(ctx context.Context, a *attacker, _ *rand.Rand) error {
 			removals = append(removals, hostile.Request("eth_uninstallFilter", id.Str))
 		}
 	}
-	pipe.Sleep(ctx, hoardTime)
+	wait.For(ctx, hoardTime)
 	for some := range slices.Chunk(removals, perBatch) {
 		_, _ = gateway.Post(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(some, []byte{','})))
 	}
@@ -258,12 +258,12 @@ func stallRequests(ctx context.Context, a *attacker, _ *rand.Rand) error {
 	defer stalled.Wait()
 	defer cancel()
 	gateway, zeros := a.gateways[a.any()], make([]byte, largest)
-	for i := 0; i < gatewayLimits.HeldBytes/largest/2 && pipe.Sleep(ctx, 2*time.Millisecond); i++ {
+	for i := 0; i < gatewayLimits.HeldBytes/largest/2 && wait.For(ctx, 2*time.Millisecond); i++ {
 		stalled.Go(func() { gateway.Stall(ctx, zeros) })
 	}
-	for size := largest; size > 0 && pipe.Sleep(ctx, 10*time.Millisecond); size /= 2 {
+	for size := largest; size > 0 && wait.For(ctx, 10*time.Millisecond); size /= 2 {
 		stalled.Go(func() { gateway.Stall(ctx, zeros[:size]) })
 	}
-	pipe.Sleep(ctx, hoardTime)
+	wait.For(ctx, hoardTime)
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/limits"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/hostile"
 )
@@ -64,7 +64,7 @@ func (a *attacker) failf(format string, args ...any) {
 func (a *attacker) start() {
 	a.drawing.Go(func() {
 		r := rand.New(rand.NewPCG(a.plan.Seed, 108))
-		for !a.stopping.Load() && pipe.Sleep(a.ctx, between(r, 0, 200)) {
+		for !a.stopping.Load() && wait.For(a.ctx, between(r, 0, 200)) {
 			a.carryOut(a.ctx, pick(r, abuses), r)
 		}
 	})
@@ -75,7 +75,7 @@ func (a *attacker) finish() error {
 	healed := checker.Now()
 	a.stopping.Store(true)
 	// What the faults held up is not the attacker's doing. If it never ends, the run fails for that.
-	for end := time.Now().Add(patience); a.waitingSince(healed) && time.Now().Before(end) && pipe.Sleep(a.ctx, askAgain); {
+	for end := time.Now().Add(patience); a.waitingSince(healed) && time.Now().Before(end) && wait.For(a.ctx, askAgain); {
 	}
 	watching, stop := context.WithCancel(a.ctx)
 	var bystanders sync.WaitGroup
@@ -114,7 +114,7 @@ func (a *attacker) watch(ctx context.Context) {
 			a.failf("the hostile client kept a bystander from being served: %v: %s", call, call.Error)
 		}
 	}
-	for i := 0; pipe.Sleep(ctx, 50*time.Millisecond); i++ {
+	for i := 0; wait.For(ctx, 50*time.Millisecond); i++ {
 		gateway, k := i%len(a.gateways), a.knots[i/len(a.gateways)%len(a.knots)]
 		calls.Go(func() { demand(a.send(a.ctx, gateway, a.sign(a.stir(k)), servedWithin)) })
 		calls.Go(func() {
@@ -162,7 +162,7 @@ func (a *attacker) transact(ctx context.Context, raw hexutil.Bytes) (ending, err
 				return map[string]ending{"0x1": succeeds, "0x0": fails}[gjson.GetBytes(last.Result, "status").Str], nil
 			}
 		}
-		if !pipe.Sleep(ctx, askAgain) {
+		if !wait.For(ctx, askAgain) {
 			return "", fmt.Errorf("%v never ended: %v: %s", hash, last, last.Error)
 		}
 	}
@@ -193,7 +193,7 @@ func (a *attacker) ask(ctx context.Context, request []byte, want ...ending) erro
 		got, err := a.askOnce(ctx, request)
 		// It may have used up its own share, and a gateway that turns a request away may hang up before it is all sent.
 		again := !calm || err != nil || strings.Contains(got, "try again")
-		if err = expect(got, err, want...); err == nil || !again || !pipe.Sleep(ctx, askAgain) {
+		if err = expect(got, err, want...); err == nil || !again || !wait.For(ctx, askAgain) {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/fault"
 )
@@ -162,7 +162,7 @@ func Record(ctx context.Context, config Load, urls []string, duration time.Durat
 	defer l.close()
 	return l.run(ctx, func() []checker.Fault {
 		started()
-		pipe.Sleep(ctx, duration)
+		wait.For(ctx, duration)
 		return nil
 	})
 }

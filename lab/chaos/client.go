@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/checker"
 )
@@ -136,7 +137,7 @@ func (c *client) CallContext(ctx context.Context, result any, method string, arg
 		if call.Error == "" {
 			return json.Unmarshal(call.Result, result)
 		}
-		if !pipe.Sleep(ctx, askAgain) {
+		if !wait.For(ctx, askAgain) {
 			return fmt.Errorf("%v: %s", call, call.Error)
 		}
 	}
@@ -171,7 +172,7 @@ func (c *client) insist(ctx context.Context, gateway int, raw []byte) (position 
 	defer c.waiting.Delete(since)
 	for {
 		call := c.send(ctx, gateway, raw, sendWait)
-		if call.Found() || strings.Contains(call.Error, "nonce too low") && call.Refused() || !pipe.Sleep(ctx, askAgain) {
+		if call.Found() || strings.Contains(call.Error, "nonce too low") && call.Refused() || !wait.For(ctx, askAgain) {
 			return positionOf(call)
 		}
 		gateway = c.any()

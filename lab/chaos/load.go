@@ -19,7 +19,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/workload"
 )
@@ -200,7 +200,7 @@ func (l *load) run(ctx context.Context, faults func() []checker.Fault) (*checker
 
 // spawn starts one more client, unless too many are waiting already.
 func (l *load) spawn(f func()) {
-	for l.inFlight.Load() >= maxInFlight && pipe.Sleep(l.ctx, askAgain) {
+	for l.inFlight.Load() >= maxInFlight && wait.For(l.ctx, askAgain) {
 	}
 	l.inFlight.Add(1)
 	l.clients.Go(func() { defer l.inFlight.Add(-1); f() })
@@ -210,7 +210,7 @@ func (l *load) spawn(f func()) {
 func (l *load) every(series uint64, rate float64, f func(*rand.Rand)) {
 	l.clients.Go(func() {
 		r := rand.New(rand.NewPCG(l.plan.Seed, series))
-		for pipe.Sleep(l.active, time.Duration(r.ExpFloat64()/rate*float64(time.Second))) {
+		for wait.For(l.active, time.Duration(r.ExpFloat64()/rate*float64(time.Second))) {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
 			l.spawn(func() { f(own) })
 		}
@@ -220,13 +220,13 @@ func (l *load) every(series uint64, rate float64, f func(*rand.Rand)) {
 // offer sends the workload. Some transactions go to every gateway at once, and some again after their receipt.
 func (l *load) offer() {
 	start, stream := time.Now(), l.plan.Stream()
-	for d := stream.Next(); d != nil && pipe.Sleep(l.active, d.At-time.Since(start)); d = stream.Next() {
+	for d := stream.Next(); d != nil && wait.For(l.active, d.At-time.Since(start)); d = stream.Next() {
 		l.spawn(func() {
 			raw := l.sign(&d.Tx)
 			for gateway := 0; d.Index%10 == 0 && gateway < len(l.gateways); gateway++ {
 				l.clients.Go(func() { l.send(l.ctx, gateway, raw, sendWait) })
 			}
-			if l.insist(l.ctx, l.any(), raw) > 0 && d.Index%10 == 1 && pipe.Sleep(l.active, rand.N(2*time.Second)) {
+			if l.insist(l.ctx, l.any(), raw) > 0 && d.Index%10 == 1 && wait.For(l.active, rand.N(2*time.Second)) {
 				l.send(l.ctx, l.any(), raw, sendWait)
 			}
 		})
@@ -236,7 +236,7 @@ func (l *load) offer() {
 // proveProgress has each gateway run something new in every group.
 func (l *load) proveProgress() {
 	// A client that will not insist may have been about to send.
-	pipe.Sleep(l.ctx, askAgain)
+	wait.For(l.ctx, askAgain)
 	l.record.Healed = checker.Now()
 	for gateway := range l.gateways {
 		for _, k := range l.knots {
@@ -250,7 +250,7 @@ func (l *load) sweep(ctx context.Context) error {
 	if err := l.fetchReceipts(ctx, l.hashes(confirmed)); err != nil {
 		return err
 	}
-	for end := time.Now().Add(patience / 4); len(l.hashes(saved)) > 0 && time.Now().Before(end); pipe.Sleep(ctx, askAgain) {
+	for end := time.Now().Add(patience / 4); len(l.hashes(saved)) > 0 && time.Now().Before(end); wait.For(ctx, askAgain) {
 		if err := l.fetchReceipts(ctx, l.hashes(saved)); err != nil {
 			return err
 		}
@@ -286,7 +286,7 @@ func (l *load) fetchReceipts(ctx context.Context, hashes []common.Hash) error {
 				if call.Error == "" || call.Pruned() {
 					return nil
 				}
-				if !pipe.Sleep(ctx, askAgain) {
+				if !wait.For(ctx, askAgain) {
 					return fmt.Errorf("%v: %s", call, call.Error)
 				}
 			}
@@ -302,7 +302,7 @@ func (l *load) fetchDigests(ctx context.Context, position hexutil.Uint64) error 
 		if err != nil || len(silent) == 0 {
 			return err
 		}
-		if !pipe.Sleep(ctx, askAgain) {
+		if !wait.For(ctx, askAgain) {
 			return fmt.Errorf("a host never caught up: %s", silent[0])
 		}
 	}

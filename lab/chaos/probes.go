@@ -17,7 +17,7 @@ import (
 
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/contracts"
 	"weft.dev/weft/lab/workload"
 )
@@ -124,7 +124,7 @@ func (l *load) repeatLast(*rand.Rand) {
 	tx, gateway := &workload.Tx{From: l.account(), To: &l.account().Address, Gas: params.TxGas}, l.any()
 	l.insist(l.ctx, gateway, l.sign(tx))
 	tx.Nonce++
-	if raw := l.sign(tx); l.insist(l.ctx, gateway, raw) > 0 && pipe.Sleep(l.active, 300*time.Millisecond) {
+	if raw := l.sign(tx); l.insist(l.ctx, gateway, raw) > 0 && wait.For(l.active, 300*time.Millisecond) {
 		for other := range l.gateways {
 			l.send(l.ctx, other, raw, sendWait)
 		}
@@ -151,7 +151,7 @@ func (l *load) overdraw() {
 			}
 		}
 	}
-	for pipe.Sleep(l.active, 300*time.Millisecond) {
+	for wait.For(l.active, 300*time.Millisecond) {
 		from, value := l.account(), big.NewInt(params.GWei)
 		if l.send(l.active, l.any(), l.sign(&workload.Tx{From: from, To: &l.plan.Treasury.Address, Value: value, Gas: params.TxGas}), sendWait).Refused() {
 			l.insist(l.ctx, l.any(), l.sign(&workload.Tx{From: l.plan.Treasury, Nonce: nonce, To: &from.Address, Value: value, Gas: params.TxGas}))
@@ -200,7 +200,7 @@ func (l *load) poll(addresses []common.Address) {
 	if l.CallContext(l.active, &next, "eth_blockNumber") != nil {
 		return
 	}
-	for pipe.Sleep(l.active, askAgain) && l.CallContext(l.active, &last, "eth_blockNumber") == nil {
+	for wait.For(l.active, askAgain) && l.CallContext(l.active, &last, "eth_blockNumber") == nil {
 		if last = min(last, next+blocksInRange); last >= next && l.read(l.ctx, "eth_getLogs", logsOf(next, last, addresses)).Found() {
 			next = last + 1
 		}

@@ -18,7 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/bench/pipe"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/fault"
 )
@@ -77,7 +77,7 @@ func (s *stage) note(f *checker.Fault, format string, args ...any) (end func()) 
 	}
 }
 
-func (s *stage) sleep(d time.Duration) { pipe.Sleep(s.ctx, d) }
+func (s *stage) sleep(d time.Duration) { wait.For(s.ctx, d) }
 
 func (s *stage) names(keep func(cluster.Node) bool) (names []string) {
 	for _, n := range s.File.Nodes {

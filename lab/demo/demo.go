@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/contracts"
 )
 
@@ -88,14 +89,7 @@ func (x *Exchange) Trade(ctx context.Context, rate float64) {
 	idle := make(chan *trader, 256)
 	var trading sync.WaitGroup
 	defer trading.Wait()
-	ticker := time.NewTicker(time.Duration(float64(time.Second) / rate))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for range wait.Every(ctx, time.Duration(float64(time.Second)/rate)) {
 		trading.Go(func() {
 			var t *trader
 			select {

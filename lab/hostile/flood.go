@@ -21,6 +21,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -111,10 +112,8 @@ func (f *Flood) Run(ctx context.Context, rate float64) {
 	var requests sync.WaitGroup
 	open := make(chan struct{}, floodAtOnce)
 	for n, start := 0, time.Now(); ctx.Err() == nil; n++ {
-		select {
-		case <-time.After(time.Until(start.Add(time.Duration(float64(n) / rate * float64(time.Second))))):
-		case <-ctx.Done():
-			continue
+		if !wait.For(ctx, time.Until(start.Add(time.Duration(float64(n)/rate*float64(time.Second))))) {
+			break
 		}
 		select {
 		case open <- struct{}{}:

@@ -26,6 +26,7 @@ import (
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ func BenchmarkSendersUsedOnce(b *testing.B) {
 	l := &load{gateway: dial(b, n, dir, "gateway-0", cluster.Gateway), host: dial(b, n, dir, "host-0-0", cluster.Host)}
 	go l.reportDurable(ctx)
 	go func() {
-		for last := int64(0); sleep(ctx, 30*time.Second); {
+		for last := int64(0); wait.For(ctx, 30*time.Second); {
 			now := l.next.Load()
 			fmt.Printf("%d senders, %d a second; MiB at most: %v\n", now, (now-last)/30, peakMiB(ctx, n))
 			last = now
@@ -167,7 +168,7 @@ func (l *load) check(ctx context.Context) error {
 
 // reportDurable lets the relays prune their logs, as a host that keeps up would.
 func (l *load) reportDurable(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	for wait.For(ctx, time.Second) {
 		head := entry.Position(l.head.Load())
 		for _, relay := range l.host.Relays() {
 			protocol.Follow.Go(relay.Peer, &protocol.FollowRequest{After: head, Durable: head}, func(*protocol.FollowReply, error) {})
@@ -197,15 +198,6 @@ func peakMiB(ctx context.Context, n *devnet.Network) map[string]float64 {
 		}
 	}
 	return peaks
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func must(b *testing.B, err error) {

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // settlementPoll is about how long a gateway takes to note a void in the log.
@@ -82,9 +83,7 @@ func (c *Chain) awaitVoids(ctx context.Context, seq uint64, voids []entry.Positi
 			if _, found, err := c.locate(ctx, seq, hash); found || err != nil {
 				return err
 			}
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
+			if !wait.For(ctx, pause) {
 				return ctx.Err()
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // pollInterval is how often a subscription looks for news.
@@ -44,9 +45,7 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc
 				return err
 			}
 			// Subscriptions wake together, and so share one question to the leader.
-			select {
-			case <-time.After(pollInterval - time.Duration(time.Now().UnixNano())%pollInterval):
-			case <-ctx.Done():
+			if !wait.For(ctx, pollInterval-time.Duration(time.Now().UnixNano())%pollInterval) {
 				return ctx.Err()
 			}
 		}

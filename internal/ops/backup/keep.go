@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -104,7 +105,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 			if err := k.copyHistory(ctx, copied); err != nil && ctx.Err() == nil {
 				k.Log.Error("the copy of history is falling behind", "error", err)
 			}
-			sleep(ctx, min(copyEvery, k.Cluster.Retention()/4))
+			wait.For(ctx, min(copyEvery, k.Cluster.Retention()/4))
 		}
 	})
 	return k.rounds(ctx)
@@ -161,7 +162,7 @@ func (k *keeper) rounds(ctx context.Context) error {
 		if len(failures) > 0 {
 			next = time.Now().Add(min(k.Every, patience))
 		}
-		sleep(ctx, time.Until(next))
+		wait.For(ctx, time.Until(next))
 	}
 	return ctx.Err()
 }
@@ -177,11 +178,4 @@ func (k *keeper) groups(ctx context.Context) (groups []entry.Group, err error) {
 		groups = append(groups, g)
 	}
 	return groups, err
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

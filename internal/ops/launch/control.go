@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // An Action is something to do to nodes. It has taken effect when Do returns.
@@ -160,9 +161,7 @@ func (c *Control) WaitReady(ctx context.Context, target string) error {
 		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < 2*pause {
 			return fmt.Errorf("%s: %w", waiting, context.DeadlineExceeded)
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !wait.For(ctx, pause) {
 			return fmt.Errorf("%s: %w", waiting, ctx.Err())
 		}
 	}

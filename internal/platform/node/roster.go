@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -169,10 +170,7 @@ func (e *Env) watchRoster(ctx context.Context) {
 			if refusal != nil && e.trouble.Swap(new(refusal)) == nil {
 				e.Log.Error(refusal.Error())
 			}
-			select {
-			case <-time.After(watchPause * time.Duration(min(1+failures/20, 10))):
-			case <-ctx.Done():
-			}
+			wait.For(ctx, watchPause*time.Duration(min(1+failures/20, 10)))
 		}
 	}
 }

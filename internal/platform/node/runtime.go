@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -72,12 +73,8 @@ func paceCollector(role cluster.Role) {
 func shrinkWhenQuiet(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var allocated uint64
-	for quietRounds, ticks := 0, time.Tick(quietAfter); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
+	quietRounds := 0
+	for range wait.Every(ctx, quietAfter) {
 		metrics.Read(samples)
 		total := samples[0].Value.Uint64()
 		if quietRounds++; total-allocated > quietBytes {

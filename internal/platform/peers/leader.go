@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -46,9 +47,7 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 			}
 		}
 		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
-		select {
-		case <-time.After(leaderPause):
-		case <-ctx.Done():
+		if !wait.For(ctx, leaderPause) {
 			return nil, ambiguous, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
 		}
 	}

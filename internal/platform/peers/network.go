@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // demotion is how long a node that failed or was overtaken is asked last.
@@ -173,10 +174,7 @@ func (n *Network) KeepWarm(ctx context.Context) {
 			hosts[0].Peer.Ping(func(error) {})
 			time.Sleep(2 * time.Millisecond)
 		}
-		select {
-		case <-time.After(rest):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, rest)
 	}
 }
 

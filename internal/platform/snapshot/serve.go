@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -51,19 +52,12 @@ func Serve(ctx context.Context, env *node.Env, checkpoint func(dir string) error
 		s.drop(func(name string, _ time.Time) bool { return name == nameOf(request.ID) })
 		return &protocol.None{}, nil
 	})
-	ticker := time.NewTicker(lease / 4)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			s.drop(func(_ string, readAt time.Time) bool { return time.Since(readAt) > lease })
-		case <-ctx.Done():
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.readAt = nil
-			return
-		}
+	for range wait.Every(ctx, lease/4) {
+		s.drop(func(_ string, readAt time.Time) bool { return time.Since(readAt) > lease })
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readAt = nil
 }
 
 // Offered reports whether the node has a snapshot that someone may be copying.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -74,12 +76,8 @@ func Govern(ctx context.Context, share int) {
 	use(p.wanted())
 	p.Unlock()
 	go func() {
-		for ticks := time.Tick(latestReview); ; Review() {
-			select {
-			case <-ticks:
-			case <-ctx.Done():
-				return
-			}
+		for range wait.Every(ctx, latestReview) {
+			Review()
 		}
 	}()
 }

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -33,14 +34,7 @@ func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() 
 	var driven sync.Map // by range
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
-	ticker := time.NewTicker(lookInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for range wait.Every(ctx, lookInterval) {
 		if !onDuty() {
 			continue
 		}

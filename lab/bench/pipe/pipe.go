@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // ErrBroken means that no answer will come. The call may have run.
@@ -115,22 +117,11 @@ func (c *Client) CallContext(ctx context.Context, result any, method string, arg
 			if r.err == nil {
 				return json.Unmarshal([]byte(r.text), result)
 			}
-			if !errors.Is(r.err, ErrBroken) || !Sleep(ctx, 100*time.Millisecond) {
+			if !errors.Is(r.err, ErrBroken) || !wait.For(ctx, 100*time.Millisecond) {
 				return r.err
 			}
 		}
 	}
-}
-
-// Sleep waits for d, and reports whether the context is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
-	return ctx.Err() == nil
 }
 
 func appendRequest(b []byte, id uint64, method string, params []byte) []byte {

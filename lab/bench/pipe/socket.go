@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -46,7 +48,7 @@ func dialSocket(ctx context.Context, url string) (*socket, error) {
 	}
 	go func() {
 		s.serve(ctx, c)
-		for Sleep(ctx, redialIn) {
+		for wait.For(ctx, redialIn) {
 			if c, err := s.connect(ctx); err == nil {
 				s.serve(ctx, c)
 			}
