@@ -75,7 +75,6 @@ type historian struct {
 	failure   error // the last writer's, until something is sealed again
 	failedAt  time.Time
 	failedEnd uint64
-	said      string
 }
 
 // running is a writer in the background.
@@ -262,19 +261,17 @@ func (h *historian) noteFailure() {
 
 // report tells the operator of the worst that is wrong.
 func (h *historian) report(err error) {
-	why := ""
-	if gaps, damaged := h.catalog.Gaps(), h.catalog.Damaged(); err != nil {
-		why = strings.ReplaceAll(err.Error(), "\n", "; ")
-	} else if len(gaps) > 0 {
-		why = fmt.Sprintf("its store lacks blocks %d to %d: put their segments back, or set history.droppedBeforeBlock to %d",
-			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1)
-	} else if len(damaged) > 0 {
-		why = fmt.Sprintf("%s is damaged: put a good copy in its place, and restart this node", damaged[0].Name())
+	switch gaps, damaged := h.catalog.Gaps(), h.catalog.Damaged(); {
+	case err != nil:
+		h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
+	case len(gaps) > 0:
+		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d: put their segments back, or set history.droppedBeforeBlock to %d",
+			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1))
+	case len(damaged) > 0:
+		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place, and restart this node", damaged[0].Name()))
+	default:
+		h.env.SetReady()
 	}
-	if h.env.SetNotReady(why); why != h.said && why != "" {
-		h.env.Log.Error("history is in trouble", "why", why)
-	}
-	h.said = why
 }
 
 func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {

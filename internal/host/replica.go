@@ -35,7 +35,7 @@ type replica struct {
 	store    *store.Store
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
-	cutOff   atomic.Bool // it was last found to be stranded
+	stranded atomic.Bool // when last asked, the log did not reach back to the store
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 }
@@ -64,7 +64,7 @@ func (r *replica) position() entry.Position {
 }
 
 func (r *replica) advance(ctx context.Context) error {
-	for stranded := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		peers := r.compare(ctx, r.position())
 		if r.disputed.Load() {
 			r.env.SetNotReady(errDisputed.Error())
@@ -75,14 +75,15 @@ func (r *replica) advance(ctx context.Context) error {
 			return err
 		}
 		r.copied = false
-		if stranded && r.stranded(ctx) {
+		if r.stranded.Load() && !r.findLog(ctx) {
 			wait.For(ctx, watchEvery)
 			continue
 		}
-		r.cutOff.Store(false)
+		r.stranded.Store(false)
 		err := r.followUntilBehind(ctx)
-		stranded = rpc.CodeOf(err) == rpc.Pruned
-		if !stranded && !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
+		if rpc.CodeOf(err) == rpc.Pruned {
+			r.stranded.Store(true)
+		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
 			return err
 		}
 		r.env.SetNotReady("not following the log, because " + err.Error())
@@ -91,22 +92,18 @@ func (r *replica) advance(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// stranded reports, and tells the operator, that the log does not reach back to the store.
-func (r *replica) stranded(ctx context.Context) bool {
+// findLog reports whether a relay has the entries that follow the store's. If they are pruned, it tells the operator.
+func (r *replica) findLog(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
 	defer cancel()
 	p := r.position()
 	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
 	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
-	if r.cutOff.Store(rpc.CodeOf(err) == rpc.Pruned); r.cutOff.Load() {
-		why := fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
-			"start one that has, or use weft restore", p)
-		if why != r.env.NotReady() {
-			r.env.Log.Error(why)
-		}
-		r.env.SetNotReady(why)
+	if rpc.CodeOf(err) == rpc.Pruned {
+		r.env.SetBroken(fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
+			"start one that has, or use weft restore", p))
 	}
-	return err != nil
+	return err == nil
 }
 
 // followUntilBehind runs an engine until it fails or the peers' results are the better way.

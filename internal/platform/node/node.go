@@ -65,6 +65,13 @@ func (e *Env) SetReady() { e.SetNotReady("") }
 // SetNotReady says why the node does not, in words for an operator.
 func (e *Env) SetNotReady(why string) { e.state.Store(&why) }
 
+// SetBroken is SetNotReady for a fault. It also logs the reason, unless that is the one given last.
+func (e *Env) SetBroken(why string) {
+	if last := e.state.Swap(&why); last == nil || *last != why {
+		e.Log.Error("the node can't do its job", "why", why)
+	}
+}
+
 // NotReady returns the reason given last, or nothing if the node is ready.
 func (e *Env) NotReady() string {
 	if err := e.trouble.Load(); err != nil {
