@@ -28,11 +28,11 @@ groups:
           summary: A saved transaction has waited {{ $value | humanizeDuration }} for {{ $labels.waits_for }}. "weft status" names it.
 
       - alert: WeftRepeatedVoids
-        expr: weft_sequencer_most_voids >= 10 and on (node) weft_sequencer_leader == 1
+        expr: weft_sequencer_most_voids >= 8 and on (node) weft_sequencer_leader == 1
         for: 20s
-        labels: {severity: page}
+        labels: {severity: ticket}
         annotations:
-          summary: A saved transaction has gone void {{ $value }} times. That is a bug. "weft status" names it and its contract.
+          summary: Saved transactions keep going void, up to {{ $value }} times, and then need an exact attempt. "weft status" names one and its contract.
 
       - alert: WeftGatewaySilent
         expr: |

@@ -61,7 +61,7 @@ tests:
     input_series:
       - {series: 'weft_sequencer_leader{node="sequencer-0"}', values: 1x6}
       - {series: 'weft_sequencer_oldest_unfinished_seconds{node="sequencer-0", waits_for="its outcome from group 2"}', values: 0+10x6}
-      - {series: 'weft_sequencer_most_voids{node="sequencer-0"}', values: 0+5x6}
+      - {series: 'weft_sequencer_most_voids{node="sequencer-0"}', values: 0 4 8x4}
       - {series: 'weft_sequencer_gateway_silent_seconds{node="sequencer-0", gateway="gateway-0"}', values: 0+10x6}
       - {series: 'weft_sequencer_gateway_silent_seconds{node="sequencer-0", gateway="gateway-1"}', values: 0+10x6}
       - {series: 'weft_node_ready{node="gateway-0"}', values: 1x6}
@@ -74,8 +74,8 @@ tests:
       - eval_time: 1m
         alertname: WeftRepeatedVoids
         exp_alerts:
-          - exp_labels: {severity: page, node: sequencer-0}
-            exp_annotations: {summary: A saved transaction has gone void 30 times. That is a bug. "weft status" names it and its contract.}
+          - exp_labels: {severity: ticket, node: sequencer-0}
+            exp_annotations: {summary: 'Saved transactions keep going void, up to 8 times, and then need an exact attempt. "weft status" names one and its contract.'}
       - eval_time: 1m
         alertname: WeftGatewaySilent
         exp_alerts:

@@ -19,6 +19,8 @@ const (
 	// Codes bounds the different pieces of deployed code that a run looks at. Gas
 	// alone would allow 150 MiB of it, which the log and each participant would have to hold.
 	Codes = 2048
+	// Voids bounds its void attempts. After that many only an exact one gets a position, and that can't be void.
+	Voids = 8
 )
 
 // What those limits imply. No transaction can reach any of these.

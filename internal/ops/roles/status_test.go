@@ -15,6 +15,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
@@ -137,10 +138,12 @@ func TestStatusSaysWhatASavedTransactionWaitsFor(t *testing.T) {
 	w.says(true, "has run in group 0, but no gateway has told the log")
 	w.settle(p, entry.Void)
 	w.says(true, "was void at position 1, and no gateway has tried it again")
-	for range 10 {
+	for range limits.Voids {
 		p = w.attempt(p)
 	}
-	w.says(true, "0xaa00", "has gone void 10 times", contract.Hex())
+	w.says(false, "0xaa00", "has gone void 8 times", "only an exact attempt", contract.Hex())
+	p = w.attempt(p)
+	w.says(true, "0xaa00", "has gone void 9 times", "a bug")
 	w.settle(p, entry.Committed)
 	w.until("no problem", func(r *health.Report) bool {
 		w.submit(&protocol.SubmitRequest{})

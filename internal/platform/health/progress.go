@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -16,7 +17,6 @@ const (
 	stillLimit  = 2 * time.Second // the log has not grown
 	silentLimit = 3 * time.Second // a gateway has not reached the log
 	ageLimit    = 5 * time.Second // a saved transaction has no outcome
-	voidLimit   = 10              // attempts of one transaction
 	clockLimit  = 5 * time.Second // a sequencer's clock differs from the log's time
 )
 
@@ -54,10 +54,14 @@ func (s *survey) judgeProgress(r *Report) {
 		r.add(true, "The log has stood still for %v, so nothing can be saved. %s leads, but %s", seconds(log.StillMs), r.Leader, why)
 		return // all else is as of then
 	}
-	if u := &backlog.MostVoid; u.Voids >= voidLimit {
-		r.add(true, "Transaction %v has gone void %d times in %v: which keys its call of %v uses keeps changing", u.Hash, u.Voids, seconds(u.AgeMs), u.To)
+	switch u := &backlog.MostVoid; {
+	case u.Voids == limits.Voids:
+		r.add(false, "Transaction %v has gone void %d times in %v, so only an exact attempt will do: which keys its call of %v uses keeps changing",
+			u.Hash, u.Voids, seconds(u.AgeMs), u.To)
+	case u.Voids > limits.Voids:
+		r.add(true, "Transaction %v has gone void %d times, though an exact attempt can't be void: that is a bug", u.Hash, u.Voids)
 	}
-	if u := &backlog.Oldest; ms(u.AgeMs) > ageLimit && u.Voids < voidLimit {
+	if u := &backlog.Oldest; ms(u.AgeMs) > ageLimit {
 		r.add(true, "%d saved transactions have no outcome yet, the oldest for %v: %v %s", backlog.Count, seconds(u.AgeMs), u.Hash, r.whyUnfinished(u))
 	}
 	for _, n := range r.Nodes {

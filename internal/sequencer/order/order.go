@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/teams"
@@ -26,8 +27,7 @@ const (
 	// maxStepMs bounds what one proposal adds to the machine's clock, so that a
 	// jump of the leader's clock does not expire everything at once.
 	maxStepMs = 200
-	// maxVoids bounds a transaction's void attempts. After that many only an exact one gets a position, and that can't be void.
-	maxVoids = 8
+	maxVoids  = limits.Voids
 )
 
 // A Machine is the replicated state. It is not safe for concurrent use.
