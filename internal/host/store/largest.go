@@ -23,6 +23,10 @@ const (
 // It keeps no count. Keys are sorted by address, so it halves the range of addresses,
 // and drops each part that the tables' indexes show to be too small: a few hundred seeks.
 func (s *Store) Largest() (sizes []protocol.ContractSize, err error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
 	space, end := []byte{newestSpace}, []byte{newestSpace + 1}
 	err = s.iterate(space, end, func(it *pebble.Iterator) error {
 		total, err := s.db.EstimateDiskUsage(space, end)
