@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/holiman/uint256"
 )
 
 // overBudget is the panic that stops the interpreter.
@@ -13,7 +14,10 @@ type overBudget struct{}
 
 // A meter watches the interpreter opcode by opcode. It stops the run before the work
 // that would pass the budget, and notes what the run reads of its block.
+//
+// It must count no gas that may come back: compiled traces stop at other points, and both have to agree on whether an entry is void.
 type meter struct {
+	world  *world
 	on     bool
 	hooks  *tracing.Hooks
 	budget uint64
@@ -31,7 +35,7 @@ func (m *meter) reset(gas, budget uint64, wanted bool) {
 	if m.hooks == nil {
 		m.hooks = &tracing.Hooks{OnEnter: m.onEnter, OnOpcode: m.onOpcode, OnExit: m.onExit}
 	}
-	*m = meter{on: wanted && budget > 0, hooks: m.hooks, budget: budget, floor: gas - min(gas, budget), total: gas, waiting: m.waiting[:0]}
+	*m = meter{world: m.world, on: wanted && budget > 0, hooks: m.hooks, budget: budget, floor: gas - min(gas, budget), total: gas, waiting: m.waiting[:0]}
 }
 
 func (m *meter) check(gas uint64) {
@@ -40,7 +44,7 @@ func (m *meter) check(gas uint64) {
 	}
 }
 
-func (m *meter) onEnter(depth int, kind byte, _, to common.Address, input []byte, gas uint64, _ *big.Int) {
+func (m *meter) onEnter(depth int, kind byte, from, to common.Address, input []byte, gas uint64, value *big.Int) {
 	op, waiting := vm.OpCode(kind), m.left
 	if depth > 0 {
 		// A call's cost includes the gas that it passes on. A creation's does not.
@@ -50,8 +54,12 @@ func (m *meter) onEnter(depth int, kind byte, _, to common.Address, input []byte
 	}
 	m.waiting = append(m.waiting[:depth], waiting)
 	m.check(gas)
-	// A call that its caller can't fund runs nothing, but is not worth telling apart.
-	if precompile := precompiles[to]; precompile != nil && op != vm.SELFDESTRUCT {
+	precompile := precompileAt(to)
+	if precompile == nil || op == vm.SELFDESTRUCT {
+		return
+	}
+	// A call that its caller can't fund runs nothing.
+	if sends := op == vm.CALL || op == vm.CALLCODE; !sends || canTransfer(m.world, from, uint256.MustFromBig(value)) {
 		m.check(gas - min(gas, precompile.RequiredGas(input)))
 	}
 }

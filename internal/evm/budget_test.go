@@ -38,6 +38,14 @@ func TestABudgetIsExactAndInvisible(t *testing.T) {
 	}
 }
 
+func TestAPrecompileThatIsNotRunCostsNoBudget(t *testing.T) {
+	for _, op := range []vm.OpCode{vm.CALL, vm.CALLCODE} {
+		code := program.New().Mstore(blakeInput(1_000_000), 0).Push(0).Push(0).Push(213).Push(0).Push(math.MaxInt64).Push(9).Op(vm.GAS, op)
+		tw, state, msg := newTwins(t), newMemory(code, program.New()), &Message{From: sender, To: &a, Nonce: 1, Gas: MaxTxGas}
+		tw.checkBudget(Env{}, msg, state, tw.run(Env{}, msg, state, 0).PeakGas)
+	}
+}
+
 func TestARunSaysWhatItReadOfItsBlock(t *testing.T) {
 	for op, want := range map[vm.OpCode][2]bool{vm.CHAINID: {}, vm.NUMBER: {true, false}, vm.BLOCKHASH: {true, false}, vm.TIMESTAMP: {false, true}} {
 		state := newMemory(program.New().StaticCall(nil, b, 0, 0, 0, 0), program.New().Op(vm.PUSH0, op, vm.STOP, vm.NUMBER, vm.TIMESTAMP))

@@ -13,7 +13,7 @@ type Env struct {
 	Block, Time uint64
 	// Ancestry answers BLOCKHASH, which is zero for a block that it does not cover.
 	Ancestry entry.Ancestry
-	// Budget, unless it is zero, stops a run as soon as its PeakGas is sure to be higher.
+	// Budget, unless it is zero, stops a run once its PeakGas is sure to be higher, and no other run.
 	// Contracts can't see it: their gas is the message's.
 	Budget uint64
 }

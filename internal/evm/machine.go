@@ -112,6 +112,7 @@ var jumpDests = core.NewJumpDestCache()
 // NewMachine returns a Machine for the given chain.
 func NewMachine(chainID uint64) *Machine {
 	m := &Machine{chainID: chainID}
+	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
 		Transfer:    core.Transfer,

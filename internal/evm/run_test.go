@@ -74,6 +74,16 @@ func (tw twins) run(env Env, msg *Message, state State, refuse int) *Result {
 	return want
 }
 
+// checkBudget demands that both ways of running stop exactly if the peak is over the budget. An entry's verdict depends on that.
+func (tw twins) checkBudget(env Env, msg *Message, state State, peak uint64) {
+	tw.Helper()
+	for env.Budget = max(peak, 2) - 1; env.Budget <= peak; env.Budget++ {
+		if r := tw.run(env, msg, state, 0); r.OverBudget != (peak > env.Budget) {
+			tw.Fatalf("%+v\nhas a peak of %d gas, but a budget of %d gives %+v", msg, peak, env.Budget, r)
+		}
+	}
+}
+
 // sweepGas finds the least gas with which msg does what it does with plenty, and tries amounts around and below it.
 func (tw twins) sweepGas(r *rand.Rand, env Env, msg Message, state State, tries int) {
 	plenty := tw.run(env, &msg, state, 0)
@@ -168,10 +178,13 @@ func (tw twins) shake(r *rand.Rand, env Env, msg *Message, state *memory, times 
 	ran := tw.run(env, msg, state, 0)
 	tw.run(env, msg, state, 0)
 	tw.run(env, msg, state, 1+r.IntN(len(ran.Accesses)+2))
+	tw.checkBudget(env, msg, state, ran.PeakGas)
 	for range times {
 		mutant, changed := mutate(r, *msg, state, ran)
 		later := Env{Block: env.Block + r.Uint64N(2), Time: env.Time + r.Uint64N(2), Ancestry: env.Ancestry, Budget: pick(r, 0, 0, NoLimit, ran.PeakGas, r.Uint64N(ran.PeakGas+1))}
-		tw.run(later, mutant, changed, 0)
+		if result := tw.run(later, mutant, changed, 0); later.Budget == 0 {
+			tw.checkBudget(later, mutant, changed, result.PeakGas)
+		}
 	}
 	return ran
 }

@@ -40,5 +40,5 @@ func (l longRuns) run(x *execute.Executor, t *schedule.Task, library execute.Lib
 // heavy reports whether a task has the gas for a long run.
 func heavy(t *schedule.Task) bool {
 	msg := t.Data.(*evm.Message)
-	return msg != nil && msg.Gas > lightGas
+	return msg != nil && msg.Gas > lightGas && (t.Entry.GasClaim == 0 || t.Entry.GasClaim > lightGas)
 }

@@ -52,8 +52,14 @@ contract Knot {
         cells[uint256(keccak256(abi.encode(counter++, block.timestamp)))] = 1;
     }
 
+    /// The previous call chooses how much gas it uses, but none of its keys.
+    function lurk() external {
+        if (digest % 3 == 0) toil(200_000, false);
+        stir(0);
+    }
+
     /// Burns gas, which takes only simulated time, and then does what is hardest to predict.
-    function toil(uint256 amount, bool drops) external {
+    function toil(uint256 amount, bool drops) public {
         assembly {
             mstore(0, 1)
             mstore(32, 1)

@@ -109,6 +109,8 @@ func (w *world) attempted(e *entry.Entry) {
 	l := &w.log
 	if l.attempts[e.Hash] == nil {
 		l.unfinished[e.Hash] = true
+	} else if last := l.attempt(e.Hash, e.Position); last.GasClaim != 0 && e.GasClaim > 2*last.GasClaim {
+		w.mark("retry claims far more gas", e.Position)
 	}
 	switch l.attempts[e.Hash] = append(l.attempts[e.Hash], e); len(l.attempts[e.Hash]) {
 	case maxAttempts:

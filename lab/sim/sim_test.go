@@ -14,7 +14,7 @@ import (
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	unreached := []string{
-		"entry chained to the sender's previous", "entry reverts",
+		"entry chained to the sender's previous", "entry reverts", "retry claims far more gas",
 		"gateway has an outcome from a bystander", "gateway finds a lease holder unreachable", "forward is redirected",
 		"pool withdraws a prediction", "pool repairs an attempt", "pool goes ahead on a guess", "pool misses a block",
 		"pool retries a void attempt", "pool forwards a transaction", "pool takes a lease", "pool adopts an orphan",

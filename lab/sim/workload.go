@@ -101,6 +101,7 @@ func newMix(w *world) *mix {
 		call("tick", none),
 		call("drop", none),
 		call("stamp", none),
+		call("lurk", none),
 		call("chase", upTo(6)),
 		func(tx *types.LegacyTx) { tx.Data = c.knot.Call("census", number(pick(w, []int{10, 10, 10, 250}))) },
 		call("copy", other),

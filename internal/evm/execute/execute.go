@@ -44,8 +44,12 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	if !t.Doomed && msg != nil {
 		env := evm.EnvOf(&e.Place)
 		env.Budget = budget
+		claimBinds := e.GasClaim != 0 && (budget == 0 || e.GasClaim <= budget)
+		if claimBinds {
+			env.Budget = e.GasClaim
+		}
 		r := x.machine.Run(env, msg, s)
-		if r.OverBudget {
+		if r.OverBudget && !claimBinds {
 			return nil, true
 		}
 		if values, ok := s.withinClaims(r); ok {
@@ -154,9 +158,9 @@ func (s *state) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
 }
 
 // withinClaims returns each claim's value after the run, unless the run read,
-// wrote or logged where it had no claim to.
+// wrote or logged where it had no claim to, or passed its claim of gas.
 func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
-	if r.Aborted {
+	if r.Aborted || r.OverBudget {
 		return nil, false
 	}
 	s.after = append(s.after, s.inputs...)

@@ -16,7 +16,8 @@ const (
 	slowestGas = 20 * time.Nanosecond
 )
 
-// Cost returns what to charge for a run. One that lost its core must not look heavy: little gas can't take long, whatever the code.
-func Cost(took time.Duration, gas uint64) time.Duration {
-	return min(took, UsualCost+time.Duration(gas)*slowestGas)
-}
+// LongestRun returns how long so much gas can take, whatever the code.
+func LongestRun(gas uint64) time.Duration { return UsualCost + time.Duration(gas)*slowestGas }
+
+// Cost returns what to charge for a run. One that lost its core must not look heavy.
+func Cost(took time.Duration, gas uint64) time.Duration { return min(took, LongestRun(gas)) }

@@ -81,11 +81,28 @@ func newAdmission(waiting int) admission {
 
 func (j *job) bytes() int { return jobBytes + len(j.tx.Raw) }
 
+// An attempt claims a quarter more gas than its prediction used, and spareGas, which pays for five slots that turn out
+// to be empty. So even the dearest run of the fast class claims less than what hosts count as a long run.
+const spareGas = 100_000
+
+// gasClaim returns the claim of the attempt that a job's run makes. An exact attempt repeats that run, and so stays within it.
+func (j *job) gasClaim() uint64 {
+	peak := j.run.result.PeakGas
+	if claim := peak + peak/4 + spareGas; claim < j.tx.Gas {
+		return claim
+	}
+	return 0
+}
+
 // largeBytes estimates the size of the attempt that a job's run makes, unless that is small.
 func (j *job) largeBytes() int {
 	size := len(j.tx.Raw) + 100*len(j.run.cells)
-	if j.cost > fair.SlowRun {
-		size = max(size, int(maxLargeBytes*j.cost/maxSlowWork))
+	work := j.cost
+	if j.slow { // gas that the prediction lost in an instant, as a failed frame does, may be real work at the hosts
+		work = max(work, fair.LongestRun(j.run.result.PeakGas))
+	}
+	if work > fair.SlowRun {
+		size = max(size, int(maxLargeBytes*work/maxSlowWork))
 	}
 	if size > smallAttempt {
 		return size

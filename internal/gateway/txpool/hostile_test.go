@@ -228,3 +228,56 @@ func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
 	}
 	n.isLeftEmpty()
 }
+
+// baited returns a contract that, with two words, sets the slot that the first names. With one word it does one thing if that slot is empty, and else another.
+func baited(empty, set func(*program.Program)) []byte {
+	const setter, otherwise = 100, 120
+	p := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.CALLDATASIZE).Push(64).Op(vm.EQ).Push(setter).Op(vm.JUMPI, vm.SLOAD).Push(otherwise).Op(vm.JUMPI)
+	empty(p)
+	p.Append(make([]byte, setter-p.Size())).Op(vm.JUMPDEST, vm.CALLER, vm.SWAP1, vm.SSTORE)
+	set(p.Append(make([]byte, otherwise-p.Size())).Op(vm.JUMPDEST))
+	return p.Bytes()
+}
+
+func TestAnAttemptThatUsesFarMoreGasThanPredictedIsVoid(t *testing.T) {
+	for name, c := range map[string]struct {
+		memory   int
+		attempts int
+	}{"90,000 more": {190_000, 1}, "4M more": {1_400_000, 2}} {
+		t.Run(name, func(t *testing.T) {
+			trap := addressIn(0, "trap")
+			code := baited(func(*program.Program) {}, func(p *program.Program) { p.Push(c.memory).Op(vm.MLOAD) })
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
+			n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32))).runs(promptly)
+			n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
+			s := n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32)))
+			s.runs(2 * promptly)
+			if all := s.attempts(); len(all) != c.attempts || all[0].Exact() || all[0].GasClaim > 150_000 || s.result.Outcome.GasUsed < 100_000 {
+				t.Errorf("it used %d gas in %d attempts, and the first claimed %d", s.result.Outcome.GasUsed, len(all), all[0].GasClaim)
+			}
+			n.isLeftEmpty()
+		})
+	}
+}
+
+// A prediction that fails uses all its gas at once. At the hosts, the same gas could be work.
+func TestAClientHasLittleGasWaitingInLongRuns(t *testing.T) {
+	trap := addressIn(0, "trap")
+	code := baited(func(p *program.Program) { p.Op(vm.INVALID) }, func(p *program.Program) { burn(p) })
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
+	n.perGas = 0
+	n.gateways[0].take(n.newAccount().call(0, trap, nil)).await(promptly) // which puts the code in the log
+	n.gateways[0].holdAnswers[submissions] = true // or the gateway would answer by itself
+	var flood []*submission
+	for range 50 {
+		flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, trap, nil)))
+	}
+	if n.pass(promptly); len(n.log) < 2 || len(n.log) > 5 {
+		t.Errorf("%d are in the log, of %+v", len(n.log), n.gateways[0].Status())
+	}
+	n.gateways[0].holdAnswers[submissions] = false
+	for _, s := range flood {
+		s.await(time.Second)
+	}
+	n.isLeftEmpty()
+}

@@ -87,7 +87,7 @@ func (p *Pool) send(a *attempt) {
 		}
 	}
 	a.claims = append(a.claims, a.run.extra...)
-	s.Attempt = entry.Attempt{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, Raw: j.tx.Raw, Claims: a.claims}
+	s.Attempt = entry.Attempt{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, Raw: j.tx.Raw, Claims: a.claims, GasClaim: a.gas}
 	if a.run.result.ReadTime {
 		s.Time = a.run.env.Time
 	}

@@ -19,6 +19,7 @@ type attempt struct {
 	run    *run
 	uses   []use        // the first of claims, in the same order
 	claims entry.Claims // once it is submitted
+	gas    uint64       // its GasClaim
 	place  entry.Place  // the block that it was predicted for, until it has a position
 
 	previous, next *attempt // at its sender's neighbouring nonces
@@ -66,7 +67,7 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 	r.inTime = false // from here on missedBlock keeps count
 	a := &attempt{job: j, serial: p.nextSerial(), run: r, uses: make([]use, len(r.order)), previous: previous, enteredAt: p.now, aimMs: p.clock.aimMs}
 	a.place = entry.Place{Block: r.env.Block, Time: r.env.Time, Ancestry: r.env.Ancestry}
-	a.largeBytes = j.largeBytes()
+	a.gas, a.largeBytes = j.gasClaim(), j.largeBytes()
 	j.client.largeBytes += a.largeBytes
 	if previous != nil {
 		previous.next = a

@@ -170,7 +170,7 @@ func (p *Pool) predictionTask(j *job) *Task {
 }
 
 func (p *Pool) attemptTask(a *attempt, answers bool) *Task {
-	e := &entry.Entry{Place: a.place, Attempt: entry.Attempt{Claims: a.claims}}
+	e := &entry.Entry{Place: a.place, Attempt: entry.Attempt{Claims: a.claims, GasClaim: a.gas}}
 	t := &Task{tx: a.job.tx, cache: p.cache, attempt: a, version: a.version, answers: answers}
 	t.work = entry.Work{Entry: e, Inputs: make([]common.Hash, len(a.claims)), Doomed: a.doomed()}
 	for i := range a.uses {

@@ -82,6 +82,9 @@ type Attempt struct {
 	Nonce  uint64
 	Raw    []byte // as signed
 	Claims Claims
+	// GasClaim bounds the gas that it may use, before refunds, or is 0 if only the transaction's own limit does.
+	// Contracts can't see it. It keeps a call that is cheap as predicted from being dear for its hosts.
+	GasClaim uint64
 }
 
 // A Place says where the sequencer put an attempt.
@@ -119,8 +122,8 @@ type Verdict uint8
 const (
 	Committed Verdict = iota + 1
 	Reverted
-	// Void means that the attempt stepped outside its claims. It had no effect
-	// and is not the transaction's position.
+	// Void means that the attempt stepped outside its claims, of keys or of gas. It had
+	// no effect and is not the transaction's position.
 	Void
 )
 
