@@ -126,7 +126,7 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 	if failure != nil {
 		s.dump()
 	}
-	s.counts.collect(s.File, s.except())
+	s.counts.collect(patient, s.File, s.except())
 	s.counts.LeaderChanges = leaderChanges(s.dir)
 	report, err := checker.Check(rec)
 	if err = errors.Join(err, rec.Save(filepath.Join(s.dir, RecordFile))); err != nil {

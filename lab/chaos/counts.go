@@ -39,11 +39,20 @@ type counter struct {
 	Counts
 }
 
-var scraper = &http.Client{Timeout: 300 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
+// A scraper reads nodes' ops ports.
+type scraper struct{ timeout time.Duration }
+
+var (
+	// hasty is for use during faults, which must not wait for a node that is paused.
+	hasty = scraper{300 * time.Millisecond}
+	// patient is for the end of a run, whose counts a busy machine must not lose.
+	patient = scraper{20 * time.Second}
+)
 
 // page returns one of a node's ops port, or nothing if it does not answer.
-func page(n cluster.Node, path string) []byte {
-	response, err := scraper.Get("http://" + n.Ops + path)
+func (s scraper) page(n cluster.Node, path string) []byte {
+	client := http.Client{Timeout: s.timeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get("http://" + n.Ops + path)
 	if err != nil {
 		return nil
 	}
@@ -55,14 +64,14 @@ func page(n cluster.Node, path string) []byte {
 // dump keeps what each node is doing beside its log, for whoever studies a failure.
 func (s *stage) dump() {
 	for _, n := range s.File.Nodes {
-		text := slices.Concat(page(n, "/readyz"), page(n, "/metrics"), page(n, "/debug/pprof/goroutine?debug=1"))
+		text := slices.Concat(hasty.page(n, "/readyz"), hasty.page(n, "/metrics"), hasty.page(n, "/debug/pprof/goroutine?debug=1"))
 		_ = os.WriteFile(filepath.Join(s.dir, "logs", n.Name+".state"), text, 0o644) // the failure is reported anyway
 	}
 }
 
-func scrape(n cluster.Node) map[string]int {
+func (s scraper) metrics(n cluster.Node) map[string]int {
 	metrics := map[string]int{}
-	for line := range strings.Lines(string(page(n, "/metrics"))) {
+	for line := range strings.Lines(string(s.page(n, "/metrics"))) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if number, err := strconv.ParseFloat(value, 64); err == nil {
 			metrics[name] = int(number)
@@ -72,7 +81,7 @@ func scrape(n cluster.Node) map[string]int {
 }
 
 // collect adds the counts of nodes that are about to end.
-func (c *counter) collect(file *cluster.File, names []string) {
+func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 	var scrapes sync.WaitGroup
 	defer scrapes.Wait()
 	for _, n := range file.Nodes {
@@ -80,7 +89,7 @@ func (c *counter) collect(file *cluster.File, names []string) {
 			continue
 		}
 		scrapes.Go(func() {
-			m := scrape(n)
+			m := from.metrics(n)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.Add(Counts{

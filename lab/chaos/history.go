@@ -34,7 +34,7 @@ func (s *stage) outlast(r *rand.Rand) {
 func (s *stage) killWriter(r *rand.Rand) {
 	nodes := s.File.WithRole(cluster.History)
 	for range 3 {
-		i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return scrape(n)["weft_history_writing"] == 1 })
+		i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return hasty.metrics(n)["weft_history_writing"] == 1 })
 		mishaps[pick(r, []string{"kill", "power-loss"})].do(s, r, []string{nodes[max(i, 0)].Name})
 		s.while(r)
 	}

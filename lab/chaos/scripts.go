@@ -207,12 +207,12 @@ func (s *stage) ambush(r *rand.Rand, what, metric string) {
 	gateways, k := s.File.WithRole(cluster.Gateway), pick(r, s.knots)
 	var before []int
 	for _, n := range gateways {
-		before = append(before, scrape(n)[metric])
+		before = append(before, hasty.metrics(n)[metric])
 	}
 	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline) && s.ctx.Err() == nil; s.sleep(5 * time.Millisecond) {
 		s.mintStorm(k, 8)
 		for i, n := range gateways {
-			if scrape(n)[metric] > before[i] {
+			if hasty.metrics(n)[metric] > before[i] {
 				s.note(&checker.Fault{}, "%s has just had %s", n.Name, what)()
 				mishaps[pick(r, []string{"kill", "kill", "pause"})].do(s, r, []string{n.Name})
 				return

@@ -120,7 +120,7 @@ func target(names []string) string { return strings.Join(names, ",") }
 
 func (s *stage) do(action launch.Action, names ...string) (processes []launch.Process) {
 	if action == launch.Kill || action == launch.Wipe {
-		s.counts.collect(s.File, names)
+		s.counts.collect(hasty, s.File, names)
 	}
 	processes, err := s.Do(s.ctx, action, target(names))
 	s.check(err)
@@ -149,7 +149,7 @@ func (s *stage) awaitEnd(names []string) {
 // terminate asks nodes to stop, so that they write out what they hold in memory.
 func (s *stage) terminate(names ...string) {
 	s.excuse(names, true)
-	s.counts.collect(s.File, names)
+	s.counts.collect(hasty, s.File, names)
 	for _, p := range s.do(launch.Status, names...) {
 		if p.PID != 0 {
 			s.check(syscall.Kill(p.PID, syscall.SIGTERM))
@@ -160,7 +160,7 @@ func (s *stage) terminate(names ...string) {
 
 func (s *stage) powerOff(keepPercent int, names ...string) {
 	s.excuse(names, true)
-	s.counts.collect(s.File, names)
+	s.counts.collect(hasty, s.File, names)
 	s.board.set(names, func(c *fault.Condition) { c.PowerOff, c.KeepPercent = true, keepPercent })
 	s.awaitEnd(names)
 	s.board.set(names, func(c *fault.Condition) { c.PowerOff = false })
