@@ -120,6 +120,9 @@ type caller struct {
 }
 
 func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {
+	if errors.Is(failure, context.Canceled) && c.ctx.Err() != nil {
+		return // the connection is about to close, which tells the caller that the call may have run
+	}
 	if failure != nil {
 		body = errorText{text(failure.Error())}
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
 
@@ -17,6 +18,15 @@ func TestOutboxIsBounded(t *testing.T) {
 	}
 	if err := out.put(1, 1, body); !errors.Is(err, errBacklog) {
 		t.Fatalf("a full outbox said %v", err)
+	}
+}
+
+func TestACallThatEndsWithItsConnectionGetsNoAnswer(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	c := &caller{ctx: ctx, out: newOutbox()}
+	hangUp()
+	if c.reply(1, nil, ctx.Err()); len(c.out.frames) > 0 {
+		t.Errorf("it was told %q", c.out.frames)
 	}
 }
 
