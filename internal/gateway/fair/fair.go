@@ -59,20 +59,47 @@ func (q *Queue[T]) branch(parent *Item[T], p path) *Item[T] {
 	} else {
 		b = new(Item[T])
 	}
-	if b.path, b.parent, b.order = p, parent, 0; len(parent.children) > 0 {
-		b.order = parent.children[0].order - 1
-	}
 	if q.branches == nil {
 		q.branches = map[path]*Item[T]{}
 	}
-	q.branches[p] = b
-	heap.Push(&parent.children, b)
+	b.path, q.branches[p] = p, b
+	b.join(parent)
 	return b
 }
 
-// Pop removes the item that is next, and charges its cost. The queue must not be empty.
+func (b *Item[T]) join(parent *Item[T]) {
+	if b.parent, b.order = parent, 0; len(parent.children) > 0 {
+		b.order = parent.children[0].order - 1
+	}
+	heap.Push(&parent.children, b)
+}
+
+// Pause has a client's items passed over, until Resume or until it has none left.
+func (q *Queue[T]) Pause(client uint64) {
+	if b := q.branches[path{client: client}]; b != nil && b.parent != nil {
+		heap.Remove(&q.root.children, b.index)
+		b.parent = nil
+	}
+}
+
+// Resume ends a client's pause. It starts again as a newcomer.
+func (q *Queue[T]) Resume(client uint64) {
+	if b := q.branches[path{client: client}]; b != nil && b.parent == nil {
+		b.join(&q.root)
+	}
+}
+
+// Ready reports whether a client that is not paused has an item.
+func (q *Queue[T]) Ready() bool { return len(q.root.children) > 0 }
+
+// Peek returns what Pop would.
+func (q *Queue[T]) Peek() T { return q.next().Value }
+
+func (q *Queue[T]) next() *Item[T] { return q.root.children[0].children[0].children[0] }
+
+// Pop removes the item that is next, and charges its cost. The queue must be ready.
 func (q *Queue[T]) Pop() T {
-	item := q.root.children[0].children[0].children[0]
+	item := q.next()
 	charge(item.parent, item.cost)
 	charge(item.parent.parent, item.cost)
 	q.Remove(item)
@@ -81,7 +108,7 @@ func (q *Queue[T]) Pop() T {
 
 // Charge corrects a client's account, once an item's real cost is known.
 func (q *Queue[T]) Charge(client uint64, extra int64) {
-	if b := q.branches[path{client: client}]; b != nil {
+	if b := q.branches[path{client: client}]; b != nil && b.parent != nil {
 		charge(b, extra)
 	}
 }
@@ -94,7 +121,7 @@ func charge[T any](b *Item[T], cost int64) {
 // Remove takes out an item that is in this queue.
 func (q *Queue[T]) Remove(item *Item[T]) {
 	q.len--
-	for {
+	for item.parent != nil { // a paused client has none
 		parent := item.parent
 		heap.Remove(&parent.children, item.index)
 		if item.parent = nil; parent == &q.root || len(parent.children) > 0 {

@@ -88,3 +88,25 @@ func TestARunThatLostItsCoreIsChargedForItsGas(t *testing.T) {
 		t.Errorf("a heavy run of %v costs %v", SlowRun, cost)
 	}
 }
+
+func TestAPausedClientIsPassedOverAndEarnsNoCredit(t *testing.T) {
+	var q Queue[string]
+	push(&q, "a", 100, 1, 0, 100)
+	push(&q, "b", 100, 2, 0, 100)
+	gone := push(&q, "c", 1, 3, 0, 100)
+	q.Pause(1)
+	q.Pause(3)
+	q.Charge(1, 1000)
+	push(&q, "a", 10, 1, 1, 100)
+	if names := pop(&q, 30); names != strings.Repeat("b", 30) {
+		t.Errorf("%s were served", names)
+	}
+	q.Remove(&gone[0])
+	q.Resume(3)
+	q.Resume(1)
+	expectServed(t, pop(&q, 40), map[string]int{"a": 20, "b": 20})
+	q.Pause(1)
+	if q.Pause(2); q.Ready() || q.Len() != 140 {
+		t.Errorf("%d wait, and the queue is ready: %v", q.Len(), q.Ready())
+	}
+}

@@ -53,9 +53,10 @@ type admission struct {
 	backlog        int
 	troubledAt     time.Duration // when a job that was not itself waiting for a nonce last reached shedAge
 
-	window, backlogActive int
-	quick, slow           int     // attempts that ended since the last tick
-	largest               *client // the one with most of backlogActive; nil until there has been one
+	unfinished, backlogActive tally // what maxUnfinished and the window bound
+	window                    int
+	quick, slow               int       // attempts that ended since the last tick
+	paused                    []*client // since the last tick; see pauseFull
 }
 
 // A client is an API key, or else an IP address. It is forgotten with its last job, unless it has voids to pay for.
@@ -66,7 +67,8 @@ type client struct {
 	largeBytes          int           // of its attempts in the overlay
 	cost                time.Duration // of its recent runs
 
-	unfinished, backlogActive int           // its part of what maxUnfinished and the window bound
+	unfinished, backlogActive int // its part of each tally
+	paused                    bool
 	locksPaidAt               time.Duration // see chargeLocks
 	voidsPaidAt               time.Duration // see chargeOutcome
 	expiring                  bool          // a timer will forget it
@@ -110,9 +112,9 @@ func (j *job) largeBytes() int {
 	return 0
 }
 
-// fits reports whether a client may add to a total: while that is within its limit, or while the client has less than an equal share.
+// fits is hasShare for memory, which must end somewhere.
 func fits(total, limit, own, clients int) bool {
-	return total < limit || own < limit/(clients+1) && total < 2*limit
+	return hasShare(total, limit, own, clients+1) && total < 2*limit
 }
 
 func (p *Pool) makeRoom(j *job, name string) bool {
@@ -158,11 +160,11 @@ func (p *Pool) age() {
 	switch a := &p.admission; {
 	case a.slow > a.quick/8:
 		a.window = max(a.window*3/4, leastWindow)
-	case a.backlogActive >= a.window/2 || a.backlog == 0:
+	case a.backlogActive.total >= a.window/2 || a.backlog == 0:
 		a.window = min(a.window+leastWindow/2, maxUnfinished/2)
 	}
 	p.admission.quick, p.admission.slow = 0, 0
-	p.findLargest()
+	p.resumeAll()
 }
 
 func (p *Pool) toBacklog(j *job) {

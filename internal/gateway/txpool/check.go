@@ -76,7 +76,7 @@ func (p *Pool) checkJobs(c *census) {
 		}
 	}
 	a := &p.admission
-	kept := totals{inState: p.inState, jobs: len(p.byHash), bytes: a.bytes, staying: a.stayingBytes, backlog: a.backlog, backlogActive: a.backlogActive}
+	kept := totals{inState: p.inState, jobs: len(p.byHash), bytes: a.bytes, staying: a.stayingBytes, backlog: a.backlog, backlogActive: a.backlogActive.total}
 	for _, client := range a.clients {
 		kept.large += client.largeBytes
 	}

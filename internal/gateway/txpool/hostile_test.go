@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -67,14 +68,20 @@ func TestAWaitingTransactionKeepsNeitherItsOutputNorItsLogs(t *testing.T) {
 
 // A call can be cheap on the values that the gateway expects, and take its hosts a second on the real ones.
 func TestAttemptsThatHostsAreSlowToFinishHoldUpNoOtherClient(t *testing.T) {
+	for _, clients := range []int{1, 2, 20} {
+		t.Run(fmt.Sprint(clients, " fill the overlay"), func(t *testing.T) { fillOverlay(t, clients) })
+	}
+}
+
+func fillOverlay(t *testing.T, clients int) {
 	counter := addressIn(0, "counter")
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: mint().Bytes()}}})
 	n.perGas, n.slowFor = 0, &counter
 	g := n.gateways[0]
 	var flood []*submission
 	for range 2 {
-		for range 4500 {
-			flood = append(flood, g.takeFrom("flood", n.newAccount().call(0, counter, nil)))
+		for range 4500 { // one client after the other, so that each finds the most room
+			flood = append(flood, g.takeFrom(fmt.Sprint("flood ", len(flood)*clients/9000), n.newAccount().call(0, counter, nil)))
 		}
 		n.pass(300 * ms)
 	}
@@ -267,7 +274,7 @@ func TestAClientHasLittleGasWaitingInLongRuns(t *testing.T) {
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
 	n.perGas = 0
 	n.gateways[0].take(n.newAccount().call(0, trap, nil)).await(promptly) // which puts the code in the log
-	n.gateways[0].holdAnswers[submissions] = true // or the gateway would answer by itself
+	n.gateways[0].holdAnswers[submissions] = true                         // or the gateway would answer by itself
 	var flood []*submission
 	for range 50 {
 		flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, trap, nil)))

@@ -125,13 +125,7 @@ func (p *Pool) count(j *job, n int) {
 		return
 	}
 	p.inState[j.state] += n
-	if j.state >= predicted {
-		j.client.unfinished += n
-	}
-	if j.backlog && j.state.isActive() {
-		p.admission.backlogActive += n
-		j.client.backlogActive += n
-	}
+	p.countShares(j, n)
 }
 
 // wait puts a job in a state in which it holds up nobody else.

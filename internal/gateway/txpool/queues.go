@@ -97,9 +97,9 @@ func (l *line) remove(j *job) {
 func (l *line) pop(backlogToo bool) (j *job) {
 	l.turns++
 	switch {
-	case backlogToo && l.backlog.Len() > 0 && (l.fresh.Len() == 0 || l.turns%backlogShare == 0):
+	case backlogToo && l.backlog.Ready() && (!l.fresh.Ready() || l.turns%backlogShare == 0):
 		j = l.backlog.Pop()
-	case l.fresh.Len() > 0:
+	case l.fresh.Ready():
 		j = l.fresh.Pop()
 	default:
 		return nil

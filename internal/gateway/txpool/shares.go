@@ -5,64 +5,96 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/model/entry"
 )
 
 // Fair lines share the cores. This file keeps one client from taking what else all need: room in the overlay, locks, and sound predictions.
 
-// roomFor reports whether a client's new jobs, and those of the backlog, may have a core. The client may be nil, for any but the largest.
+// hasShare is the one rule for whatever is bounded. A client may take more while the total is within the limit, or while it has less than an equal share.
 //
-// A client can make its attempts as slow at the hosts as it likes. So what the one with the largest backlog has under way counts only against itself.
+// So what some clients hold beyond their shares, however long their hosts take over it, counts only against themselves.
+// They can shut out a newcomer only if there are as many of them as the limit.
+func hasShare(total, limit, own, clients int) bool {
+	return total < limit || max(own, 1)*clients < limit
+}
+
+// A tally is how many jobs are in some state, and of how many clients.
+type tally struct{ total, clients int }
+
+func (t *tally) add(own *int, n int) {
+	if *own == 0 {
+		t.clients++
+	}
+	if *own, t.total = *own+n, t.total+n; *own == 0 {
+		t.clients--
+	}
+}
+
+func (t tally) admits(own, limit int) bool { return hasShare(t.total, limit, own, t.clients) }
+
+// roomFor reports whether a client's new jobs, and those of the backlog, may have a core.
 func (p *Pool) roomFor(c *client) (fresh, backlog bool) {
 	a := &p.admission
-	unfinished, active := p.inState[predicted]+p.inState[submitted]+p.inState[ordered], a.backlogActive
-	if a.largest != nil && c != a.largest {
-		unfinished, active = unfinished-a.largest.unfinished, active-a.largest.backlogActive
-	}
-	return unfinished < maxUnfinished, unfinished < maxUnfinished && active < a.window
+	fresh = a.unfinished.admits(c.unfinished, maxUnfinished)
+	return fresh, fresh && a.backlogActive.admits(c.backlogActive, a.window)
 }
 
-// findLargest changes its mind only for a client with twice as much.
-func (p *Pool) findLargest() {
-	a := &p.admission
-	if a.backlogActive < leastWindow/2 {
-		return
-	}
-	var most *client
-	for _, c := range a.clients {
-		if most == nil || c.backlogActive > most.backlogActive || c.backlogActive == most.backlogActive && c.id < most.id {
-			most = c
-		}
-	}
-	if a.largest != nil && most.backlogActive <= 2*a.largest.backlogActive {
-		return
-	}
-	for a.largest = most; p.work.held.len() > 0; {
-		j := p.work.held.pop(true)
-		p.work.fast.push(j, j.flow)
-	}
-}
+// newcomer has nothing under way. If there is no room for it, there is none for anybody.
+var newcomer = new(client)
 
-// nextFast returns the next job of the fast class for which there is room, or nil.
+// nextFast returns the next job of the fast class for which there is room, or nil. There must be room for a newcomer.
 func (p *Pool) nextFast() *job {
-	w, largest := &p.work, p.admission.largest
-	fresh, backlog := p.roomFor(largest)
-	if w.turns++; fresh && w.turns%2 == 0 {
-		if j := w.held.pop(backlog); j != nil {
-			return j
+	l := &p.work.fast
+	_, backlogToo := p.roomFor(newcomer)
+	if p.pauseFull(&l.fresh); backlogToo {
+		p.pauseFull(&l.backlog)
+	}
+	return l.pop(backlogToo)
+}
+
+// pauseFull pauses the clients at the front of a queue that have their share. Each is
+// looked at again when one of its jobs moves on, and at each tick, since the shares may have grown.
+func (p *Pool) pauseFull(q *fair.Queue[*job]) {
+	for q.Ready() {
+		j := q.Peek()
+		c := j.client
+		if fresh, backlog := p.roomFor(c); backlog || fresh && !j.backlog {
+			return
 		}
+		q.Pause(c.id)
+		c.paused, p.admission.paused = true, append(p.admission.paused, c)
 	}
-	_, othersBacklog := p.roomFor(nil)
-	for j := w.fast.pop(othersBacklog); j != nil; j = w.fast.pop(othersBacklog) {
-		if j.client != largest || fresh && (backlog || !j.backlog) {
-			return j
-		}
-		w.held.push(j, j.flow)
+}
+
+func (p *Pool) resume(c *client) {
+	c.paused = false
+	p.work.fast.fresh.Resume(c.id)
+	p.work.fast.backlog.Resume(c.id)
+}
+
+func (p *Pool) resumeAll() {
+	for _, c := range p.admission.paused {
+		p.resume(c)
 	}
-	if !fresh {
-		return nil
+	p.admission.paused = nil
+}
+
+// countShares adds a job to its client's shares, or takes it out.
+func (p *Pool) countShares(j *job, n int) {
+	if !j.state.isActive() {
+		return
 	}
-	return w.held.pop(backlog)
+	a, c := &p.admission, j.client
+	if j.state >= predicted {
+		a.unfinished.add(&c.unfinished, n)
+	}
+	if j.backlog {
+		a.backlogActive.add(&c.backlogActive, n)
+	}
+	if n < 0 && c.paused {
+		p.resume(c)
+	}
 }
 
 const (

@@ -28,8 +28,6 @@ type work struct {
 	urgent    fifo[jobRef]   // jobs that hold locks
 	answers   fifo[*attempt] // exact ones, whose outcome is computed here
 	fast      line
-	held      line // fast jobs of the client with the largest backlog, for which there was no room
-	turns     int
 	slow      fifo[*client] // whose turn it is for a slow run
 	evicted   []*cell       // to forget
 	slowCores int           // in use
@@ -103,11 +101,11 @@ func (p *Pool) Work() *Task {
 		w.evicted = nil
 		return &Task{evicted: evicted}
 	}
-	if fresh, _ := p.roomFor(nil); !fresh {
+	if fresh, _ := p.roomFor(newcomer); !fresh {
 		return nil
 	}
 	slowCores := p.config.Cores / 2
-	if slowCores == 0 && w.fast.fresh.Len() == 0 { // the only core goes to new light jobs first
+	if slowCores == 0 && !w.fast.fresh.Ready() { // the only core goes to new light jobs first
 		slowCores = 1
 	}
 	for n := w.slow.len(); n > 0 && w.slowCores < slowCores; n-- {
