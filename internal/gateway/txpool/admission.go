@@ -3,6 +3,7 @@ package txpool
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,6 +23,9 @@ const (
 	shedAge = time.Second
 
 	jobBytes = 1536 // what a waiting job takes besides its transaction
+	// Each key of its last run takes keyBytes, with its cell. The first usualKeys are not counted: their cells are mostly shared.
+	keyBytes  = 768
+	usualKeys = 32
 	// youngBytes is the room for jobs below shedAge, on top of the operator's room for older ones.
 	youngBytes = 256 << 20
 	// maxSenderJobs keeps one sender from taking all of a client's room.
@@ -81,7 +85,43 @@ func newAdmission(waiting int) admission {
 	return admission{clients: map[string]*client{}, room: waiting * (jobBytes + 512), window: maxUnfinished / 4, troubledAt: -time.Hour}
 }
 
-func (j *job) bytes() int { return jobBytes + len(j.tx.Raw) }
+// A weight is what a job counts for in the totals of bytes.
+type weight struct {
+	bytes        int
+	stayingBytes int // as they were when it was given room to stay
+}
+
+func (j *job) bytesWith(keys int) int {
+	return jobBytes + len(j.tx.Raw) + keyBytes*max(keys-usualKeys, 0)
+}
+
+// weigh brings a job's bytes up to date, after it may have got or dropped a run.
+func (p *Pool) weigh(j *job) {
+	keys := len(j.list)
+	if j.run != nil {
+		keys = max(keys, len(j.run.cells))
+	}
+	if change := j.bytesWith(keys) - j.bytes; change != 0 && j.state != ended {
+		j.bytes, j.client.bytes, p.admission.bytes = j.bytes+change, j.client.bytes+change, p.admission.bytes+change
+	}
+	if j.run == nil && cap(j.needed) > usualKeys {
+		j.needed = slices.Clone(j.needed[max(len(j.needed)-keptNeeds, 0):])
+	}
+}
+
+// mayKeep reports whether there is room for the keys of a job's new run. If not, it has dealt with the job.
+func (p *Pool) mayKeep(j *job, r *run) bool {
+	if j.bytesWith(len(r.cells)) <= j.bytes || j.exposure == saved || p.admission.hasBytesFor(j.client) {
+		return true
+	}
+	j.run = nil
+	p.refuse(j, &protocol.Refusal{Message: "the gateway is full: try again later", Retry: true})
+	return false
+}
+
+func (a *admission) hasBytesFor(c *client) bool {
+	return fits(a.bytes, a.room+youngBytes, c.bytes, len(a.clients))
+}
 
 // An attempt claims a quarter more gas than its prediction used, and spareGas, which pays for five slots that turn out
 // to be empty. So even the dearest run of the fast class claims less than what hosts count as a long run.
@@ -123,24 +163,24 @@ func (p *Pool) makeRoom(j *job, name string) bool {
 	if c == nil {
 		c = &client{name: name, id: p.nextSerial()}
 	}
-	if !fits(a.bytes, a.room+youngBytes, c.bytes, len(a.clients)) {
+	if !a.hasBytesFor(c) {
 		return false
 	}
 	j.client, a.clients[name] = c, c
-	a.bytes, c.bytes = a.bytes+j.bytes(), c.bytes+j.bytes()
+	p.weigh(j)
 	return true
 }
 
 func (p *Pool) freeRoom(j *job) {
 	a, c := &p.admission, j.client
-	if a.bytes, c.bytes = a.bytes-j.bytes(), c.bytes-j.bytes(); c.bytes == 0 {
+	if a.bytes, c.bytes = a.bytes-j.bytes, c.bytes-j.bytes; c.bytes == 0 {
 		p.forgetClient(c)
 	}
 	if j.backlog {
 		a.backlog--
 	}
 	if j.stays {
-		if a.stayingBytes, c.stayingBytes = a.stayingBytes-j.bytes(), c.stayingBytes-j.bytes(); c.stayingBytes == 0 {
+		if a.stayingBytes, c.stayingBytes = a.stayingBytes-j.stayingBytes, c.stayingBytes-j.stayingBytes; c.stayingBytes == 0 {
 			a.stayingClients--
 		}
 	}
@@ -191,6 +231,7 @@ func (p *Pool) keepOrShed(j *job) {
 	why := p.reasonForWait(j)
 	if why != "" {
 		j.run = nil // it would be out of date anyway, and takes more room than the job
+		p.weigh(j)
 	}
 	switch {
 	case j.exposure == saved:
@@ -215,7 +256,8 @@ func (p *Pool) keepOrShed(j *job) {
 	if c.stayingBytes == 0 {
 		a.stayingClients++
 	}
-	j.stays, a.stayingBytes, c.stayingBytes = true, a.stayingBytes+j.bytes(), c.stayingBytes+j.bytes()
+	j.stays, j.stayingBytes = true, j.bytes
+	a.stayingBytes, c.stayingBytes = a.stayingBytes+j.bytes, c.stayingBytes+j.bytes
 }
 
 // reasonForWait returns nothing if the job is under way, and can't be taken back.

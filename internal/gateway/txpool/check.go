@@ -58,9 +58,9 @@ func (p *Pool) checkJobs(c *census) {
 	for j := p.jobs.first; j != nil; j = j.newer {
 		c.checkJob(j)
 		counted.inState[j.state]++
-		counted.jobs, counted.bytes = counted.jobs+1, counted.bytes+j.bytes()
+		counted.jobs, counted.bytes = counted.jobs+1, counted.bytes+j.bytes
 		if j.stays {
-			counted.staying += j.bytes()
+			counted.staying += j.stayingBytes
 		}
 		if j.attempt != nil && !j.attempt.withdrawn {
 			counted.large += j.attempt.largeBytes

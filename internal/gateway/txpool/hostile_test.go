@@ -288,3 +288,31 @@ func TestAClientHasLittleGasWaitingInLongRuns(t *testing.T) {
 	}
 	n.isLeftEmpty()
 }
+
+// Each of these waits behind a missing nonce, and remembers the 120 new slots that it read.
+func TestTheKeysOfWaitingTransactionsAreBounded(t *testing.T) {
+	const calls, slots = 4500, 120
+	reader := addressIn(0, "reader")
+	code := program.New()
+	for slot := range slots {
+		code.Push(slot).Op(vm.CALLER, vm.ADD, vm.SLOAD, vm.POP)
+	}
+	n := start(t, setup{waiting: 1000, contracts: map[common.Address]cluster.Account{reader: {Code: code.Bytes()}}})
+	n.perGas = 0
+	g := n.gateways[0]
+	g.take(n.newAccount().call(0, reader, nil)).runs(promptly) // which fetches the code
+	var flood []*submission
+	for range calls {
+		flood = append(flood, g.takeFrom("flood", n.newAccount().call(1, reader, nil)))
+	}
+	n.pass(promptly)
+	if status := g.Status(); status.Bytes > 300<<20 || status.Bytes < status.Jobs*slots*300 {
+		t.Errorf("%d transactions wait, and count as %d MiB", status.Jobs, status.Bytes>>20)
+	}
+	flood[calls-1].isRefused(0, "the gateway is full")
+	g.take(n.newAccount().call(0, reader, nil)).runs(promptly)
+	for _, s := range flood {
+		s.await(2 * time.Minute)
+	}
+	n.isLeftEmpty()
+}

@@ -69,6 +69,7 @@ type job struct {
 	pays     bool // this gateway's submission may be the one that got it into the log; a duplicate is free
 	timeline Timeline
 
+	weight
 	prediction
 	route
 	locks

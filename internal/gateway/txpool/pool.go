@@ -171,6 +171,7 @@ func (p *Pool) drain() {
 		case p.runnable.len() > 0:
 			if j := p.runnable.pop().job(); j != nil {
 				p.advance(j)
+				p.weigh(j)
 			}
 		default:
 			return

@@ -229,7 +229,10 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		p.advance(j)
 		return
 	}
-	p.ran(j, t.run, took)
+	if p.mayKeep(j, t.run) {
+		p.ran(j, t.run, took)
+	}
+	p.weigh(j)
 }
 
 // participants counts the groups that will repeat a run. Its client's rest pays for them too.
