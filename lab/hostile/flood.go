@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,10 @@ const (
 	// A flood has at most floodAtOnce requests open.
 	floodAtOnce = 256
 	floodNodes  = 7000
+	floodBatch  = 1000
+	floodSlots  = 60
+	// A send does not wait for long, so that the gateway gets more than floodAtOnce.
+	floodWaitMs = 1000
 )
 
 // A floodKind says what a flood sends, again and again.
@@ -44,6 +50,8 @@ var floodKinds = map[string]floodKind{
 	"blake-calls": {contract: blaker(), send: (*Flood).call},
 	"walk-txs":    {contract: List(), setUp: Nodes(floodNodes), send: (*Flood).transact},
 	"walk-calls":  {contract: List(), setUp: Nodes(floodNodes), send: (*Flood).call},
+	"slots-txs":   {contract: slotReader(), send: (*Flood).transact},
+	"batches":     {send: (*Flood).transactBatch},
 	"filters":     {send: (*Flood).addFilter},
 }
 
@@ -64,6 +72,15 @@ func recoverer() []byte {
 func blaker() []byte {
 	p := program.New().Push(0).Op(vm.CALLDATALOAD).Push(64).Op(vm.MSTORE)
 	p.Push(10).Push(9).Op(vm.GAS, vm.MUL, vm.DIV).Push(224).Op(vm.SHL).Push(0).Op(vm.MSTORE).StaticCall(nil, 9, 0, 213, 0, 0)
+	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
+}
+
+// slotReader deploys a contract that reads slots which depend on the sender.
+func slotReader() []byte {
+	p := program.New()
+	for slot := range floodSlots {
+		p.Push(slot).Op(vm.CALLER, vm.ADD, vm.SLOAD, vm.POP)
+	}
 	return program.New().ReturnViaCodeCopy(p.Bytes()).Bytes()
 }
 
@@ -149,10 +166,25 @@ func (f *Flood) signed(data []byte) hexutil.Bytes {
 
 func selector() hexutil.Bytes { return binary.BigEndian.AppendUint32(nil, rand.Uint32()) }
 
-// transact does not wait for long, so that the gateway gets more than floodAtOnce.
 func (f *Flood) transact(ctx context.Context, c *Client) (gjson.Result, error) {
-	const waitMs = 1000
-	return c.Call(ctx, "eth_sendRawTransactionSync", f.signed(selector()), waitMs)
+	return c.Call(ctx, "eth_sendRawTransactionSync", f.signed(selector()), floodWaitMs)
+}
+
+// transactBatch sends many light transactions in one request, and returns the last one's reply.
+// They cost it almost nothing: one signature fits any transaction, and makes it that of some new sender.
+func (f *Flood) transactBatch(ctx context.Context, c *Client) (gjson.Result, error) {
+	var model types.Transaction
+	if err := model.UnmarshalBinary(f.signed(nil)); err != nil {
+		return gjson.Result{}, err
+	}
+	v, r, s := model.RawSignatureValues()
+	calls := make([][]byte, floodBatch)
+	for i := range calls {
+		raw, _ := types.NewTx(&types.LegacyTx{To: &common.Address{0xf1}, Gas: 100_000, Data: selector(), V: v, R: r, S: s}).MarshalBinary()
+		calls[i] = Request("eth_sendRawTransactionSync", hexutil.Bytes(raw), floodWaitMs)
+	}
+	replies, err := c.Post(ctx, slices.Concat([]byte("["), bytes.Join(calls, []byte(",")), []byte("]")))
+	return replies.Get(strconv.Itoa(floodBatch - 1)), err
 }
 
 func (f *Flood) call(ctx context.Context, c *Client) (gjson.Result, error) {

@@ -104,9 +104,26 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	e.turns = semaphore.NewWeighted(readsAtOnce)
 	answers := make([][]byte, len(elements))
 	var running sync.WaitGroup
-	for i, element := range elements {
-		running.Go(func() { answers[i] = e.run(ctx, element, nil) })
+	// Go runs goroutines in order of arrival, so many of them would put a burst ahead
+	// of every other client. So batches take turns to start, and their sends need no goroutines.
+	starting, started := context.WithCancel(ctx)
+	defer started()
+	if e.batches.Take(starting, e.name) != nil {
+		return nil // the client has left
 	}
+	for i, element := range elements {
+		c, err := parseCall(element)
+		if send := e.api.Sends[c.method]; err == nil && send != nil {
+			running.Add(1)
+			e.send(ctx, &c, send, func(answer []byte) {
+				answers[i] = bytes.Clone(answer)
+				running.Done()
+			})
+		} else {
+			running.Go(func() { answers[i] = e.run(ctx, element, nil) })
+		}
+	}
+	started()
 	running.Wait()
 	var reply []byte
 	for _, answer := range answers {

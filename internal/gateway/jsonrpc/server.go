@@ -65,6 +65,7 @@ type Server struct {
 
 	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
 	starting                             chan struct{}
+	batches                              *share.Turns // likewise, for the calls of batches
 	stall                                time.Duration
 	sends, reads, sockets, subscriptions *share.Pool
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
@@ -87,6 +88,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		log:            log,
 		clients:        newClients(limits, api.Keys),
 		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
+		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),

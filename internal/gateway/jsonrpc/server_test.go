@@ -150,8 +150,10 @@ func TestABatchsSendsRunTogether(t *testing.T) {
 	arrived.Add(n)
 	s := newServer(t, cluster.Limits{}, map[string]Send{"send": func(_ context.Context, params []gjson.Result, done func(Result, error)) {
 		arrived.Done()
-		arrived.Wait()
-		done(raw(params[0].Raw), nil)
+		go func() { // a Send does not wait
+			arrived.Wait()
+			done(raw(params[0].Raw), nil)
+		}()
 	}})
 	var calls []string
 	for i := range n {

@@ -7,8 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -153,5 +156,32 @@ func TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare(t *testing.T) {
 			t.Fatalf("one client left only %d bytes", free)
 		}
 		return s.heldReplyBytes.Free() == memory && s.sockets.Free() == s.limits.Connections
+	})
+}
+
+// Whatever is started at once competes for the cores with every other client's requests.
+func TestABurstOfBatchesIsStartedAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var starting atomic.Int64
+		proceed := make(chan struct{})
+		s := newServer(t, cluster.Limits{}, map[string]Send{"send": simpleSends["send"], "slow": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+			starting.Add(1)
+			<-proceed
+			done(raw("1"), nil)
+		}})
+		cores := runtime.GOMAXPROCS(0)
+		for range 2 * cores {
+			go post(s, "/", "["+strings.Repeat(request(1, "slow", "")+",", 9)+request(1, "slow", "")+"]")
+		}
+		if synctest.Wait(); starting.Load() > int64(cores) {
+			t.Errorf("%d sends are being started", starting.Load())
+		}
+		if _, reply := post(s, "/?key=secret", "["+request(1, "send", "7")+"]"); gjson.Get(reply, "0.result").Int() != 7 {
+			t.Errorf("another client got %s", reply)
+		}
+		close(proceed)
+		if synctest.Wait(); starting.Load() != int64(20*cores) {
+			t.Errorf("%d sends were started in the end", starting.Load())
+		}
 	})
 }

@@ -79,5 +79,5 @@ func (p *Pipeline) takeForward(_ context.Context, request *protocol.ForwardReque
 	r.Done = func(result txpool.Result, err error) {
 		p.later(func() { done(txpool.ForwardReply(result, err), nil) })
 	}
-	p.post(func() { p.pool.Receive(r) })
+	p.postFor(r.Client, func() { p.pool.Receive(r) })
 }

@@ -36,6 +36,7 @@ type loop struct {
 		filled  atomic.Bool
 		stopped bool
 	}
+	intake intake
 
 	// Only the loop uses these.
 	working, idle []*worker
@@ -55,6 +56,7 @@ type worker struct {
 
 func (l *loop) init(pool *txpool.Pool, cores int, chainID uint64) {
 	l.pool, l.started, l.wake = pool, time.Now(), make(chan struct{}, 1)
+	l.intake.clients = map[string]*arrivals{}
 	for range cores {
 		l.idle = append(l.idle, &worker{Worker: txpool.NewWorker(chainID), wake: make(chan struct{}, 1)})
 	}
@@ -74,6 +76,15 @@ func (l *loop) post(event func()) {
 	l.inbox.events = append(l.inbox.events, event)
 	l.inbox.filled.Store(true)
 	rouse(&l.asleep, l.wake)
+}
+
+// postFor is post for an event that a client has caused. It waits for that client's turn.
+func (l *loop) postFor(client string, event func()) {
+	if l.intake.add(client, event) {
+		rouse(&l.asleep, l.wake)
+	} else {
+		l.post(event)
+	}
 }
 
 // await is post for a caller that waits.
@@ -121,7 +132,8 @@ func (l *loop) run(ctx context.Context) {
 			} else {
 				l.pool.Step(now, nil)
 			}
-			if l.assign(); now-flushedAt >= flushEvery || i == len(events) && !l.busy.Load() {
+			l.takeArrivals(now)
+			if l.assign(); now-flushedAt >= flushEvery || i == len(events) && !l.busy.Load() && !l.intake.filled.Load() {
 				due, flushedAt = l.pool.Flush(), now
 				l.send()
 			} else {
@@ -134,6 +146,9 @@ func (l *loop) run(ctx context.Context) {
 			l.busy.Store(maySpin && busyShare*(now-judgedAt-idleFor) > now-judgedAt)
 			judgedAt, idleFor = now, 0
 		}
+		if l.intake.filled.Load() {
+			continue
+		}
 		if !l.busy.Load() || !l.spin(min(now+spinFor, due), l.hasWork) && l.now() < due {
 			due = l.pool.Flush()
 			l.send()
@@ -145,10 +160,20 @@ func (l *loop) run(ctx context.Context) {
 	l.inbox.Lock()
 	defer l.inbox.Unlock()
 	l.inbox.stopped = true
+	for l.intake.close(); l.intake.filled.Load(); {
+		l.takeArrivals(l.now())
+	}
 	for _, event := range l.inbox.events {
 		l.pool.Step(l.now(), event)
 	}
 	l.send()
+}
+
+func (l *loop) takeArrivals(now time.Duration) {
+	var buffer [arrivalsPerStep]func()
+	for _, event := range l.intake.take(buffer[:]) {
+		l.pool.Step(now, event)
+	}
 }
 
 func (l *loop) hasWork() bool {
@@ -157,7 +182,7 @@ func (l *loop) hasWork() bool {
 			return true
 		}
 	}
-	return l.inbox.filled.Load()
+	return l.inbox.filled.Load() || l.intake.filled.Load()
 }
 
 func (l *loop) spin(until time.Duration, done func() bool) bool {

@@ -87,8 +87,8 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(txpool.Res
 	tx.Hash = crypto.Keccak256Hash(raw)
 	r := &txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx)}
 	arrived := time.Now()
-	p.post(func() {
-		stop := context.AfterFunc(ctx, func() { p.post(func() { p.pool.Abandon(r, ctx.Err()) }) })
+	p.postFor(r.Client, func() {
+		stop := context.AfterFunc(ctx, func() { p.postFor(r.Client, func() { p.pool.Abandon(r, ctx.Err()) }) })
 		r.Done = func(result txpool.Result, err error) {
 			p.later(func() {
 				if stop(); err == nil {
