@@ -129,7 +129,7 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	}
 	if p.link == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		p.link = &link{out: newOutbox(), open: map[uint64]func([]byte, error){}, cancel: cancel}
+		p.link = &link{out: new(outbox), open: map[uint64]func([]byte, error){}, cancel: cancel}
 		_ = p.link.out.put(noReply, helloTag, p.hello) // an empty outbox has room
 		p.dialedAt.Store(int64(uptime()))
 		go p.run(ctx, p.link)
@@ -184,14 +184,14 @@ var Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
-func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
+func (p *Peer) connect(ctx context.Context, out *outbox) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := Dial(ctx, p.addr)
 	if err != nil {
 		return nil, err
 	}
-	raw = delayed(plain(raw), p.Delay)
+	raw = out.under(raw, p.Delay)
 	config := p.tls.Clone() // only now: a node knows a thousand peers, and calls few
 	config.ServerName = p.Name
 	conn := tls.Client(raw, config)
@@ -203,13 +203,13 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, error) {
 }
 
 func (p *Peer) converse(ctx context.Context, l *link) error {
-	conn, err := p.connect(ctx)
+	conn, err := p.connect(ctx, l.out)
 	if err != nil {
 		return err
 	}
 	// Closing the TLS layer would first try to write to a peer that may be frozen.
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	go l.out.drain(conn, ctx.Done())
+	l.out.attach(conn)
 	go p.watch(ctx, l)
 	var greeted bool
 	var incompatible error

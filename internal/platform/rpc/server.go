@@ -52,11 +52,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		go s.serve(ctx, tls.Server(delayed(plain(conn), s.Delay), config))
+		out := new(outbox)
+		go s.serve(ctx, tls.Server(out.under(conn, s.Delay), config), out)
 	}
 }
 
-func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
+func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
@@ -66,8 +67,8 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	}
 	s.connections.Add(1)
 	defer s.connections.Add(-1)
-	c := &caller{ctx: ctx, name: name, role: role, out: newOutbox(), hangUp: cancel}
-	go c.out.drain(conn, ctx.Done())
+	c := &caller{ctx: ctx, name: name, role: role, out: out, hangUp: cancel}
+	c.out.attach(conn)
 	_ = c.out.put(noReply, helloTag, ownHello()) // an empty outbox has room
 	var greeted bool
 	var incompatible error

@@ -28,19 +28,25 @@ type transfer struct {
 	attempt func(fd uintptr) (done bool) // try, bound once to spare an allocation
 }
 
-// plain returns the connection, as a socket if it is one.
-func plain(conn net.Conn) net.Conn {
+// plain returns the connection, as a socket if it is one. Only then does it call beforeWait whenever a write has to wait.
+func plain(conn net.Conn, beforeWait func()) (_ net.Conn, isSocket bool) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
-		return conn
+		return conn, false
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return conn
+		return conn, false
 	}
 	s := &socket{Conn: conn, raw: raw, in: transfer{trap: syscall.SYS_READ}, out: transfer{trap: syscall.SYS_WRITE}}
-	s.in.attempt, s.out.attempt = s.in.try, s.out.try
-	return s
+	s.in.attempt = s.in.try
+	s.out.attempt = func(fd uintptr) (done bool) {
+		if done = s.out.try(fd); !done {
+			beforeWait()
+		}
+		return done
+	}
+	return s, true
 }
 
 func (s *socket) Read(b []byte) (int, error) {

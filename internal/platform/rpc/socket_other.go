@@ -4,4 +4,4 @@ package rpc
 
 import "net"
 
-func plain(conn net.Conn) net.Conn { return conn }
+func plain(conn net.Conn, _ func()) (net.Conn, bool) { return conn, false }

@@ -24,7 +24,9 @@ func socketPair(t testing.TB) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { near.Close(); far.Close() })
-	return plain(near), plain(far)
+	near, _ = plain(near, func() {})
+	far, _ = plain(far, func() {})
+	return near, far
 }
 
 func TestSocketCarriesMoreThanTheKernelHolds(t *testing.T) {

@@ -4,12 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
-	"net"
-	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/limits"
 )
@@ -25,11 +20,6 @@ const (
 	helloTag        = 254 // the first frame, each way
 	noReply         = 0   // the id of a call that nobody waits for
 )
-
-// flushInterval is the least time between two writes to a connection. A quiet one pays
-// nothing for it. On a busy one a message waits half of it, and shares its packet,
-// its system calls and its wake-ups, which cost far more than its bytes.
-const flushInterval = 800 * time.Microsecond
 
 // Traffic counts the bytes of this process's frames.
 var Traffic struct{ Sent, Received atomic.Uint64 }
@@ -47,74 +37,6 @@ func (t text) MarshalMsg(b []byte) ([]byte, error) { return append(b, t...), nil
 // errorText is the body of a failed call's reply. It gets through a backlog, so that
 // a burst of large replies fails only the last of them, and not the connection.
 type errorText struct{ text }
-
-// An outbox gathers frames for one connection.
-type outbox struct {
-	mu      sync.Mutex
-	frames  []byte
-	wake    chan struct{}
-	batched atomic.Bool
-}
-
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
-
-func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	start := len(o.frames)
-	room := limits.QueueBytes
-	if _, ok := body.(errorText); ok {
-		room += 2 * limits.FrameBytes
-	}
-	if start > room {
-		return errBacklog
-	}
-	b := binary.BigEndian.AppendUint64(append(o.frames, 0, 0, 0, 0), id)
-	b, err := body.MarshalMsg(append(b, tag))
-	if err != nil {
-		return err
-	}
-	size := len(b) - start - headerBytes
-	if size > limits.FrameBytes {
-		return errTooLarge
-	}
-	binary.BigEndian.PutUint32(b[start:], uint32(size))
-	o.frames = b
-	if start == 0 {
-		select {
-		case o.wake <- struct{}{}:
-		default:
-		}
-	}
-	return nil
-}
-
-// drain writes frames to the connection until it fails or stop closes.
-func (o *outbox) drain(conn net.Conn, stop <-chan struct{}) {
-	defer conn.Close()
-	var frames []byte
-	for wrote := time.Duration(0); ; wrote = uptime() {
-		select {
-		case <-o.wake:
-		case <-stop:
-			return
-		}
-		// Not after the write: that would wake a quiet process once more, for nothing.
-		if !o.batched.Load() {
-			time.Sleep(wrote + flushInterval - uptime())
-		}
-		o.mu.Lock()
-		frames, o.frames = o.frames, frames[:0]
-		o.mu.Unlock()
-		if _, err := conn.Write(frames); err != nil {
-			return
-		}
-		Traffic.Sent.Add(uint64(len(frames)))
-		if cap(frames) > keepBufferBytes {
-			frames = nil
-		}
-	}
-}
 
 // readFrames calls handle for each frame until r fails. The body is only lent.
 func readFrames(r io.Reader, handle func(id uint64, tag byte, body []byte)) error {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOutboxIsBounded(t *testing.T) {
-	out, body := newOutbox(), text(make([]byte, limits.QueueBytes/4))
+	out, body := new(outbox), text(make([]byte, limits.QueueBytes/4))
 	for range 4 {
 		if err := out.put(1, 1, body); err != nil {
 			t.Fatal(err)
@@ -23,25 +23,25 @@ func TestOutboxIsBounded(t *testing.T) {
 
 func TestACallThatEndsWithItsConnectionGetsNoAnswer(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
-	c := &caller{ctx: ctx, out: newOutbox()}
+	c := &caller{ctx: ctx, out: new(outbox)}
 	hangUp()
-	if c.reply(1, nil, ctx.Err()); len(c.out.frames) > 0 {
-		t.Errorf("it was told %q", c.out.frames)
+	if c.reply(1, nil, ctx.Err()); c.out.frames != nil {
+		t.Errorf("it was told %q", *c.out.frames)
 	}
 }
 
 // FuzzFrames checks that the frames read are exactly those that would be written as the input.
 func FuzzFrames(f *testing.F) {
-	seed := newOutbox()
+	seed := new(outbox)
 	_ = seed.put(7, 3, text("first"))
 	_ = seed.put(8, 0, text(""))
-	f.Add(seed.frames)
+	f.Add(*seed.frames)
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		out := newOutbox()
+		out := &outbox{frames: new([]byte)}
 		err := readFrames(bytes.NewReader(data), func(id uint64, tag byte, body []byte) { _ = out.put(id, tag, text(body)) })
-		if err == nil || !bytes.HasPrefix(data, out.frames) {
-			t.Fatalf("read %x from %x, then %v", out.frames, data, err)
+		if err == nil || !bytes.HasPrefix(data, *out.frames) {
+			t.Fatalf("read %x from %x, then %v", *out.frames, data, err)
 		}
 	})
 }
