@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
@@ -34,8 +35,10 @@ const (
 	// forgetEvery is how long, at least, whole outcomes stay in memory for others to ask for.
 	forgetEvery = 500 * time.Millisecond
 	// maxWait bounds how long a caller is kept waiting for a position.
-	maxWait        = time.Second
-	linksPerWake   = 8
+	maxWait      = time.Second
+	linksPerWake = 8
+	// tasksAtOnce bounds those that wait for one goroutine.
+	tasksAtOnce    = 16
 	codeCacheBytes = 64 << 20
 )
 
@@ -46,6 +49,7 @@ type engine struct {
 	loops     *errgroup.Group
 	store     *store.Store
 	code      *lru.SizeConstrainedCache[common.Hash, []byte]
+	loading   singleflight.Group // of code
 	executors sync.Pool
 	follower  follower
 	fetcher   fetcher
@@ -122,10 +126,21 @@ func (e *engine) unlockAndStart() {
 		e.ask(needs[0].Lead, needs[:n])
 		needs = needs[n:]
 	}
+	var unhurried []*schedule.Task
 	for _, t := range ready {
-		workers.Go(func() { e.execute(t) })
+		if e.unhurried(t) {
+			unhurried = append(unhurried, t)
+		} else {
+			workers.Go(func() { e.execute(t, nil) })
+		}
+	}
+	for tasks := range slices.Chunk(unhurried, tasksAtOnce) {
+		workers.Go(func() { e.execute(tasks[0], tasks[1:]) })
 	}
 }
+
+// unhurried reports whether a task may wait for others on their goroutine, whose caches are warm.
+func (e *engine) unhurried(t *schedule.Task) bool { return e.follower.resting.Load() && !heavy(t) }
 
 // message decodes a transaction ahead of its turn. The gateway has checked it.
 func message(en *entry.Entry) *evm.Message {
@@ -137,13 +152,16 @@ func message(en *entry.Entry) *evm.Message {
 }
 
 // execute runs a task, and goes on with one that it made ready: a busy pool's
-// chain of swaps stays on one goroutine, with no hand-off between them.
-func (e *engine) execute(t *schedule.Task) {
+// chain of swaps stays on one goroutine, with no hand-off between them. When there is none it takes one of later.
+func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 	x := e.executors.Get().(*execute.Executor)
 	defer e.executors.Put(x)
 	var ready []*schedule.Task
 	var chores []chore
 	for library, links := e.library, 0; t != nil; {
+		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
+			workers.Review()
+		}
 		outcome := e.longRuns.run(x, t, library)
 		if outcome == nil {
 			return // the engine has stopped
@@ -175,9 +193,16 @@ func (e *engine) execute(t *schedule.Task) {
 		e.mu.Unlock()
 
 		for _, r := range ready {
-			if r != t {
+			switch {
+			case r == t:
+			case e.unhurried(r) && len(later) < tasksAtOnce:
+				later = append(later, r)
+			default:
 				chores = append(chores, chore{task: r})
 			}
+		}
+		if t == nil && len(later) > 0 {
+			t, later = later[0], later[1:]
 		}
 		for _, w := range watchers {
 			chores = append(chores, chore{tell: w.Tell, outcome: outcome})
@@ -186,8 +211,10 @@ func (e *engine) execute(t *schedule.Task) {
 		if links++; t == nil {
 			e.do(chores)
 		} else if links%linksPerWake == 0 || chains > 1 || heavy(t) {
-			go e.do(chores)
-			chores = nil
+			if e.unstored.raise(); len(chores) > 0 {
+				go e.do(chores)
+				chores = nil
+			}
 		}
 	}
 }
@@ -202,7 +229,7 @@ type chore struct {
 func (e *engine) do(chores []chore) {
 	for _, c := range chores {
 		if c.task != nil {
-			workers.Go(func() { e.execute(c.task) })
+			workers.Go(func() { e.execute(c.task, nil) })
 		} else {
 			c.tell(c.outcome)
 		}
@@ -226,10 +253,20 @@ func (e *engine) library(hash common.Hash) ([]byte, bool) {
 	if code, ok := e.code.Get(hash); ok {
 		return code, true
 	}
+	// When a contract becomes popular, all the entries that have just come want its code at once.
+	code, err, _ := e.loading.Do(string(hash[:]), func() (any, error) { return e.loadCode(hash) })
+	return code.([]byte), err == nil
+}
+
+// loadCode fails only once the engine has stopped.
+func (e *engine) loadCode(hash common.Hash) ([]byte, error) {
+	if code, ok := e.code.Get(hash); ok { // another has just loaded it
+		return code, nil
+	}
 	code, err := e.store.Code(hash)
 	for err != nil || crypto.Keccak256Hash(code) != hash {
 		if e.ctx.Err() != nil {
-			return nil, false
+			return nil, e.ctx.Err()
 		}
 		var reply *protocol.CodeReply
 		if reply, err = peers.Ask(e.ctx, e.env.Network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, peers.Patience); err == nil {
@@ -237,7 +274,7 @@ func (e *engine) library(hash common.Hash) ([]byte, bool) {
 		}
 	}
 	e.code.Add(hash, code)
-	return code, true
+	return code, nil
 }
 
 // storeResults moves the executed prefix from the graph to the store.
@@ -336,6 +373,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 		if missing == 0 {
 			return nil
 		}
+		e.follower.waitedAt.Store(int64(time.Since(started)))
 		var progress <-chan struct{}
 		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)

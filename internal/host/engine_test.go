@@ -1,29 +1,64 @@
 package host
 
 import (
+	"bytes"
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
-// The engine neither follows a log nor ages what it holds, so only the wait itself can end the hold.
-func TestWhoeverWaitsForTheStoreUrgesWhatIsHeld(t *testing.T) {
-	c := nodetest.New(t, cluster.Shape{})
+func idleEngine(ctx context.Context, t *testing.T, c *nodetest.Cluster) *engine {
 	env := c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	s, err := store.Open(env.FS, "state", store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer s.Close()
+	t.Cleanup(func() { s.Close() })
+	return newEngine(ctx, &host{env: env, metrics: newMetrics(env.Metrics)}, s)
+}
+
+func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {
+	c, code := nodetest.New(t, cluster.Shape{Sequencers: 1}), []byte("code")
+	var asked atomic.Int64
+	c.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
+		protocol.Code.Handle(env.Server, func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
+			asked.Add(1)
+			time.Sleep(20 * time.Millisecond)
+			return &protocol.CodeReply{Code: code}, nil
+		})
+		<-ctx.Done()
+		return nil
+	})
+	e := idleEngine(t.Context(), t, c)
+	var runs sync.WaitGroup
+	for range 100 {
+		runs.Go(func() {
+			if got, ok := e.library(crypto.Keccak256Hash(code)); !ok || !bytes.Equal(got, code) {
+				t.Errorf("got %q, %v", got, ok)
+			}
+		})
+	}
+	if runs.Wait(); asked.Load() != 1 {
+		t.Errorf("the relay was asked %d times", asked.Load())
+	}
+}
+
+// The engine neither follows a log nor ages what it holds, so only the wait itself can end the hold.
+func TestWhoeverWaitsForTheStoreUrgesWhatIsHeld(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	e := newEngine(ctx, &host{env: env, metrics: newMetrics(env.Metrics)}, s)
+	e := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{}))
 	e.loops.Go(e.storeResults)
 	defer e.loops.Wait()
 	defer cancel()

@@ -24,6 +24,7 @@ const (
 	// If this many entries gather in a round trip to the relay, the next reply is not far behind.
 	denseEntries = 3
 
+	// A host stands by once nobody has called it for standbyAfter. It is patient once no read has had to wait for as long.
 	standbyAfter = 100 * time.Millisecond
 	// A host that stands by rests for about as long as a batch takes to gather.
 	standbyBatch = 200
@@ -46,14 +47,14 @@ var started = time.Now()
 type follower struct {
 	current   atomic.Int64 // when the last request that reached the end was sent
 	last      atomic.Uint64
-	busy      atomic.Bool // entries keep coming
-	dense     atomic.Bool // so fast that asking for the watermark would bring it no sooner
+	dense     atomic.Bool // entries come so fast that asking for the watermark would bring it no sooner
 	deaf      atomic.Bool // no relay answers
 	resting   atomic.Bool // it stands by, so entries may be waiting at the relay
 	hurry     signal
 	overtaken signal
 	called    signal
 	calledAt  atomic.Int64
+	waitedAt  atomic.Int64 // when a read last waited for an entry
 
 	// The engine's lock guards these.
 	wanted  entry.Position
@@ -70,11 +71,13 @@ func (e *engine) current() bool {
 
 // followLog keeps one request for the group's next entries open at a relay.
 func (e *engine) followLog() error {
-	for streak, ready, rest := 0, false, shortestRest; ; {
+	for streak, got, ready, rest := 0, 0, false, shortestRest; ; {
 		request, patience := e.followRequest(), idlePatience
 		if streak >= busyReplies {
 			patience = busyPatience
 		}
+		request.Patient = time.Since(started)-time.Duration(e.follower.waitedAt.Load()) > standbyAfter && !e.follower.resting.Load()
+		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries && !request.Patient)
 		was := ready
 		if ready = e.current(); !ready {
 			e.env.SetNotReady("catching up with the log")
@@ -87,12 +90,12 @@ func (e *engine) followLog() error {
 		peers.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
 			done <- func() (int, error) { return e.receive(sent, reply, err) }
 		})
-		var got int
 		var err error
 		select {
 		case receive := <-done:
 			got, err = receive()
 		case <-e.follower.overtaken:
+			got = 0
 		case <-e.ctx.Done():
 			err = e.ctx.Err()
 		}
@@ -103,8 +106,6 @@ func (e *engine) followLog() error {
 		if streak++; got == 0 || time.Since(sent) > busyPatience/2 {
 			streak = 0
 		}
-		e.follower.busy.Store(streak >= busyReplies)
-		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries)
 		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.watermark()
 		if e.follower.resting.Store(resting); resting {
 			rest = min(max(rest*standbyBatch/time.Duration(got+1), shortestRest), longestRest)

@@ -24,7 +24,7 @@ func (l longRuns) run(x *execute.Executor, t *schedule.Task, library execute.Lib
 		return t.Computed
 	}
 	msg := t.Data.(*evm.Message)
-	if workers.Review(); !heavy(t) {
+	if !heavy(t) {
 		return x.Run(&t.Work, msg, library)
 	}
 	workers.Spare()

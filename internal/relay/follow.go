@@ -23,6 +23,8 @@ const (
 	maxGroupPolls = 1024
 	// settledWait is how long settlements wait for an entry of their group to travel with.
 	settledWait = 12 * time.Millisecond
+	// entryWait is how long the entries of a patient poll wait for their settlements, at most.
+	entryWait = 2 * settledWait
 )
 
 // A poll is a Follow that has not been answered.
@@ -33,6 +35,10 @@ type poll struct {
 	// old answers it from the archive.
 	old func(*poll)
 
+	// So many of its entries have been kept back, the first since keptSince.
+	kept      int
+	keptSince time.Time
+
 	answer  *protocol.FollowReply
 	failure error
 }
@@ -40,7 +46,7 @@ type poll struct {
 // polls are filed so that a batch touches only those that it may concern.
 type polls struct {
 	idle  map[entry.Group][]*poll // waiting for an entry of their group
-	woken []*poll                 // to be looked at when the log has grown; those with a Need or Unsettled stay here
+	woken []*poll                 // to be looked at when the log has grown; those with a Need, Unsettled or kept entries stay here
 }
 
 func (ps *polls) wake(g entry.Group) {
@@ -77,13 +83,16 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 	case m.closed:
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay has stopped")
 	case p.After < m.before:
+	case len(list) > 0 && m.keepsBack(p, list, now):
+		m.polls.woken = append(m.polls.woken, p)
+		return false
 	case len(list) > 0:
 		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Watermark: last}
 		if n := len(p.answer.Entries); n < len(list) {
 			p.answer.Watermark = list[n].Position - 1
 		}
 	case p.Need != 0 && p.Need <= last,
-		waited >= settledWait && slices.ContainsFunc(p.Unsettled, func(u entry.Position) bool { return m.settled[u] != nil }):
+		waited >= settledWait && m.settlesAny(p.Unsettled):
 		p.answer = &protocol.FollowReply{Watermark: max(p.After, last)}
 	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
 		waited >= stallTime && p.After > last:
@@ -101,6 +110,27 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		m.complete(p.answer, p.FollowRequest)
 	}
 	return true
+}
+
+// keepsBack reports whether a poll's entries are to wait, so that one message brings them and their
+// settlements. A host runs at once only the entries that its group leads, and those that are exact.
+func (m *recent) keepsBack(p *poll, list []*entry.Entry, now time.Time) bool {
+	if !p.Patient || p.Need != 0 {
+		return false
+	}
+	if p.kept == 0 {
+		p.keptSince = now
+	}
+	for ; p.kept < len(list); p.kept++ {
+		if e := list[p.kept]; e.Groups[0] == p.Group || e.Exact() || e.IsStep() {
+			return false
+		}
+	}
+	return now.Sub(p.keptSince) < entryWait && (now.Sub(p.since) < settledWait || m.settled[list[0].Position] == nil && !m.settlesAny(p.Unsettled))
+}
+
+func (m *recent) settlesAny(positions []entry.Position) bool {
+	return slices.ContainsFunc(positions, func(p entry.Position) bool { return m.settled[p] != nil })
 }
 
 // complete adds what a reply says of the log's end, and the settlements that are in memory. The lock is held.

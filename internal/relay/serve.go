@@ -232,11 +232,15 @@ func (r *Relay) code() func(context.Context, *protocol.CodeRequest) (*protocol.C
 		if code, ok := genesis[request.Hash]; ok {
 			return &protocol.CodeReply{Code: code}, nil
 		}
-		return lookUp(ctx, r, func(*protocol.Head) bool { return true }, func(v *logstore.View) (*protocol.CodeReply, error) {
+		find := func(v *logstore.View) (*protocol.CodeReply, error) {
 			if code, ok := v.Code(request.Hash); ok {
 				return &protocol.CodeReply{Code: code}, nil
 			}
 			return nil, rpc.Errorf(rpc.NotReady, "the relay's log has no code with hash %s", request.Hash)
-		})
+		}
+		if reply, err := read(r, find); err == nil { // only new code has to wait for a write
+			return reply, nil
+		}
+		return lookUp(ctx, r, func(*protocol.Head) bool { return true }, find)
 	}
 }

@@ -3,6 +3,7 @@ package entry
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
@@ -121,8 +122,13 @@ func (cs *Claims) UnmarshalMsg(b []byte) ([]byte, error) {
 }
 
 func appendWord(b []byte, w *common.Hash) []byte {
-	digits := common.TrimLeftZeroes(w[:])
-	return append(append(b, byte(len(digits))), digits...)
+	for i := 0; i < len(w); i += 8 {
+		if limb := binary.BigEndian.Uint64(w[i:]); limb != 0 {
+			digits := w[i+bits.LeadingZeros64(limb)/8:]
+			return append(append(b, byte(len(digits))), digits...)
+		}
+	}
+	return append(b, 0)
 }
 
 // A reader yields zeros once it has failed, so that callers check only at the end.

@@ -2314,8 +2314,8 @@ func (z *FollowReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -2325,6 +2325,7 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unsettled {
 		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
 	}
+	o = msgp.AppendBool(o, z.Patient)
 	return
 }
 
@@ -2336,8 +2337,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -2403,13 +2404,18 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Unsettled[za0001] = entry.Position(zb0007)
 		}
 	}
+	z.Patient, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Patient")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

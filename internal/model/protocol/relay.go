@@ -51,6 +51,8 @@ type FollowRequest struct {
 	Placements int
 	// Unsettled are entries that the host has, and whose settlements it wants.
 	Unsettled []entry.Position
+	// Patient lets the relay keep back, for a moment, entries that the host could not run before they are settled.
+	Patient bool
 }
 
 // A FollowReply holds all the group's entries after the request's After, up to Watermark.

@@ -16,6 +16,8 @@ const (
 	memory = 250 * time.Millisecond
 	// One core is enough for up to quietLoad. Beyond it there are as many for each one in use.
 	quietLoad = 0.25
+	// A process that fills this much of its cores between two reviews gets more at once.
+	fullShare = 0.8
 	// Cores are given up only after a lull of this length.
 	lull = 2 * time.Second
 
@@ -35,10 +37,14 @@ type governor struct {
 // observe takes the CPU time that was used in the next stretch of time.
 func (g *governor) observe(used, elapsed time.Duration) {
 	weight := 1 - math.Exp(-float64(elapsed)/float64(memory))
-	g.load += weight * (float64(used)/float64(elapsed) - g.load)
-	enough := 1
-	if g.load > quietLoad {
-		enough = min(g.most, max(g.share, 1+int(g.load/quietLoad)))
+	recent := float64(used) / float64(elapsed)
+	g.load += weight * (recent - g.load)
+	load, enough := g.load, 1
+	if recent > fullShare*float64(g.needed) && g.spares == 0 {
+		load = max(load, recent)
+	}
+	if load > quietLoad {
+		enough = min(g.most, max(g.share, 1+int(load/quietLoad)))
 	}
 	if g.excessFor += elapsed; enough > g.needed/2 {
 		g.needed, g.excessFor = max(g.needed, enough), 0

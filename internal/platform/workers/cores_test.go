@@ -15,8 +15,8 @@ func TestCoresFollowTheLoad(t *testing.T) {
 		want  int
 	}{
 		{"quiet", 0.05, 3 * time.Second, 1},
-		{"one batch", 1, soonestReview, 1},
-		{"a burst", 1, 3 * soonestReview, 2},
+		{"one batch", 0.7, soonestReview, 1},
+		{"a burst", 0.9, soonestReview, 4},
 		{"busy", 1.1, 2 * time.Second, 5},
 		{"less busy", 0.6, 5 * time.Second, 5},
 		{"beyond the machine", 7, time.Second, 8},
