@@ -2,4 +2,5 @@
 
 package node
 
-func yieldCores() {}
+func yieldCores()          {}
+func growDescriptorTable() {}

@@ -48,6 +48,7 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
+	growDescriptorTable()
 	shareCores(ctx, self, file)
 	if self.Role == cluster.History { // no transaction waits for it
 		yieldCores()
