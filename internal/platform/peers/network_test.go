@@ -83,10 +83,11 @@ func TestAsk(t *testing.T) {
 }
 
 func TestAskEndsWithItsContext(t *testing.T) {
+	members := start(t, cluster.Host, hangs, nil).Members()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	ended := make(chan error)
-	Go(ctx, start(t, cluster.Host, hangs, nil).Members(), protocol.Latest, &protocol.None{}, Patience, func(_ *protocol.Head, err error) { ended <- err })
+	ended := make(chan error, 1) // the callback must not block: Go calls it at once if the context has ended
+	Go(ctx, members, protocol.Latest, &protocol.None{}, Patience, func(_ *protocol.Head, err error) { ended <- err })
 	if err := <-ended; !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatal(err)
 	}
