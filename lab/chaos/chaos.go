@@ -115,6 +115,7 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 			s.round(own, config.Faults)
 		}
 		s.awaitReady()
+		s.awaitVoid()
 		return s.faults
 	})
 	if failure == nil && config.Retention == 0 { // the audit needs the whole log
