@@ -67,4 +67,5 @@ are still of use, but not as a guide to the code.
 - [The simulation](simulation.md)
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
+- [Tests that failed by chance](flaky-tests.md)
 - [The layout of the tree](layout.md)

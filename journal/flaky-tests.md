@@ -1,0 +1,30 @@
+# Tests that failed by chance
+
+CI failed once in `lab/review`: the mutation for "blocks linked" broke other checks, but not that one. The client asks for every fourth block a second time,
+by its hash, and the checker linked only the last copy of each. So the mutation of an earlier copy was missed whenever its block was one of those.
+The checker now links every copy, and the test has both orders on purpose.
+
+## Mutations of a live record
+
+Ten other mutations needed something that the random load only probably had, such as a cycle or a subscription with three logs. Two could pick a call on which they did nothing.
+
+| Option | |
+|---|---|
+| Commit a record, and mutate that | Exact, but a large binary file, and it would go stale: a check that a new format had made empty would still seem to work |
+| More load | Only makes a miss rarer |
+| **Send one of each on purpose, before the load** | Chosen. With the load's duration set to zero, every mutation is still noticed |
+
+## The search for others
+
+All on eight cores that other work kept at a load of 30 to 100. The tests with real nodes ran as packages about seven times, three of them on two cores.
+Then each test that has a clock or a socket ran alone, over and over: 130,000 runs of the short ones, and 1,300 of the long.
+
+| Found | Whose fault |
+|---|---|
+| A host crashed when its store closed during a measurement of its contracts | The system's: [bugs.md](../docs/bugs.md) |
+| An open call ended as *failed* when its server stopped, 16 times in 3,000 | The system's: the same page |
+| `TestAskEndsWithItsContext` hung if its set-up took over 20 ms | The test's: its callback blocked |
+| Chaos demands a void, and a short run had as few as 4. It read the count with a time-out of 300 ms. Neither was seen to fail | The test's. A run now goes on until it has had one, and waits for the count |
+
+Starving whole packages found nothing. Repeating single tests thousands of times, and the race detector's other timing, did better for their cost.
+The simulation's `TestSeeds` was suspected wrongly: two sweeps gave the same counts on four and on seven threads, so only a change of the code can fail it.
