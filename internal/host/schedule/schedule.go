@@ -36,7 +36,7 @@ type Task struct {
 	slot        *slot
 	missing     int
 	stage       stage
-	noted       bool // its settlement has come
+	noted       bool // its settlement has come, and has decided Doomed
 	since       int  // the generation in which it came
 }
 
@@ -79,7 +79,6 @@ type Graph struct {
 	versions   map[entry.Key][]*Task // those of them that claim to write each of the group's keys
 	creations  int                   // how many of those claims are of code
 	published  map[entry.Key][]entry.Witness
-	anchored   map[entry.Position]bool // entries whose previous attempt is known not to be void
 	generation int
 	recomputed int // the last generation in which anything was
 
@@ -95,7 +94,6 @@ func New(group entry.Group, stored entry.Position) *Graph {
 		slots:     map[entry.Position]*slot{},
 		versions:  map[entry.Key][]*Task{},
 		published: map[entry.Key][]entry.Witness{},
-		anchored:  map[entry.Position]bool{},
 	}
 }
 
@@ -127,13 +125,9 @@ func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
 	g.Start(t)
 }
 
-// publish remembers an entry's witnesses and its anchor. They are where recomputation stops:
-// without them it would follow a busy key's writers, or a busy sender's attempts, back for ever.
+// publish remembers an entry's witnesses. Recomputation stops at the first settlement with
+// inputs, but some have none. Then only these keep it from following a busy key's writers back for ever.
 func (g *Graph) publish(e *entry.Entry) {
-	g.anchored[e.Anchor] = true
-	if g.anchored[e.Position] {
-		g.anchored[e.Previous] = true // that one is not void, so neither is its own previous
-	}
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		known := g.published[c.Key]
@@ -173,7 +167,7 @@ func (g *Graph) Start(t *Task) bool {
 			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
 		}
 	}
-	if e.Previous != 0 && !g.anchored[e.Position] {
+	if e.Previous != 0 && !t.noted {
 		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup})
 	}
 	g.release(t)

@@ -75,7 +75,9 @@ func (g *Graph) Settle(note *entry.Settlement) bool {
 	if t == nil || t.stage >= settled {
 		return false
 	}
-	t.noted = true
+	// A void entry has the same outcome whatever made it so. So its own verdict can stand for that of its
+	// sender's previous attempt, and recomputation follows a busy sender's attempts only as far as they are unsettled.
+	t.noted, t.Doomed = true, t.Entry.Previous != 0 && note.Verdict == entry.Void
 	inputs, ok := t.Entry.UnpackInputs(note.Inputs)
 	if !ok {
 		g.Urge(t)
@@ -83,7 +85,7 @@ func (g *Graph) Settle(note *entry.Settlement) bool {
 	}
 	patient := t.stage == held
 	g.withdraw(t)
-	t.stage, t.Inputs, t.Doomed = settled, inputs, t.Entry.Previous != 0 && note.Verdict == entry.Void
+	t.stage, t.Inputs = settled, inputs
 	for i := range t.Entry.Claims {
 		switch own := g.Task(t.Entry.Claims[i].Writer); {
 		case own == nil:

@@ -16,8 +16,8 @@ import (
 
 // TestTranscripts plays testdata on a host of group a; -rewrite regenerates the answers. The commands:
 //
-//	add|hold|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [anchor=P] [lead=b]
-//	settle at=P [inputs=(CLAIM,…)] [void]     recompute takes these too, for an entry that is settled
+//	add|hold|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [lead=b]
+//	settle at=P [inputs=(CLAIM,…)] [void]     recompute takes these too, or just "settled", for an entry that is settled
 //	urge|start at=P
 //	urge-through at=P
 //	unsettled
@@ -88,10 +88,9 @@ func settlement(d *datadriven.TestData, e *entry.Entry, verdict entry.Verdict) *
 }
 
 func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) {
-	var at, anchor uint64
-	d.MaybeScanArgs(t, "anchor", &anchor)
+	var at uint64
 	d.MaybeScanArgs(t, "at", &at)
-	e := &entry.Entry{Place: entry.Place{Position: entry.Position(at)}, Anchor: entry.Position(anchor)}
+	e := &entry.Entry{Place: entry.Place{Position: entry.Position(at)}}
 	e.Claims = append(claims(d, "write"), claims(d, "read")...)
 	for _, c := range claims(d, "previous") {
 		e.Previous, e.PreviousGroup = entry.Position(c.Address[1]), c.Group
@@ -122,7 +121,7 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 		fmt.Fprintln(out, g.Unsettled(3))
 	case "recompute":
 		var note *entry.Settlement
-		if d.HasArg("inputs") {
+		if d.HasArg("inputs") || d.HasArg("settled") {
 			note = settlement(d, e, o.Verdict)
 		}
 		g.Recompute(e, note, nil)

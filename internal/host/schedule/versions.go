@@ -126,7 +126,6 @@ func (g *Graph) Forget() {
 	}
 	if g.recomputed < g.generation-1 {
 		clear(g.published)
-		clear(g.anchored)
 	}
 }
 

@@ -106,9 +106,6 @@ type Entry struct {
 	// not yet in the log. If that one is void, so is this.
 	Previous      Position
 	PreviousGroup Group // a participant of Previous
-	// Anchor is set with Previous: the sender's oldest attempt without a verdict in the
-	// log. That one's own Previous is not void, so recomputation need look no further.
-	Anchor Position
 
 	Moves []Move // almost always none
 }

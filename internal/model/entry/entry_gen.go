@@ -412,8 +412,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -426,7 +426,6 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Previous))
 	o = msgp.AppendUint16(o, uint16(z.PreviousGroup))
-	o = msgp.AppendUint64(o, uint64(z.Anchor))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
 	for za0001 := range z.Moves {
 		o, err = z.Moves[za0001].MarshalMsg(o)
@@ -446,8 +445,8 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -478,25 +477,16 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.PreviousGroup = Group(zb0003)
 	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Anchor")
-			return
-		}
-		z.Anchor = Position(zb0004)
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Moves")
 		return
 	}
-	if cap(z.Moves) >= int(zb0005) {
-		z.Moves = (z.Moves)[:zb0005]
+	if cap(z.Moves) >= int(zb0004) {
+		z.Moves = (z.Moves)[:zb0004]
 	} else {
-		z.Moves = make([]Move, zb0005)
+		z.Moves = make([]Move, zb0004)
 	}
 	for za0001 := range z.Moves {
 		bts, err = z.Moves[za0001].UnmarshalMsg(bts)
@@ -511,7 +501,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Moves {
 		s += z.Moves[za0001].Msgsize()
 	}

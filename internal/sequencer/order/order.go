@@ -185,7 +185,6 @@ func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.
 	e := m.place(a)
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
-		e.Anchor = m.senders.pending[a.Sender][0].Entry.Position
 	}
 	m.stamp(e, gatewayID(gateway))
 	m.mirror(e)

@@ -192,7 +192,7 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			}
 		}
 		if e.Previous != 0 {
-			p.say("  void if %d is; anchored at %d", e.Previous, e.Anchor)
+			p.say("  void if %d is", e.Previous)
 		}
 	}
 	for _, a := range reply.Admissions {
