@@ -242,3 +242,15 @@ func TestNonceGapsDoNotKeepEachOtherWaiting(t *testing.T) {
 		s.isRefused(promptly, "nonce too high")
 	}
 }
+
+// Each newcomer has the lowest nonce here, so it is submitted, and turned down.
+func TestAttemptsThatAreTurnedDownDoNotProlongTheWaitAtANonceGap(t *testing.T) {
+	n := start(t, setup{})
+	g, sender := n.gateways[0], n.newAccount()
+	oldest := g.take(sender.into(0, 100))
+	for nonce := range uint64(7) {
+		n.pass(time.Second)
+		g.take(sender.into(0, 99-nonce))
+	}
+	oldest.isRefused(0, "nonce too high")
+}

@@ -48,6 +48,9 @@ type sender struct {
 	probeAt      time.Duration // 0 if no probe is planned or under way
 	probePending bool
 
+	missing      uint64 // the nonce that its jobs were last seen to wait for
+	missingSince time.Duration
+
 	markedNonce uint64 // of the job that came at markedAt
 	markedAt    time.Duration
 	fastUntil   time.Duration
@@ -321,14 +324,16 @@ func (p *Pool) leaseIfFast(s *sender) {
 
 // bearGap is called while a sender's next nonce is not here. It is probably at another gateway.
 func (p *Pool) bearGap(s *sender) {
-	first, waited := s.jobs[0], p.now-s.movedAt
-	first.sawGap = true
+	// Only the log's progress counts. A job that goes ahead may just be turned down.
+	if s.jobs[0].sawGap = true; s.missingSince == 0 || s.missing != s.next {
+		s.missing, s.missingSince = s.next, p.now
+	}
 	p.leaseIfFast(s)
 	patience := gapPatience
 	if p.now-p.admission.troubledAt < gapPatience || p.groups.suspected > 0 {
 		patience = longGapPatience
 	}
-	if waited < patience {
+	if p.now-s.missingSince < patience {
 		return
 	}
 	for _, j := range s.jobs {
