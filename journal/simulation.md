@@ -210,3 +210,18 @@ opposite guess was wrong: the comparison does not make up for a missing retracti
 **Why the Raft bug was missed.** No client can see it. The follower that forgot has surveyed the leader, so it refuses to vote for any log
 without the record; and its first rejection makes the leader forget its progress in another place. The simulation now watches the
 messages that reach a leader, and a fault makes a follower lose a record between its acknowledgement and the commit.
+
+## How deep recomputation goes
+
+**The problem.** With the real pool, recomputation under an outage went 141 deep, and later 291. And a planted bug, that hosts ignore anchors, no longer failed any seed.
+
+**The depth is no bug.** Recomputation stops at an entry whose settlement has its inputs. So it covers the entries that the paused group had not finished, and somebody
+has to run each of those anyway, since they are saved. The first core had few in flight. The pool pipelines, up to 896 attempts of a sender and 4,096 of a client. A bound of 32
+would hold a contended key to 32 transactions a round trip. Depth costs few round trips, because a relay sends up to 512 unsettled sources with the entry that was asked for.
+
+**Anchors had become redundant.** An anchor named the sender's oldest attempt without a verdict in the log. But then all before it have settlements, and recomputation
+stops at those. Ignoring anchors cost one more step, and longer walks only through settlements without inputs, which outage seeds hardly have.
+Over 800 seeds, 11,663 entries were recomputed in place of 11,348, and the deepest was 291 both times.
+
+Such a settlement still has a verdict, which says all that the previous attempt's would. Hosts now use that, and anchors are deleted.
+The transcript `busy_sender` tests it. The check of depth can still fail, though rarely: when recomputation ignores settlements, 2 of 1,000 seeds do, at depths of 78 and 909.
