@@ -6,7 +6,7 @@ The checker now links every copy, and the test has both orders on purpose.
 
 ## Mutations of a live record
 
-Ten other mutations needed something that the random load only probably had, such as a cycle or a subscription with three logs. Two could pick a call on which they did nothing.
+Fifteen other mutations needed something that the random load only probably had, such as a cycle or a subscription with three logs. Two could pick a call on which they did nothing.
 
 | Option | |
 |---|---|
