@@ -184,6 +184,7 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 			call.reply(replies[i], nil)
 		}
 		a.s.inbox.release(r)
+		a.s.feed.Add(proposal, batch, replies, a.machine.Moved())
 		a.s.metrics.commit.Observe(time.Since(r.started).Seconds())
 	}
 	a.noteProgress(proposal)

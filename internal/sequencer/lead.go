@@ -144,6 +144,7 @@ func (s *sequencer) serveClients() {
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
 	serveRead(s, protocol.Nonces, s.nonces)
 	protocol.PeekNonces.HandleInline(s.env.Server, s.peekNonces)
+	protocol.Updates.Handle(s.env.Server, s.updates)
 }
 
 // submit calls reply once the request is saved and applied.
@@ -172,6 +173,25 @@ func (s *sequencer) peekNonces(_ context.Context, request *protocol.NoncesReques
 	default:
 		reply(nil, rpc.Errorf(rpc.NotReady, "%v", errBusy))
 	}
+}
+
+// updates answers once there are some, or else after a block's time, so that the caller knows that this node lives.
+func (s *sequencer) updates(_ context.Context, request *protocol.UpdatesRequest) (*protocol.UpdatesReply, error) {
+	deadline := time.NewTimer(entry.BlockInterval)
+	defer deadline.Stop()
+	for s.leads.Load() {
+		grown, reply := s.feed.Grown(), s.feed.Read(request)
+		if !reply.IsEmpty() {
+			return reply, nil
+		}
+		select {
+		case <-grown:
+			request.After = reply.Next
+		case <-deadline.C:
+			return reply, nil
+		}
+	}
+	return nil, errNotLeader
 }
 
 // serveRead answers a method from a state that holds all that was saved before the call.

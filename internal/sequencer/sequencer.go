@@ -29,6 +29,7 @@ import (
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/feed"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/internal/sequencer/table"
 )
@@ -48,6 +49,7 @@ type sequencer struct {
 	metrics *metrics
 	applier *applier
 	inbox   inbox
+	feed    feed.Feed
 	events  chan func() // run by the loop
 	writes  chan []*consensus.Write
 	leads   atomic.Bool // for the operator

@@ -64,6 +64,7 @@ func (g *gateway) boot() {
 	g.every(inspectEvery, g.inspect)
 	g.every(watchEvery, g.watchHolders)
 	g.spawn(g.adoptOrphans)
+	g.spawn(func() { g.followUpdates(config.Seed) })
 	if hasMoves(w.report.Seed) {
 		g.spawn(g.driveMoves)
 	}
@@ -175,6 +176,29 @@ func (g *gateway) admit(string, *evm.Result) (func(*entry.Outcome), *protocol.Re
 func (g *gateway) receive(r *txpool.Request) {
 	g.arrivals = append(g.arrivals, g.w.now)
 	g.step(func() { g.pool.Receive(r) })
+}
+
+// followUpdates loses some pages, and gives a wrong value now and then. No answer may depend on them.
+func (g *gateway) followUpdates(seed uint64) {
+	for after := (protocol.Cursor{}); ; g.sleep(g.w.between(0, 2*ms)) {
+		request := &protocol.UpdatesRequest{Gateway: g.name, Seed: seed, After: after}
+		page, _ := askLeader(g.node, func(s *sequencer, reply func(*protocol.UpdatesReply, status)) { s.updates(request, reply) })
+		if after = page.Next; g.w.chance(g.w.weather.errors) {
+			continue
+		}
+		var packed []byte
+		for u := range entry.Updates(page.Updates) {
+			if u.Settled && g.w.chance(g.w.mispredictions) {
+				g.w.mark("fault: an update has a wrong value", g)
+				u.Value[len(u.Value)-1]++
+			}
+			packed = u.Append(packed)
+		}
+		page.Updates = packed
+		if heard := g.pool.Sift(page); heard != nil {
+			g.post(func() { g.pool.Hear(heard) })
+		}
+	}
 }
 
 func (g *gateway) adoptOrphans() {

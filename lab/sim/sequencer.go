@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/feed"
 	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/raftlog"
 )
@@ -31,6 +32,8 @@ type sequencer struct {
 	log     *raftlog.Log
 	raft    *consensus.Node
 	order   *order.Machine // nil until the first record
+	feed    *feed.Feed
+	polls   []func() // for its updates
 	unsaved []*consensus.Write
 	leads   uint64 // the term that it leads, or 0
 	inbox   []submit
@@ -58,7 +61,7 @@ func (s *sequencer) boot() {
 	for _, peer := range s.w.sequencers {
 		config.Seeds = append(config.Seeds, peer.id)
 	}
-	*s = sequencer{node: s.node, id: s.id, disk: s.disk, forgetful: s.forgetful, log: log, quorum: newQuorum()}
+	*s = sequencer{node: s.node, id: s.id, disk: s.disk, forgetful: s.forgetful, log: log, feed: new(feed.Feed), quorum: newQuorum()}
 	s.raft, err = consensus.New(config, stored)
 	must(err)
 	s.every(consensus.TickInterval, func() { s.raft.Tick(); s.flush() })
@@ -159,7 +162,11 @@ func (s *sequencer) apply(record consensus.Record) {
 		must(err)
 		s.w.mark("sequencer restores a snapshot", s)
 	case len(record.Data) > 0:
-		batch, replies := s.order.Apply(decodeProposal(record.Data))
+		proposal := decodeProposal(record.Data)
+		batch, replies := s.order.Apply(proposal)
+		if s.leads != 0 {
+			s.publish(proposal, batch, replies)
+		}
 		s.w.logged(s, record.Data, batch)
 		for i, call := range s.rounds[record.LogEnd] {
 			call.reply(replies[i], answered)
@@ -170,6 +177,23 @@ func (s *sequencer) apply(record consensus.Record) {
 				s.raft.Compact(record, s.w.rand.IntN(4096))
 			})
 		}
+	}
+}
+
+func (s *sequencer) publish(proposal *protocol.Proposal, batch *entry.Batch, replies []*protocol.SubmitReply) {
+	s.feed.Add(proposal, batch, replies, s.order.Moved())
+	polls := s.polls
+	s.polls = nil
+	for _, answer := range polls {
+		answer()
+	}
+}
+
+func (s *sequencer) updates(request *protocol.UpdatesRequest, reply func(*protocol.UpdatesReply, status)) {
+	if page := s.feed.Read(request); !page.IsEmpty() {
+		reply(page, answered)
+	} else {
+		s.polls = append(s.polls, func() { reply(s.feed.Read(request), answered) })
 	}
 }
 

@@ -59,6 +59,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	env.OnHealth(p.stats.describe)
 	go p.watchHolders()
 	go p.adoptOrphans()
+	go p.followUpdates(config.Seed)
 	go env.Network.KeepWarm(ctx)
 	return p
 }

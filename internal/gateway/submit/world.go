@@ -21,6 +21,9 @@ const (
 	recomputeFor = 5 * time.Second
 	slotsWithin  = 250 * time.Millisecond
 
+	// updatesEvery lets updates gather where a round trip takes less.
+	updatesEvery = time.Millisecond
+
 	orphanAge  = 600 * time.Millisecond
 	adoptEvery = 200 * time.Millisecond
 )
@@ -188,6 +191,24 @@ func (p *Pipeline) recompute(place *entry.Place, otherwise error) (*entry.Outcom
 		return nil, otherwise
 	}
 	return outcome, nil
+}
+
+// followUpdates tells the pool what other gateways write.
+func (p *Pipeline) followUpdates(seed uint64) {
+	request := &protocol.UpdatesRequest{Gateway: p.env.Self.Name, Seed: seed}
+	for p.ctx.Err() == nil {
+		asked := time.Now()
+		page, _, err := peers.AskLeader(p.ctx, p.env.Network, protocol.Updates, request)
+		if err != nil {
+			time.Sleep(retryPause)
+			continue
+		}
+		request.After = page.Next
+		if heard := p.pool.Sift(page); heard != nil {
+			p.post(func() { p.pool.Hear(heard) })
+		}
+		time.Sleep(updatesEvery - time.Since(asked))
+	}
 }
 
 // adoptOrphans finishes what other gateways, or this one before a restart, left in the log.

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/fair"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -349,7 +350,8 @@ func (p *Pool) checkFunds(j *job) {
 		case balance.Lt(&j.tx.Value):
 			p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, balance, &j.tx.Value)})
 		default:
-			j.funded, j.after = true, p.log.head.Position
+			c := p.cellOf(entry.Key{Address: j.tx.From, Kind: entry.Balance})
+			j.funded, c.foreign = true, max(c.foreign, p.log.head.Position)
 			p.advance(j)
 		}
 	})

@@ -1,13 +1,16 @@
 package txpool
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 // Leases that transactions use together form a set, which one gateway has to hold. The sets are found anew
-// now and then, so they split again when nothing joins them. A busy holder of several gives one to an idle gateway.
+// now and then, so they split again when nothing joins them. A busy holder of several gives some to idle gateways.
 const (
 	// A move costs a few voids and round trips. So this gateway must carry shareAt thousandths of a core, and be rid of leastGain.
 	shareAt   = 450
@@ -74,47 +77,44 @@ func (c *cell) root() *cell {
 	return root
 }
 
-// shareLoad gives away the largest set that leaves the receiver with less to do than this gateway has now.
+// shareLoad gives sets away, the largest first, while each leaves its receiver with less to do than this gateway had.
 func (p *Pool) shareLoad(period time.Duration) {
 	l := &p.leases
 	if l.load < shareAt {
 		l.watchFor = max(l.watchFor-period/4, 0)
 		return
 	}
-	var idlest *gateway
-	var least uint32
+	var receivers []*gateway
 	for i, g := range l.live {
-		// Busy gateways decide at the same time, and must not all pick the same one.
-		load := g.load + uint32(mix(p.config.Seed+uint64(p.now), uint64(i))%(2*leastGain))
-		if g != l.self && !p.isFailing(g) && (idlest == nil || load < least) {
-			idlest, least = g, load
+		if g != l.self && !p.isFailing(g) {
+			// Busy gateways decide at the same time, and must not all pick the same one.
+			g.load += uint32(entry.Mix(p.config.Seed+uint64(p.now), uint64(i)) % leastGain)
+			receivers = append(receivers, g)
 		}
 	}
-	if idlest == nil {
+	var sets []*cell
+	var own uint32
+	loadOf := func(set *cell) uint32 { return uint32(1000 * set.setWork / period) }
+	for _, c := range l.cells {
+		if p.holds(c) && c.set == nil && c.setWork > 0 {
+			sets, own = append(sets, c), own+loadOf(c)
+		}
+	}
+	if len(sets) < 2 || len(receivers) == 0 {
 		return
 	}
-	own, other := 0, int(idlest.load)
-	for _, c := range l.cells {
-		if p.holds(c) && c.set == nil {
-			own += int(1000 * c.setWork / period)
+	slices.SortStableFunc(sets, func(a, b *cell) int { return cmp.Compare(b.setWork, a.setWork) })
+	given := map[*cell]*gateway{}
+	for _, set := range sets[1:] { // the largest has most to lose by a move
+		idlest := slices.MinFunc(receivers, func(a, b *gateway) int { return cmp.Compare(a.load, b.load) })
+		if load := loadOf(set); load >= leastGain && idlest.load+load+leastGain <= own {
+			given[set], own, idlest.load = idlest, own-load, idlest.load+load
+			l.watchFor = min(4*period, longestWatch)
 		}
 	}
-	var best *cell
-	bestGain := max(leastGain, own/5)
 	for _, c := range l.cells {
-		if load := int(1000 * c.setWork / period); p.holds(c) && c.set == nil {
-			if gain := own - max(own-load, other+load); gain > bestGain {
-				best, bestGain = c, gain
-			}
-		}
-	}
-	if best == nil {
-		return
-	}
-	l.watchFor = min(4*period, longestWatch)
-	for _, c := range l.cells {
-		if p.holds(c) && c.root() == best {
-			p.log.leases = append(p.log.leases, protocol.LeaseRequest{Key: c.key, Action: protocol.GiveLease, To: idlest.name})
+		if to := given[c.root()]; to != nil && p.holds(c) {
+			p.log.leases = append(p.log.leases, protocol.LeaseRequest{Key: c.key, Action: protocol.GiveLease, To: to.name})
 		}
 	}
 }

@@ -116,13 +116,13 @@ func (all *images) guess(k *entry.Key, hasOne bool) (value common.Hash, ok bool)
 
 // Guess returns what the pool takes a key's value to be, if it has any idea. Any goroutine may call it, outside Step.
 func (p *Pool) Guess(k entry.Key) (value common.Hash, ok bool) {
-	tag := hashOf(&k)
+	tag := k.Tag(p.cache.seed)
 	s := &p.cache.shards[tag%shards]
 	s.Lock()
-	c := s.cells[k]
+	c := s.find(&k, tag)
 	if g := s.findGuess(tag); c != nil {
 		value = c.visible
-	} else if g != nil {
+	} else if g != nil && g.valueAt != 0 {
 		value, ok = g.value, true
 	}
 	if s.Unlock(); c != nil {
@@ -151,7 +151,7 @@ func (p *Pool) loadIfSteered(j *job, r *run) {
 func (p *Pool) Load(client string, address common.Address) {
 	var id uint64
 	for i := range len(client) {
-		id = mix(id, uint64(client[i]))
+		id = entry.Mix(id, uint64(client[i]))
 	}
 	p.queueLoad(id, address, 0)
 }

@@ -1,8 +1,6 @@
 package txpool
 
 import (
-	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +18,7 @@ const (
 	sweepAtOnce = 4096
 
 	shards = 256
-	// The guesses take 40 bytes each. Their table grows with them, to 160 MiB.
+	// The guesses take 56 bytes each. Their table grows with them, to 224 MiB.
 	guessesPerShard = 1 << 14
 	guessWays       = 4
 	sitesPerShard   = 256
@@ -28,8 +26,10 @@ const (
 
 // A cell is all that the pool knows of one key.
 type cell struct {
-	key   entry.Key
-	shard *shard
+	key      entry.Key
+	tag      uint64
+	shard    *shard
+	collides *cell // the next with the same tag
 
 	// Runs read these, under the shard's lock.
 	visible   common.Hash // the overlay's value, or a guess
@@ -46,15 +46,17 @@ type cell struct {
 	listAt   time.Duration
 
 	// value is the key's as of valueAt, as far as is known. It is newer than the witness
-	// after an outcome that only this gateway computed.
+	// after an outcome that only this gateway computed, or an update.
 	value     common.Hash
 	valueAt   entry.Position
 	witness   entry.Witness
 	witnessed bool
 	writer    entry.Position // the last finished attempt of this gateway that wrote it
-	foreign   entry.Position // the last writer that is known of, if its value has not been seen
-	changedAt time.Duration  // when another gateway was last found to have written it
-	writtenAt time.Duration  // when this one last predicted a write
+	foreign   entry.Position // the last other writer that is known of; if it is beyond valueAt, the value is out of date
+	writtenAt time.Duration  // when this gateway last predicted a write
+
+	overlaps   int32
+	looseUntil time.Duration
 
 	fetchState
 	first, tail *use // of the attempts in the overlay, in their order
@@ -86,6 +88,7 @@ func (c *cell) immutable() bool { return c.witness.AsOf == entry.Forever }
 
 // A cache holds the cells. Runs on other goroutines read it, and add cells for keys that it lacks.
 type cache struct {
+	seed   uint64
 	shards [shards]shard
 	codes  Codes
 	images images
@@ -94,16 +97,17 @@ type cache struct {
 
 type shard struct {
 	sync.Mutex
-	cells map[entry.Key]*cell
+	cells map[uint64]*cell // by tag
 	// guesses has the last values of keys that have no cell. A tag can be another key's, which only makes a guess wrong.
 	guesses []guess
-	stored  int // ever, which also picks whom to replace
+	stored  int
 	sites   [sitesPerShard]siteRecord
 }
 
 type guess struct {
-	tag   uint64
-	value common.Hash
+	tag              uint64
+	value            common.Hash
+	valueAt, foreign entry.Position // as in a cell
 }
 
 // A site is a point in a function at which it reads a contract: the hash of the
@@ -133,60 +137,53 @@ const (
 	evenOdds odds = 128
 )
 
-func newCache(codes Codes) *cache {
-	c := &cache{codes: codes}
+func newCache(seed uint64, codes Codes) *cache {
+	c := &cache{seed: seed, codes: codes}
 	for i := range c.shards {
-		c.shards[i].cells = map[entry.Key]*cell{}
+		c.shards[i].cells = map[uint64]*cell{}
 	}
 	return c
 }
 
-// hashOf is the same in every process, so that a simulation repeats. A collision costs only a guess.
-func hashOf(k *entry.Key) uint64 {
-	h := uint64(k.Kind)
-	for _, word := range [...][]byte{k.Address[4:], k.Address[12:], k.Slot[:], k.Slot[8:], k.Slot[16:], k.Slot[24:]} {
-		h = mix(h, binary.LittleEndian.Uint64(word))
+// find is called with the lock held.
+func (s *shard) find(k *entry.Key, tag uint64) *cell {
+	c := s.cells[tag]
+	for c != nil && c.key != *k {
+		c = c.collides
 	}
-	return h | 1<<63
-}
-
-func mix(h, word uint64) uint64 {
-	h = (h ^ word) * 0x9e3779b97f4a7c15
-	h = (h ^ h>>32) * 0xd6e8feb86659fd93
-	return h ^ h>>32
+	return c
 }
 
 // read returns a key's cell and its visible value. siteOf is called only if the cell is new.
 func (c *cache) read(k *entry.Key, siteOf func(*entry.Key) uint32) (found *cell, value common.Hash, elsewhere, isNew bool) {
-	tag := hashOf(k)
+	tag := k.Tag(c.seed)
 	s := &c.shards[tag%shards]
 	s.Lock()
-	if found = s.cells[*k]; found != nil {
-		value, elsewhere = found.visible, found.elsewhere
-		s.Unlock()
-		return found, value, elsewhere, false
+	defer s.Unlock()
+	if found = s.find(k, tag); found != nil {
+		return found, found.visible, found.elsewhere, false
 	}
-	made := &cell{key: *k, shard: s}
-	if g := s.findGuess(tag); g != nil {
-		made.visible, made.site.remembered = g.value, true
-	}
+	made := &cell{key: *k, tag: tag, shard: s}
 	if siteOf != nil {
+		g := s.findGuess(tag)
+		remembered := g != nil && g.valueAt != 0
 		s.Unlock()
-		if loaded, ok := c.images.guess(k, made.site.remembered); ok {
-			made.visible, made.site.remembered = loaded, true
-		}
 		made.site.hash = siteOf(k)
-		if !made.site.remembered && k.Kind == entry.Storage {
-			c.withSite(made.site, func(r *siteRecord) { made.visible = r.value })
+		if made.value, made.site.remembered = c.images.guess(k, remembered); !made.site.remembered && !remembered && k.Kind == entry.Storage {
+			c.withSite(made.site, func(r *siteRecord) { made.value = r.value })
 		}
-		s.Lock()
+		if s.Lock(); s.find(k, tag) != nil {
+			found = s.find(k, tag)
+			return found, found.visible, found.elsewhere, true
+		}
 	}
-	if found = s.cells[*k]; found == nil {
-		made.value, found, s.cells[*k] = made.visible, made, made
+	if g := s.findGuess(tag); g != nil {
+		if made.foreign = g.foreign; g.valueAt != 0 && (!made.site.remembered || g.valueAt == g.foreign) {
+			made.value, made.valueAt, made.site.remembered = g.value, g.valueAt, true
+		}
 	}
-	value, elsewhere = found.visible, found.elsewhere
-	s.Unlock()
-	return found, value, elsewhere, true
+	made.visible, made.collides, s.cells[tag] = made.value, s.cells[tag], made
+	return made, made.visible, false, true
 }
 
 func (c *cache) withSite(at site, use func(*siteRecord)) {
@@ -245,37 +242,55 @@ func (s *shard) findGuess(tag uint64) *guess {
 	return nil
 }
 
-// remember is called with the lock held.
-func (s *shard) remember(tag uint64, value common.Hash) {
+// guessFor finds or makes a guess. It is called with the lock held.
+func (s *shard) guessFor(tag uint64) *guess {
 	if old := s.guesses; s.stored >= len(old)/2 && len(old) < guessesPerShard {
 		s.guesses, s.stored = make([]guess, max(4*len(old), guessesPerShard>>8)), 0
 		for _, g := range old {
 			if g.tag != 0 {
-				s.remember(g.tag, g.value)
+				*s.guessFor(g.tag) = g
 			}
 		}
 	}
-	g := s.findGuess(tag)
-	if g == nil {
-		ways := s.ways(tag)
-		s.stored++
-		if i := slices.IndexFunc(ways, func(g guess) bool { return g.tag == 0 }); i >= 0 {
-			g = &ways[i]
-		} else {
-			g = &ways[s.stored%guessWays]
+	if g := s.findGuess(tag); g != nil {
+		return g
+	}
+	ways := s.ways(tag)
+	s.stored++
+	oldest := &ways[0]
+	for i := range ways {
+		if g := &ways[i]; g.tag == 0 || max(g.valueAt, g.foreign) < max(oldest.valueAt, oldest.foreign) {
+			oldest = g
 		}
 	}
-	*g = guess{tag, value}
+	*oldest = guess{tag: tag}
+	return oldest
 }
 
 // forget takes an evicted cell out of its shard, unless that has been done. Any goroutine may call it.
 func (c *cell) forget() {
-	c.shard.Lock()
-	defer c.shard.Unlock()
-	if c.shard.cells[c.key] == c {
-		if delete(c.shard.cells, c.key); c.witnessed {
-			c.shard.remember(hashOf(&c.key), c.value)
+	s := c.shard
+	s.Lock()
+	defer s.Unlock()
+	if s.find(&c.key, c.tag) != c {
+		return
+	}
+	switch before := s.cells[c.tag]; {
+	case before != c:
+		for before.collides != c {
+			before = before.collides
 		}
+		before.collides = c.collides
+	case c.collides != nil:
+		s.cells[c.tag] = c.collides
+	default:
+		delete(s.cells, c.tag)
+	}
+	switch {
+	case c.immutable():
+		*s.guessFor(c.tag) = guess{c.tag, c.value, 1, 0} // so that any witness overrides it
+	case c.valueAt != 0:
+		*s.guessFor(c.tag) = guess{c.tag, c.value, c.valueAt, c.foreign}
 	}
 }
 
@@ -292,7 +307,7 @@ func (p *Pool) listed(c *cell) *cell {
 		return p.cellOf(c.key)
 	}
 	if c.serial == 0 {
-		c.serial, c.listAt, c.changedAt, c.writtenAt = p.nextSerial(), p.now, -time.Hour, -time.Hour
+		c.serial, c.listAt, c.writtenAt = p.nextSerial(), p.now, -time.Hour
 		if c.key.Kind != entry.Logs {
 			c.group, c.contract = p.groupOf(c.key.Address), p.cellOf(protocol.ContractKey(c.key.Address))
 			c.contract.members++

@@ -52,6 +52,7 @@ func (p *Pool) order(j *job) {
 	j.timeline.Attempts++
 	j.timeline.Placed = p.now - j.timeline.Arrived
 	j.sender.placed(j.tx.Nonce)
+	p.setHeard(j.sender, j.tx.Nonce+1, j.attempt.place.Position)
 	if len(j.sender.jobs) > 1 {
 		p.wakeAt(j.sender, j.tx.Nonce)
 		p.wakeAt(j.sender, j.tx.Nonce+1)
@@ -90,13 +91,17 @@ func (p *Pool) placed(a *attempt, place *entry.Place, writers []entry.Position, 
 		case own:
 			u.carried = c.key.Kind != entry.Code
 		default:
-			if u.from = nil; u.writer != c.writer && u.writer > c.foreign {
-				c.foreign = u.writer
-				p.noteConflict(c)
+			if u.from = nil; u.writer != c.writer {
+				p.overwritten(c, u.writer)
 			}
-			if u.writer <= c.valueAt && c.valueAt < place.Position {
+			if !u.loose && u.writer <= c.valueAt && c.valueAt < place.Position {
 				p.setInput(u, c.value)
 			}
+		}
+		if u.loose && u.write {
+			p.overwritten(c, place.Position)
+		} else if c.last == u {
+			c.dropOverwritten()
 		}
 	}
 	// An exact entry's outcome follows from the entry alone, so there is no need to wait for its hosts.
@@ -235,7 +240,7 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 	a.verified = verified
 	for i := range a.uses {
 		switch u, c := &a.uses[i], a.uses[i].cell; {
-		case !u.linked:
+		case !u.linked && !u.loose:
 		case u.write && u.outKnown:
 			c.writer = max(c.writer, position)
 			p.remember(c, entry.Witness{Value: u.out, AsOf: position}, verified)
@@ -247,10 +252,9 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 			p.learn(c, entry.Witness{Value: u.in, AsOf: position}, verified)
 		}
 	}
-	if p.chargeOutcome(a); o.Verdict == entry.Void {
-		if p.leaseWhatMisled(a); !a.doomed() {
-			j.sender.shrinkWindow()
-		}
+	p.chargeOutcome(a)
+	if p.weighOutcome(a); o.Verdict == entry.Void && !a.doomed() {
+		j.sender.shrinkWindow()
 	}
 	if took := p.now - a.enteredAt; p.admission.baseline.isExceeded(took) && !a.held {
 		p.admission.slow++

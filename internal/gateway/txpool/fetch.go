@@ -21,11 +21,10 @@ const (
 )
 
 type fetchState struct {
-	fetching   bool
-	overdue    bool
-	fetchedAt  time.Duration
-	unfinished entry.Position // a writer that its host had not finished then, or 0
-	waiters    []jobRef
+	fetching    bool
+	overdue     bool
+	witnessedAt time.Duration // when its first witness came
+	waiters     []jobRef
 }
 
 type groups struct {
@@ -200,9 +199,6 @@ func (p *Pool) fetched(g *group, f *fetch, reply *protocol.WitnessReply) {
 			p.release(c)
 			continue
 		}
-		if c.unfinished = 0; reply.Witnesses[i].AsOf < reply.Watermark {
-			c.unfinished = reply.Witnesses[i].AsOf + 1
-		}
 		p.witness(c, reply.Witnesses[i])
 		for _, ref := range c.waiters {
 			j := ref.job()
@@ -222,17 +218,14 @@ func (p *Pool) fetched(g *group, f *fetch, reply *protocol.WitnessReply) {
 
 // witness takes a host's word on a key.
 func (p *Pool) witness(c *cell, w entry.Witness) {
-	switch {
-	case !c.witnessed:
+	if !c.witnessed {
 		p.cache.train(c, w.Value)
-	case w.AsOf > c.valueAt && w.Value != c.value && c.last == nil:
-		c.changedAt, c.contract.changedAt = p.now, p.now
+		c.witnessedAt = p.now
 	}
 	if c.key.Kind == entry.Code && w.Value != (common.Hash{}) {
 		w.AsOf = entry.Forever
 		p.fetchCode(Code{c.key.Address, w.Value})
 	}
-	c.fetchedAt = p.now
 	p.learn(c, w, true)
 }
 

@@ -206,6 +206,7 @@ func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
 	holder.takeLease(entry.Key{Address: nft})
 	stop := n.stream(2*ms, nft, nil)
 	n.pass(300 * ms)
+	holder.holdAnswers[updates] = true // as if each slot were set at the last moment
 
 	const rounds = 200
 	send := func(g *gateway, slot, words int) *submission {

@@ -233,7 +233,7 @@ func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 		return nil
 	}
 	j.place.Value = j
-	j.prediction = prediction{cost: fair.UsualCost, since: p.now, head: p.log.head.Position, patience: firstPatience}
+	j.prediction = prediction{cost: fair.UsualCost, patience: firstPatience}
 	p.byHash[tx.Hash] = j
 	p.jobs.add(j)
 	p.count(j, +1)

@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// A key is leased after a void, or once other gateways' writes have got in the way conflictsToLease times in a period.
-	// Its holder keeps it while it is used usesToKeep times in a period, and still written now and then.
-	leasePeriod      = 250 * time.Millisecond
-	conflictsToLease = 3
-	usesToKeep       = 3
-	fewUses          = 100     // in a period: too few to be a burden
-	maxLeased        = 1 << 15 // cells with a lease, whoever holds it
+	// A key is leased after a void, or when the sequencer sees gateways race for it.
+	// Its holder keeps it while it is used usesToKeep times in a period, and has been written within idleFor.
+	leasePeriod = 250 * time.Millisecond
+	idleFor     = 10 * time.Second
+	usesToKeep  = 3
+	fewUses     = 100     // in a period: too few to be a burden
+	maxLeased   = 1 << 15 // cells with a lease, whoever holds it
 	// A holder that can't be reached is probably dead, and its leases about to end. After outsideAfter they are ignored.
 	outsideAfter = 600 * time.Millisecond
 	// stepCost is the pool's own work for an attempt.
@@ -46,6 +46,7 @@ type gateway struct {
 type leaseState struct {
 	holder     *gateway
 	busy       bool
+	version    uint64        // of the news of its holder: see learnLease
 	tracked    bool          // it is in leases.cells
 	leaseUntil time.Duration // if the holder is this gateway
 	takenAt    time.Duration // when it was last asked for
@@ -54,8 +55,7 @@ type leaseState struct {
 	onlyUses  int32
 	restUntil time.Duration
 
-	conflicts  int32
-	conflictAt time.Duration
+	evidence
 
 	set     *cell // another of the keys that recent attempts have used together with it
 	setWork time.Duration
@@ -312,45 +312,6 @@ func (p *Pool) receiveForward(j *job, request *protocol.ForwardRequest, isNew bo
 	}
 }
 
-// noteConflict is called when another gateway's attempt has got between this one's knowledge of a key and its use.
-func (p *Pool) noteConflict(c *cell) {
-	if p.now-c.conflictAt > leasePeriod {
-		c.conflictAt, c.conflicts = p.now, 0
-	}
-	if c.contract != nil {
-		c.contract.changedAt = p.now
-	}
-	if c.conflicts, c.changedAt = c.conflicts+1, p.now; c.conflicts >= conflictsToLease {
-		p.takeLease(c)
-	}
-}
-
-// wasMisledBy reports whether a host has found another value for a use, from outside the overlay, than its run had.
-func (a *attempt) wasMisledBy(i int) bool {
-	u := &a.uses[i]
-	return !u.carried && u.inKnown && u.in != a.run.result.Accesses[a.run.order[i]].Before
-}
-
-// leaseWhatMisled leases the keys of a void attempt that other gateways had written. If it was part of a
-// chain of several senders on the same contract, each such void spoils that chain, and the next will be on another key. So it leases the contract.
-func (p *Pool) leaseWhatMisled(a *attempt) {
-	for i := range a.uses {
-		u := &a.uses[i]
-		if !a.wasMisledBy(i) || !p.isVolatile(u.cell) {
-			continue
-		}
-		contract := u.cell.contract
-		if p.now >= contract.restUntil && slices.ContainsFunc(a.uses, func(other use) bool {
-			return other.cell.contract == contract && other.carried && other.from.attempt.job.sender != a.job.sender
-		}) {
-			p.takeLease(contract)
-		}
-		if !p.holds(contract) || p.leasedElsewhere(u.cell) {
-			p.takeLease(u.cell)
-		}
-	}
-}
-
 func (p *Pool) takeLease(c *cell) {
 	if !p.holds(c) && len(p.leases.cells) < maxLeased {
 		p.askLease(c, protocol.TakeLease)
@@ -364,18 +325,26 @@ func (p *Pool) askLease(c *cell, action protocol.LeaseAction) {
 	}
 }
 
-func (p *Pool) learnLease(l *protocol.Lease) {
-	c := p.cellOf(l.Key)
-	if l.Holder == "" {
+// learnLease takes news from the batch with a sequence number, unless it has later news. Updates tell of a batch's end.
+func (p *Pool) learnLease(l *protocol.Lease, seq uint64, atEnd bool) {
+	c, version := p.cellOf(l.Key), 2*seq
+	if atEnd {
+		version++
+	}
+	if version < c.version {
+		return
+	}
+	if c.version = version; l.Holder == "" {
+		if c.holder != nil && l.Busy {
+			c.looseUntil = p.now + looseFor
+		}
 		p.setHolder(c, nil, false)
 		return
 	}
 	g := p.gateway(l.Holder)
 	if g.live = true; g == p.leases.self && !p.holds(c) {
 		p.Counts.Leases++
-		if c.leaseUntil, c.writtenAt = p.now+protocol.LeaseTerm, p.now; c.isContract() {
-			c.foreign = p.log.head.Position
-		} else if c.last == nil && l.Writer != c.writer {
+		if c.leaseUntil, c.writtenAt = p.now+protocol.LeaseTerm, p.now; c.last == nil && l.Writer != c.writer {
 			c.foreign = max(c.foreign, l.Writer)
 		}
 	}
@@ -417,7 +386,7 @@ func (p *Pool) reviewLeases() {
 			p.log.leases = append(p.log.leases, protocol.LeaseRequest{Key: c.key, Action: action})
 		}
 		waitedFor := c.locked() || c.sender != nil && len(c.sender.jobs) > 0
-		useful := waitedFor || c.leaseUses >= usesToKeep && (c.sender != nil || p.now-c.writtenAt < volatileFor)
+		useful := waitedFor || c.leaseUses >= usesToKeep && (c.sender != nil || p.now-c.writtenAt < idleFor)
 		switch {
 		case c.holder == nil:
 		case !p.holds(c) && c.leaseUses > 0:
@@ -425,7 +394,7 @@ func (p *Pool) reviewLeases() {
 		case !p.holds(c) && p.now-c.usedAt > cellLife/2, p.holds(c) && p.now >= c.leaseUntil:
 			p.setHolder(c, nil, false)
 		case p.holds(c) && c.onlyUses > max(c.leaseUses/2, fewUses):
-			c.restUntil = p.now + volatileFor
+			c.restUntil = p.now + idleFor
 			ask(protocol.GiveLease)
 		case p.holds(c) && useful && c.leaseUntil-p.now < protocol.LeaseTerm/2:
 			c.leaseUntil = p.now + protocol.LeaseTerm

@@ -3,6 +3,8 @@ package txpool
 import (
 	"slices"
 	"time"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
 // Runs that would spoil each other take turns. A job queues for all its contended keys at once,
@@ -36,6 +38,7 @@ type lockState struct {
 	writing bool
 	// repairs counts the attempts that write the key and are to be run again, or are doubted. Meanwhile its value is in doubt.
 	repairs int32
+	loose   int32 // unfinished attempts that write it as a loose key
 	line    *keyLine
 }
 
@@ -50,7 +53,7 @@ type keyLine struct {
 }
 
 func (s *lockState) locked() bool {
-	return len(s.queue) > 0 || s.readers > 0 || s.writing || s.line != nil
+	return len(s.queue) > 0 || s.readers > 0 || s.writing || s.line != nil || s.loose > 0
 }
 
 // blocks reports whether a job that has no locks must take its turn on the key.
@@ -59,7 +62,7 @@ func (s *lockState) blocks(write bool) bool {
 }
 
 func (s *lockState) heldAgainst(write bool) bool {
-	return s.writing || s.repairs > 0 || write && s.readers > 0
+	return s.writing || s.repairs > 0 || s.loose >= maxLoose || write && s.readers > 0
 }
 
 func (p *Pool) locksFor(j *job) []lock {
@@ -71,7 +74,12 @@ func (p *Pool) locksFor(j *job) []lock {
 		if c == nil || c.immutable() {
 			continue
 		}
-		if write := isWrite(&j.run.result.Accesses[i]); write || j.exact || !j.ignoresChangedReads() && (c.locked() || p.now-c.writtenAt < writtenLately) {
+		switch write := isWrite(&j.run.result.Accesses[i]); {
+		case p.isLoose(j, c):
+			if write && c.blocks(false) { // it only waits for room
+				list = append(list, lock{c, false})
+			}
+		case write || j.exact || !j.ignoresChangedReads() && (c.locked() || p.now-c.writtenAt < writtenLately):
 			list = append(list, lock{c, write})
 		}
 	}
@@ -88,7 +96,7 @@ func (p *Pool) lock(j *job) {
 	var flow uint64
 	for _, l := range j.list {
 		if c := l.cell; len(c.queue) >= maxQueue || c.line != nil {
-			if flow += mix(c.serial, 0); fullest == nil || c.waiting() > fullest.waiting() {
+			if flow += entry.Mix(c.serial, 0); fullest == nil || c.waiting() > fullest.waiting() {
 				fullest = c
 			}
 		}
@@ -191,7 +199,7 @@ func (c *cell) dequeue(j *job) {
 
 // grantNext offers a key to the first in its queue, and to the readers right behind a reader.
 func (p *Pool) grantNext(c *cell) {
-	for i := 0; i < len(c.queue) && !c.writing && c.repairs == 0; {
+	for i := 0; i < len(c.queue) && !c.writing && c.repairs == 0 && c.loose < maxLoose; {
 		next := c.queue[i]
 		if p.tryGrant(next.job) {
 			continue

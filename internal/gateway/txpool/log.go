@@ -205,7 +205,7 @@ func (p *Pool) hear(b *batch) {
 	l.horizon = max(l.horizon, reply.Floor)
 	l.recent = max(l.recent, l.horizon)
 	for i := range reply.Leases {
-		p.learnLease(&reply.Leases[i])
+		p.learnLease(&reply.Leases[i], reply.Head.Seq, false)
 	}
 }
 

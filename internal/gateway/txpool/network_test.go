@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/feed"
 	"weft.dev/weft/internal/sequencer/order"
 )
 
@@ -41,6 +42,7 @@ type network struct {
 	names    int // of accounts and addresses so far
 
 	rules    *order.Machine
+	feed     feed.Feed
 	log      []logged
 	versions map[entry.Key][]entry.Witness
 	code     map[common.Hash][]byte
@@ -77,6 +79,7 @@ const (
 	nonces
 	forwards
 	outcomes
+	updates
 	others
 	topics
 )
@@ -124,6 +127,7 @@ func startAlone(t *testing.T, s setup) *network {
 			Admit: func(string, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) { return nil, g.quota },
 		}, g)
 		n.gateways = append(n.gateways, g)
+		g.follow(&protocol.UpdatesRequest{Gateway: g.name, Seed: uint64(i+1) << 40})
 	}
 	t.Cleanup(func() {
 		for _, g := range n.gateways {
@@ -183,7 +187,9 @@ func (n *network) until(what string, within time.Duration, holds func() bool) {
 
 // apply has the sequencer take requests, and executes what it places.
 func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitReply {
-	batch, replies := n.rules.Apply(&protocol.Proposal{WallMs: startMs + n.now.Milliseconds(), Requests: requests})
+	proposal := &protocol.Proposal{WallMs: startMs + n.now.Milliseconds(), Requests: requests}
+	batch, replies := n.rules.Apply(proposal)
+	n.feed.Add(proposal, batch, replies, n.rules.Moved())
 	for _, e := range batch.Entries {
 		work := entry.Work{Entry: e, Doomed: e.Previous != 0 && n.log[e.Previous-1].outcome.Verdict == entry.Void}
 		for _, c := range e.Claims {
@@ -264,6 +270,19 @@ func (g *gateway) ask(about topic, blocked func() bool, serve func() (answer fun
 
 func (g *gateway) answer(about topic, event func()) {
 	g.n.send(step, func() bool { return g.dead || g.holdAnswers[about] }, func() { g.Step(g.n.now, event) })
+}
+
+func (g *gateway) follow(request *protocol.UpdatesRequest) {
+	g.ask(updates, nil, func() func() {
+		page := g.n.feed.Read(request)
+		return func() {
+			if heard := g.Sift(page); heard != nil {
+				g.Hear(heard)
+			}
+			request.After = page.Next
+			g.follow(request)
+		}
+	})
 }
 
 func (g *gateway) GroupOf(address common.Address) entry.Group {

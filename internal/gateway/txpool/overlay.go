@@ -49,6 +49,7 @@ type use struct {
 	from          *use // the write that it reads, if that was in the overlay
 	in, out       common.Hash
 	write, linked bool
+	loose         bool // so it is not linked
 
 	// Once the attempt has a position:
 	writer            entry.Position // as the sequencer stamped it
@@ -77,6 +78,13 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 		access, c, u := &r.result.Accesses[i], r.cells[i], &a.uses[k]
 		*u = use{attempt: a, cell: c, in: c.current(), out: access.After, write: isWrite(access)}
 		if c.immutable() {
+			continue
+		}
+		if u.loose = p.isLoose(j, c); u.loose {
+			if u.in = access.Before; u.write {
+				c.loose++
+				p.checkOn(c)
+			}
 			continue
 		}
 		if p.link(u); u.write {
@@ -218,6 +226,10 @@ func (p *Pool) leaveOverlay(a *attempt) {
 	for i := range a.uses {
 		if u := &a.uses[i]; u.linked {
 			u.unlink()
+		} else if u.loose && u.write {
+			if u.cell.loose--; u.cell.loose == maxLoose-1 {
+				p.grantNext(u.cell)
+			}
 		}
 	}
 	if a.previous != nil && a.previous.next == a {
@@ -263,7 +275,7 @@ func (p *Pool) learn(c *cell, w entry.Witness, isWitness bool) {
 
 // remember is learn for a value that the overlay expects. It reports whether the cell's has changed.
 func (p *Pool) remember(c *cell, w entry.Witness, isWitness bool) (changed bool) {
-	if !c.witnessed || w.AsOf >= c.valueAt {
+	if w.AsOf >= c.valueAt {
 		changed = c.value != w.Value
 		if c.value, c.valueAt = w.Value, w.AsOf; changed && c.last == nil {
 			c.publish()
@@ -345,7 +357,7 @@ func (p *Pool) markStale(a *attempt) {
 
 func (a *attempt) blockWrites() {
 	for i := range a.uses {
-		if u := &a.uses[i]; u.write {
+		if u := &a.uses[i]; u.write && !u.loose {
 			u.cell.repairs++
 		}
 	}
@@ -360,7 +372,7 @@ func (p *Pool) markSound(a *attempt) {
 
 func (p *Pool) unblockWrites(a *attempt) {
 	for i := range a.uses {
-		if u := &a.uses[i]; u.write {
+		if u := &a.uses[i]; u.write && !u.loose {
 			if u.cell.repairs--; u.cell.repairs == 0 {
 				p.grantNext(u.cell)
 			}

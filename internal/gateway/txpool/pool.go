@@ -16,6 +16,7 @@
 //  1. Make every call, and every callback that the pool gave to its World, inside Step.
 //  2. Take tasks from Work while it has free cores, Run each outside Step, and then call Done.
 //  3. Call Flush after some steps, and step again no later than the time that Flush returns.
+//  4. Follow the sequencer's updates, with Config.Seed as their seed, and pass each page to Sift and then to Hear.
 package txpool
 
 import (
@@ -136,7 +137,7 @@ type Pool struct {
 
 // New returns an empty pool, at time zero.
 func New(config Config, world World) *Pool {
-	p := &Pool{config: config, world: world, byHash: map[common.Hash]*job{}, cache: newCache(config.Codes)}
+	p := &Pool{config: config, world: world, byHash: map[common.Hash]*job{}, cache: newCache(config.Seed, config.Codes)}
 	p.clock.lead = firstLead
 	p.admission = newAdmission(config.Waiting)
 	p.groups.code = map[common.Hash][]jobRef{}

@@ -16,10 +16,8 @@ const (
 	firstPatience = 25 * time.Millisecond
 	longestAside  = 4 * time.Second
 	maxAsides     = 20
-	// A key that another gateway has written within volatileFor is fetched anew for each transaction.
-	volatileFor = 10 * time.Second
-	spareRounds = 4
-	keptNeeds   = 8 // of a run's unknown keys, the last so many show whether they move
+	spareRounds   = 4
+	keptNeeds     = 8 // of a run's unknown keys, the last so many show whether they move
 	// retryAfter is the pause before something that failed is tried again.
 	retryAfter = 20 * time.Millisecond
 )
@@ -32,13 +30,6 @@ type prediction struct {
 	lasted time.Duration // from its start to its end, with any time that it was kept from its core
 	slow   bool          // it needs more than fair.GasBudget
 	astray bool          // the last run made a wrong guess
-
-	since time.Duration  // a volatile key's witness must have come after this
-	after entry.Position // and any key's must reach this
-	// wary is set once a run has failed. That may come of a cached value, or of reading one pool at two
-	// positions, and asking again is cheaper than a void. So every key counts as volatile.
-	wary bool
-	head entry.Position // the end of the log at since
 
 	// needed has the unknown keys that the last run was sure to need. If the next
 	// run does without one, the job's keys move with the state, and waiting for them is futile.
@@ -79,7 +70,7 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 	}
 	r.guessed = make([]bool, len(r.cells))
 	for i, c := range r.cells {
-		r.guessed[i] = c != nil && c.last == nil && (!p.isKnown(j, c, isWrite(&r.result.Accesses[i])) || c.fetchedAt > r.started)
+		r.guessed[i] = c != nil && c.last == nil && (!c.witnessed || c.witnessedAt > r.started)
 	}
 	if slices.Contains(r.guessed, true) {
 		j.rounds++
@@ -93,6 +84,9 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 			j.missedBlocks++
 		}
 	}
+	if j.run != nil && r.locked {
+		p.compareRuns(j, j.run, r)
+	}
 	j.run, j.needed = r, j.needed[:0]
 	p.advance(j)
 }
@@ -102,43 +96,26 @@ func (r *run) lacksAny(cells []*cell) bool {
 }
 
 // isKnown reports whether the overlay's value of a key is good enough for a job, and has a witness behind it.
-//
-// A key that nobody else has been seen to change is taken from the cache. If that is wrong, the sequencer says so.
-func (p *Pool) isKnown(j *job, c *cell, write bool) bool {
+func (p *Pool) isKnown(j *job, c *cell) bool {
 	switch {
 	case c.immutable():
 		return true
 	case !c.witnessed || c.witness.AsOf < p.log.horizon:
 		return false
-	case c.last != nil:
-		return true
-	case c.valueAt < p.mustReach(j, c) || j.exact && c.witness.AsOf < c.valueAt:
-		return false
-	case c.fetchedAt >= j.since || p.holds(c) || p.holds(c.contract):
-		return true
 	}
-	return !p.isVolatile(c) && !(write && p.isVolatile(c.contract)) && !(j.wary && c.valueAt < j.head)
+	return c.last != nil || c.witness.AsOf >= p.mustReach(j, c)
 }
 
-// mustReach returns the position as of which a job needs a key's value, at least.
+// mustReach returns the position as of which a job needs a key's witness, at least.
 func (p *Pool) mustReach(j *job, c *cell) entry.Position {
-	at := c.foreign
-	if j.exact {
-		at = max(at, c.writer)
-	}
 	switch {
-	case p.holds(c):
-	case p.holds(c.contract):
-		at = max(at, c.contract.foreign)
-	case j.wary && c.unfinished <= j.head:
-		at = max(at, j.after, c.unfinished)
-	default:
-		at = max(at, j.after)
+	case j.exact:
+		return max(c.foreign, c.writer)
+	case c.valueAt < c.foreign && !p.isLoose(j, c):
+		return c.foreign
 	}
-	return at
+	return 0
 }
-
-func (p *Pool) isVolatile(c *cell) bool { return p.now-c.changedAt < volatileFor }
 
 // isLong reports whether one run of the job would use up the patience of all who wait for its keys.
 func (j *job) isLong() bool { return j.cost > firstPatience }
@@ -182,14 +159,18 @@ func (p *Pool) review(j *job) review {
 		}
 		write := isWrite(access)
 		overwritten := p.now-c.writtenAt < writtenLately
-		ignored := overwritten && !write && j.ignoresChangedReads()
+		loose := p.isLoose(j, c)
+		ignored := loose && r.result.Err == nil && !r.guessed[i] || overwritten && !write && j.ignoresChangedReads()
 		if c.current() != access.Before && !ignored {
 			v.stale, v.astray = true, v.astray || r.guessed[i] && c.last == nil
 			v.raced = v.raced || overwritten || !r.guessed[i]
+			if r.locked && j.holding && !r.guessed[i] && !loose && c.last == nil && c.valueAt <= c.foreign { // locks don't keep other gateways out
+				p.takeLease(c)
+			}
 		}
-		v.contended = v.contended || write && p.now-c.writtenAt < backlogAge
-		v.blocked = v.blocked || c.blocks(write) && !ignored || j.exact && c.last != nil
-		if p.isKnown(j, c, write) {
+		v.contended = v.contended || write && !loose && p.now-c.writtenAt < backlogAge
+		v.blocked = v.blocked || (loose && write && c.blocks(false) || !loose && c.blocks(write) && !ignored) || j.exact && c.last != nil
+		if p.isKnown(j, c) {
 			continue
 		}
 		if p.want(c, j); c.overdue && v.astray {
@@ -198,10 +179,10 @@ func (p *Pool) review(j *job) review {
 		v.missing, v.overdue = append(v.missing, c), v.overdue || c.overdue || c.group.overdue > 0
 		switch {
 		case c.last != nil:
+		case c.valueAt < c.foreign && !loose:
+			v.odds = 0
 		case !c.witnessed:
 			v.odds = min(v.odds, p.cache.oddsOf(c))
-		case p.isVolatile(c) && !p.holds(c.contract) || c.valueAt < c.foreign:
-			v.odds = min(v.odds, evenOdds)
 		}
 	}
 	p.groups.missing, j.astray = v.missing, v.astray
@@ -256,9 +237,6 @@ func (p *Pool) advance(j *job) {
 		p.awaitGroup(j, v.absent)
 	case r.lacks != Code{} && !v.astray && !p.hasCode(r.lacks.Hash):
 		p.awaitCode(j, r.lacks)
-	case stands && r.result.Err != nil && (!j.wary || j.after < s.last):
-		j.wary, j.after = true, max(j.after, s.last)
-		p.advance(j)
 	case !stands:
 		p.runAgain(j, &v, turn)
 	case turn == notYet:
@@ -372,9 +350,8 @@ func (p *Pool) awaitGroup(j *job, g *group) {
 	p.probeWithin(j.sender, min(waited/2, rarestProbe))
 }
 
-// refresh wakes a job that has waited for long, to start again on recent values.
+// refresh wakes a job that has waited for long, to start its search again.
 func (p *Pool) refresh(j *job) {
-	j.since, j.head, j.rounds = p.now, p.log.head.Position, 0
-	j.wary = j.wary || j.group != nil && j.group.suspected
+	j.rounds = 0
 	p.wake(j)
 }

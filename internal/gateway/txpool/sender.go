@@ -37,9 +37,8 @@ type sender struct {
 	jobs []*job // by nonce
 
 	known      bool
-	free, next uint64         // as in protocol.SenderNonces
-	last       entry.Position // likewise
-	changes    uint32         // of those, by answers to submissions
+	free, next uint64 // as in protocol.SenderNonces
+	changes    uint32 // of those, by answers to submissions
 
 	window uint64 // how many may be unfinished
 
@@ -146,6 +145,7 @@ func (s *sender) placed(nonce uint64) {
 // stoppedAt notes the first nonce without a live attempt.
 func (p *Pool) stoppedAt(s *sender, next uint64) {
 	s.known, s.free, s.next = true, max(s.free, next), next
+	p.setHeard(s, next, s.cell.valueAt)
 	s.changes++
 	p.wakeAt(s, next)
 }
@@ -201,7 +201,9 @@ func (s *sender) turnOf(j *job, mustBeSure bool) (turn, *attempt) {
 			}
 		}
 	}
-	if s.known && s.next == nonce || !mustBeSure && !j.sawGap && nonce == s.jobs[0].tx.Nonce {
+	heard := s.heard()
+	sure, unlikely := s.known && s.next == nonce || nonce > 0 && heard == nonce, j.sawGap || heard > 0 && heard < nonce
+	if sure || !mustBeSure && !unlikely && nonce == s.jobs[0].tx.Nonce {
 		return mayGo, nil
 	}
 	return t, nil
@@ -246,7 +248,6 @@ func (p *Pool) wentAhead(j *job) {
 			break
 		}
 		if k.state == awaitingNonce && (k.run == nil || k.backlog) {
-			k.since = p.now
 			p.wake(k)
 		}
 	}
@@ -417,24 +418,24 @@ func (p *Pool) askNonces(asked questions, confirmed bool) {
 		for i, q := range asked {
 			if err == nil {
 				p.log.seq = max(p.log.seq, reply.Seq)
-				p.learnNonces(q, &reply.Nonces[i])
+				p.learnNonces(q, &reply.Nonces[i], reply.Seq)
 			}
 			q.done(err)
 		}
 	})
 }
 
-func (p *Pool) learnNonces(q question, answer *protocol.SenderNonces) {
+func (p *Pool) learnNonces(q question, answer *protocol.SenderNonces, seq uint64) {
 	s := q.sender
 	if s.known && answer.Next > s.next {
 		s.movedAt = p.now
 	}
 	// The answer may be older than what a submission has told since.
 	if s.known, s.free = true, max(s.free, answer.Free); s.changes == q.changes {
-		s.next, s.last = answer.Next, answer.Last
+		s.next = answer.Next
 	}
 	p.wakeAt(s, s.next)
 	if answer.Holder != "" && len(s.jobs) > 0 && s.cell.holder != p.gateway(answer.Holder) {
-		p.learnLease(&protocol.Lease{Key: s.cell.key, Holder: answer.Holder})
+		p.learnLease(&protocol.Lease{Key: s.cell.key, Holder: answer.Holder}, seq, true)
 	}
 }

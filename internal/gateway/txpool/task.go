@@ -395,7 +395,7 @@ func (w *Worker) site(k *entry.Key) uint32 {
 			nth++
 		}
 	}
-	return uint32(mix(mix(binary.LittleEndian.Uint64(selector[:])|uint64(k.Kind)<<32, contract), nth))
+	return uint32(entry.Mix(entry.Mix(binary.LittleEndian.Uint64(selector[:])|uint64(k.Kind)<<32, contract), nth))
 }
 
 // prepareClaims does the part of making an attempt that needs no lock.

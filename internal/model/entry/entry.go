@@ -17,7 +17,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
 //msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome Assumptions
-//msgp:ignore Claim Claims SystemTransaction
+//msgp:ignore Update Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8
 //msgp:replace common.Hash with:[32]byte

@@ -1508,6 +1508,54 @@ func (z *ContractSize) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Cursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Feed)
+	o = msgp.AppendUint64(o, z.Updates)
+	o = msgp.AppendUint64(o, z.Leases)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Feed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Feed")
+		return
+	}
+	z.Updates, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Updates")
+		return
+	}
+	z.Leases, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leases")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Cursor) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z DigestReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -5081,11 +5129,11 @@ func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
 	for za0001 := range z.Nonces {
-		o, err = z.Nonces[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Nonces", za0001)
-			return
-		}
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
+		o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
+		o = msgp.AppendString(o, z.Nonces[za0001].Holder)
 	}
 	return
 }
@@ -5127,9 +5175,29 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Nonces = make([]SenderNonces, zb0002)
 			}
 			for za0001 := range z.Nonces {
-				bts, err = z.Nonces[za0001].UnmarshalMsg(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", za0001)
+					return
+				}
+				if zb0003 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+					return
+				}
+				z.Nonces[za0001].Free, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", za0001, "Free")
+					return
+				}
+				z.Nonces[za0001].Next, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", za0001, "Next")
+					return
+				}
+				z.Nonces[za0001].Holder, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", za0001, "Holder")
 					return
 				}
 			}
@@ -5149,7 +5217,7 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *NoncesReply) Msgsize() (s int) {
 	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Nonces {
-		s += z.Nonces[za0001].Msgsize()
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Nonces[za0001].Holder)
 	}
 	return
 }
@@ -7544,13 +7612,12 @@ func (z SegmentsRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *SenderNonces) MarshalMsg(b []byte) (o []byte, err error) {
+func (z SenderNonces) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Free)
 	o = msgp.AppendUint64(o, z.Next)
-	o = msgp.AppendUint64(o, uint64(z.Last))
 	o = msgp.AppendString(o, z.Holder)
 	return
 }
@@ -7563,8 +7630,8 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Free, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7577,15 +7644,6 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		z.Last = entry.Position(zb0002)
-	}
 	z.Holder, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -7596,8 +7654,8 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *SenderNonces) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder)
+func (z SenderNonces) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder)
 	return
 }
 
@@ -10586,6 +10644,180 @@ func (z *Unfinished) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Unfinished) Msgsize() (s int) {
 	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 3 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Int64Size + 6 + msgp.IntSize + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UpdatesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBytes(o, z.Updates)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
+	for za0001 := range z.Leases {
+		o, err = z.Leases[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leases", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Seq)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Next.Feed)
+	o = msgp.AppendUint64(o, z.Next.Updates)
+	o = msgp.AppendUint64(o, z.Next.Leases)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UpdatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Updates, bts, err = msgp.ReadBytesBytes(bts, z.Updates)
+	if err != nil {
+		err = msgp.WrapError(err, "Updates")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leases")
+		return
+	}
+	if cap(z.Leases) >= int(zb0002) {
+		z.Leases = (z.Leases)[:zb0002]
+	} else {
+		z.Leases = make([]Lease, zb0002)
+	}
+	for za0001 := range z.Leases {
+		bts, err = z.Leases[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leases", za0001)
+			return
+		}
+	}
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	if zb0003 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		return
+	}
+	z.Next.Feed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next", "Feed")
+		return
+	}
+	z.Next.Updates, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next", "Updates")
+		return
+	}
+	z.Next.Leases, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next", "Leases")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UpdatesReply) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Updates) + msgp.ArrayHeaderSize
+	for za0001 := range z.Leases {
+		s += z.Leases[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UpdatesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Gateway)
+	o = msgp.AppendUint64(o, z.Seed)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.After.Feed)
+	o = msgp.AppendUint64(o, z.After.Updates)
+	o = msgp.AppendUint64(o, z.After.Leases)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gateway")
+		return
+	}
+	z.Seed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seed")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.After.Feed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After", "Feed")
+		return
+	}
+	z.After.Updates, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After", "Updates")
+		return
+	}
+	z.After.Leases, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After", "Leases")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UpdatesRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

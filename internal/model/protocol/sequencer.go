@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission Lease SenderNonces Head Proposal Checkpoint
+//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission Lease SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Cursor
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
@@ -28,6 +29,8 @@ var (
 	Nonces = rpc.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway).Batched()
 	// PeekNonces is Nonces without the quorum's confirmation: quicker, but it may be out of date.
 	PeekNonces = rpc.Define[NoncesRequest, NoncesReply](19, "PeekNonces", gateway).Batched()
+	// Updates waits a moment for other gateways' writes.
+	Updates = rpc.Define[UpdatesRequest, UpdatesReply](5, "Updates", gateway)
 )
 
 // A Head is the end of the log.
@@ -76,6 +79,15 @@ const MaxPending = 1024
 
 // SenderKey stands for a sender in leases. Its holder submits all the sender's transactions.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
+
+// NonceValue is the value of a SenderKey in updates: the sender's next nonce.
+func NonceValue(next uint64) (value common.Hash) {
+	binary.BigEndian.PutUint64(value[common.HashLength-8:], next)
+	return value
+}
+
+// NonceOf reverses NonceValue.
+func NonceOf(value common.Hash) uint64 { return binary.BigEndian.Uint64(value[common.HashLength-8:]) }
 
 // ContractKey stands for all of a contract's storage in leases. Unlike a key's, its lease never draws a busy key to its holder.
 func ContractKey(contract common.Address) entry.Key {
@@ -204,10 +216,32 @@ type NoncesReply struct {
 
 // SenderNonces says how far a sender has come.
 type SenderNonces struct {
-	Free   uint64         // the first nonce without any attempt in the log, even a void one
-	Next   uint64         // the first nonce without a live attempt
-	Last   entry.Position // of the live attempt before Next, if that is not settled
-	Holder string         // of the sender's lease
+	Free   uint64 // the first nonce without any attempt in the log, even a void one
+	Next   uint64 // the first nonce without a live attempt
+	Holder string // of the sender's lease
+}
+
+// An UpdatesRequest asks what other gateways have written.
+type UpdatesRequest struct {
+	Gateway string
+	Seed    uint64 // for the keys' tags
+	After   Cursor // from the last reply
+}
+
+// An UpdatesReply may skip updates.
+type UpdatesReply struct {
+	Updates []byte  // see entry.Updates
+	Leases  []Lease // those that have changed hands, in that order
+	Seq     uint64  // of the last batch that they cover
+	Next    Cursor
+}
+
+// IsEmpty reports whether the reply has no news.
+func (r *UpdatesReply) IsEmpty() bool { return len(r.Updates)+len(r.Leases) == 0 }
+
+// A Cursor is a place in one leader's updates.
+type Cursor struct {
+	Feed, Updates, Leases uint64
 }
 
 // An OrphansRequest asks for those of the gateway's senders that have waited a while.

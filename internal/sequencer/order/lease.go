@@ -18,7 +18,7 @@ const (
 	maxLeases = 1 << 18
 	// Two gateways whose leases each take this many thousandths of a core are not merged, since one could not carry both.
 	heavyLoad = 500
-	// One that carries enoughLoad draws no lease that is hotter than its own.
+	// One that carries enoughLoad gets no new leases but those that it asks for.
 	enoughLoad = 300
 	// mergeAfterVoids is when a transaction merges them all the same.
 	mergeAfterVoids = 2
@@ -27,10 +27,12 @@ const (
 	// if another's attempt follows within raceMs: that one can't have seen the write.
 	leaseHeat = 12
 	raceMs    = 10
+	// One that its holder has given up is not, while it is this hot: some 1,500 writes a second.
+	looseHeat = 256
 
 	// A lease's heat halves every coolMs. That outlasts a stall, in which a pool would else look as idle as its users.
 	coolMs     = 512
-	strongHeat = 16
+	strongHeat = 64
 	// A strong lease that has moved this often lately belongs with the leases that it moves between.
 	restlessMoves = 3
 )
@@ -80,7 +82,7 @@ func (m *Machine) liveGateways() (names []string, loads []uint32) {
 
 // forgetLeases drops the leases and gateways that have ended.
 func (m *Machine) forgetLeases() {
-	maps.DeleteFunc(m.leases, func(k entry.Key, _ lease) bool { return m.holder(k) == "" })
+	maps.DeleteFunc(m.leases, func(k entry.Key, _ lease) bool { return m.holder(k) == "" && !m.isGivenUp(k) })
 	maps.DeleteFunc(m.gateways, func(name string, _ gateway) bool { return !m.alive(name) })
 }
 
@@ -91,10 +93,27 @@ func (m *Machine) holder(k entry.Key) string {
 	return ""
 }
 
+// isGivenUp reports whether a key's last holder has said that it needs no lease, and that still stands.
+func (m *Machine) isGivenUp(k entry.Key) bool {
+	l := m.leases[k]
+	return l.Holder == "" && m.clockMs < l.UntilMs
+}
+
 func (m *Machine) grant(k entry.Key, holder string) {
+	if holder != m.holder(k) {
+		m.moved = append(m.moved, k)
+	}
 	l := m.leases[k]
 	l.Holder, l.UntilMs = holder, m.clockMs+protocol.LeaseTerm.Milliseconds()
 	m.leases[k] = l
+}
+
+// Moved describes the leases that have changed hands in the last proposal.
+func (m *Machine) Moved() (leases []protocol.Lease) {
+	for _, k := range m.moved {
+		leases = append(leases, m.describeLease(k))
+	}
+	return leases
 }
 
 func (m *Machine) describeLease(k entry.Key) protocol.Lease {
@@ -105,6 +124,9 @@ func (m *Machine) describeLease(k entry.Key) protocol.Lease {
 func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.Lease {
 	switch holder := m.holder(r.Key); {
 	case r.Action == protocol.TakeLease && holder == "" && len(m.leases) < maxLeases:
+		if m.gateways[caller].Heat < strongHeat { // or else the key probably belongs with those that it has
+			caller = m.collector(caller)
+		}
 		m.grant(r.Key, caller)
 	case r.Action == protocol.AskLease || holder != caller:
 	case r.Action == protocol.GiveLease:
@@ -115,6 +137,21 @@ func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.
 	return m.describeLease(r.Key)
 }
 
+// collector returns the gateway for a new lease: the busiest that has room for more. Nobody knows yet which leases
+// belong together, and it is far cheaper to split a holder's later than to merge them one by one while their transactions wait.
+func (m *Machine) collector(name string) string {
+	names, _ := m.liveGateways()
+	for _, other := range names {
+		if g := m.gateways[other]; g.Load < enoughLoad && g.Heat > m.gateways[name].Heat {
+			name = other
+		}
+	}
+	g := m.gateways[name]
+	g.Heat++
+	m.gateways[name] = g
+	return name
+}
+
 // gatewayID stands for a gateway's name in the window of writers.
 func gatewayID(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 
@@ -123,9 +160,15 @@ func (m *Machine) leaseOnRace(k entry.Key, w writer, caller uint32) {
 	if w.gateway == caller || m.clockMs-w.atMs > raceMs || w.heatAt(m.clockMs) < leaseHeat || m.holder(k) != "" || len(m.leases) >= maxLeases {
 		return
 	}
+	if m.isGivenUp(k) {
+		if w.heatAt(m.clockMs) >= looseHeat {
+			m.grant(k, "")
+		}
+		return
+	}
 	names, _ := m.liveGateways()
 	if i := slices.IndexFunc(names, func(name string) bool { return gatewayID(name) == w.gateway }); i >= 0 {
-		m.grant(k, names[i])
+		m.grant(k, m.collector(names[i]))
 	}
 }
 
@@ -144,12 +187,12 @@ type rank struct {
 }
 
 // above prefers the hotter lease, so a user's goes to the pool that they trade on, and never draws that pool to another's gateway.
-// But strong leases would go to and fro that way. They merge at the busier holder: at once if neither has enough to do, and else once one of them is restless.
+// But strong leases would go to and fro that way. Once one of them is restless, they merge at the busier holder.
 func (r rank) above(other rank) bool {
 	switch {
 	case r.strong != other.strong:
 		return r.strong
-	case r.strong && r.holder != other.holder && (r.restless || other.restless || max(r.holder.Load, other.holder.Load) < enoughLoad):
+	case r.strong && r.holder != other.holder && (r.restless || other.restless):
 		return r.holder.Heat > other.holder.Heat
 	}
 	return r.heat > other.heat
@@ -219,21 +262,17 @@ func (m *Machine) passesLeases(caller string, a *entry.Attempt, voids int, reply
 	if met.winner == "" || !merge && slices.ContainsFunc(met.keys, func(k entry.Key) bool { return m.holder(k) == caller }) {
 		return true
 	}
-	move := func(k entry.Key) {
-		l := m.leases[k]
-		l.Moves++
-		m.leases[k] = l
-		m.grant(k, met.winner)
-		reply.Leases = append(reply.Leases, m.describeLease(k))
-	}
 	for _, k := range met.keys {
-		if holder := m.holder(k); merge && holder != met.winner && !protocol.IsContractKey(k) {
-			// A contract's lease stays with its busy keys.
-			if contract := protocol.ContractKey(k.Address); m.leases[k].isStrong(k) && m.holder(contract) == holder {
-				move(contract)
-			}
-			move(k)
-		} else if met.winner != caller {
+		// A contract's lease stays with the leases of its keys.
+		follows := !protocol.IsContractKey(k) || slices.ContainsFunc(met.keys, func(key entry.Key) bool { return key != k && key.Address == k.Address })
+		moves := merge && follows && m.holder(k) != met.winner
+		if moves {
+			l := m.leases[k]
+			l.Moves++
+			m.leases[k] = l
+			m.grant(k, met.winner)
+		}
+		if moves || met.winner != caller {
 			reply.Leases = append(reply.Leases, m.describeLease(k))
 		}
 	}

@@ -47,6 +47,8 @@ type Machine struct {
 	gateways  map[string]gateway
 	teams     *teams.Registry
 
+	moved []entry.Key // whose leases the last proposal has given to another holder, or ended
+
 	// For the attempt at hand:
 	lastWriters []writer // of its claims
 	meeting     meeting
@@ -83,7 +85,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
 	}
 	m.tick(p.WallMs)
-	m.full = p.Full
+	m.full, m.moved = p.Full, m.moved[:0]
 	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {

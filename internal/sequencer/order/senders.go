@@ -139,9 +139,6 @@ func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply 
 		first, pending := m.senders.nonces.get(sender), m.senders.pending[sender]
 		n, answer := live(pending), &reply.Nonces[i]
 		answer.Free, answer.Next, answer.Holder = first+uint64(len(pending)), first+uint64(n), m.holder(protocol.SenderKey(sender))
-		if n > 0 {
-			answer.Last = pending[n-1].Entry.Position
-		}
 	}
 	return reply
 }
