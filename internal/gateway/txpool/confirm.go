@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -99,7 +100,7 @@ func (p *Pool) placed(a *attempt, place *entry.Place, writers []entry.Position, 
 			}
 		}
 		if u.loose && u.write {
-			p.overwritten(c, place.Position)
+			c.foreign = max(c.foreign, place.Position)
 		} else if c.last == u {
 			c.dropOverwritten()
 		}
@@ -238,6 +239,8 @@ func (p *Pool) takeOutcome(a *attempt, o *entry.Outcome) {
 func (p *Pool) finalize(a *attempt, verified bool) {
 	j, o, position := a.job, a.outcome, a.place.Position
 	a.verified = verified
+	// Runs fail on a pool whose keys are known as of different positions. One that changes it has read them all, and one that does not may have read only some.
+	writesLoose := slices.ContainsFunc(a.uses, func(u use) bool { return u.loose && u.write })
 	for i := range a.uses {
 		switch u, c := &a.uses[i], a.uses[i].cell; {
 		case !u.linked && !u.loose:
@@ -248,7 +251,7 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 			if c.foreign = max(c.foreign, position); c.valueAt < position && c.last == u {
 				c.value = u.out // as a guess
 			}
-		case u.inKnown:
+		case u.inKnown && (!u.loose || writesLoose):
 			p.learn(c, entry.Witness{Value: u.in, AsOf: position}, verified)
 		}
 	}

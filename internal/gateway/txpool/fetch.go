@@ -92,11 +92,16 @@ func (p *Pool) want(c *cell, j *job) {
 	}
 }
 
-// checkOn makes sure that a group has been asked lately.
+// checkOn makes sure that a key's group has been asked lately.
 func (p *Pool) checkOn(c *cell) {
-	if p.now-c.group.askedAt > suspectAfter && c.group.plain == nil {
-		p.want(c, nil)
+	if g := c.group; p.now-g.askedAt > suspectAfter && g.plain == nil {
+		p.probeGroup(g, c.key)
 	}
+}
+
+// probeGroup asks for a witness only to see whether one comes.
+func (p *Pool) probeGroup(g *group, k entry.Key) {
+	p.sendFetch(g, &fetch{wants: []protocol.Want{{Key: k, After: p.log.recent}}}, true)
 }
 
 func (p *Pool) flushFetches() {
@@ -143,9 +148,8 @@ func (p *Pool) suspect(g *group, f *fetch, plain bool) {
 	case f.answered:
 		return
 	case !plain && !g.suspected: // it may only be waiting for an entry, so put a question that needs none
-		probe := &fetch{wants: []protocol.Want{{Key: f.wants[0].Key, After: p.log.recent}}}
 		if p.now-g.askedAt > suspectAfter {
-			p.sendFetch(g, probe, true)
+			p.probeGroup(g, f.wants[0].Key)
 		}
 		p.after(suspectAfter, func() { p.suspect(g, f, plain) })
 		return

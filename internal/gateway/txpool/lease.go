@@ -334,8 +334,8 @@ func (p *Pool) learnLease(l *protocol.Lease, seq uint64, atEnd bool) {
 	if version < c.version {
 		return
 	}
-	if c.version = version; l.Holder == "" {
-		if c.holder != nil && l.Busy {
+	if c.version, c.looseUntil = version, 0; l.Holder == "" {
+		if l.Loose {
 			c.looseUntil = p.now + looseFor
 		}
 		p.setHolder(c, nil, false)

@@ -111,7 +111,7 @@ func (p *Pool) mustReach(j *job, c *cell) entry.Position {
 	switch {
 	case j.exact:
 		return max(c.foreign, c.writer)
-	case c.valueAt < c.foreign && !p.isLoose(j, c):
+	case c.valueAt < c.foreign && !p.isLoose(j, c) && !p.isOutrun(c):
 		return c.foreign
 	}
 	return 0
@@ -170,6 +170,9 @@ func (p *Pool) review(j *job) review {
 		}
 		v.contended = v.contended || write && !loose && p.now-c.writtenAt < backlogAge
 		v.blocked = v.blocked || (loose && write && c.blocks(false) || !loose && c.blocks(write) && !ignored) || j.exact && c.last != nil
+		if !loose && c.holder == nil && p.isOutrun(c) {
+			p.askLease(c, protocol.AskLease)
+		}
 		if p.isKnown(j, c) {
 			continue
 		}

@@ -47,7 +47,10 @@ func (p *Pool) compareRuns(j *job, old, r *run) {
 	for same < min(len(old.cells), len(r.cells)) && old.cells[same] == r.cells[same] {
 		same++
 	}
-	turned := same < len(r.cells)
+	// To need fewer keys is no turn: a pool updates its price history only in the first swap of a second.
+	rest, before := r.cells[same:], old.cells[same:]
+	turned := len(rest) > firstGuesses || len(before) > firstGuesses || slices.ContainsFunc(rest, func(c *cell) bool { return !slices.Contains(old.cells, c) })
+	turned = turned && len(rest) > 0
 	overloaded := p.inState[queued]+p.inState[inLine] >= overloadedJobs
 	var first *cell
 	for i, c := range r.cells[:same] {
@@ -60,7 +63,7 @@ func (p *Pool) compareRuns(j *job, old, r *run) {
 		if first == nil {
 			first = c
 		}
-		if c.evidence.add(turned); overloaded && p.holds(c) && c.changes >= leastChanges && !c.steers() {
+		if c.evidence.add(turned); overloaded && !p.leasedElsewhere(c) && !p.isLoose(j, c) && c.changes >= leastChanges && !c.steers() {
 			p.askLease(c, protocol.GiveLease)
 		}
 	}

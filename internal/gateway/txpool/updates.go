@@ -10,11 +10,11 @@ import (
 // The sequencer tells every gateway which keys the others' attempts write, and later their values. So a cached
 // value is right unless it was overwritten in the last few milliseconds, and a job waits only for a write that is under way.
 
-// A key is loose if so many foreign writes in a row have come before the value of the one before.
-// Nobody can wait for its value then, so jobs take the last that is known, and hosts find the real one.
 const (
-	overlapsToLoosen = 4
-	looseFor         = 100 * time.Millisecond
+	// Nobody waits for a key's value once so many foreign writes in a row have come before the value of the one before.
+	maxOverlaps = 64
+	// A key stays loose for looseFor after its holder has given it up, or after its last foreign write.
+	looseFor = time.Second
 )
 
 // Heard is the part of the sequencer's updates that concerns keys in use.
@@ -88,7 +88,7 @@ func (p *Pool) overwritten(c *cell, position entry.Position) {
 	if c.overlaps++; c.valueAt >= c.foreign {
 		c.overlaps = 0
 	}
-	if c.foreign = position; c.overlaps >= overlapsToLoosen {
+	if c.foreign = position; p.now < c.looseUntil {
 		c.looseUntil = p.now + looseFor
 	}
 	c.dropOverwritten()
@@ -102,9 +102,14 @@ func (c *cell) dropOverwritten() {
 	}
 }
 
-// isLoose reports whether a job may do with an old value of the key.
+// isLoose reports whether a job is to take the key's last known value, and leave it to the hosts to find the real one.
 func (p *Pool) isLoose(j *job, c *cell) bool {
-	return p.now < c.looseUntil && !j.exact && !p.holds(c) && !p.holds(c.contract)
+	return p.now < c.looseUntil && !j.exact && c.contract.holder == nil
+}
+
+// isOutrun reports whether other gateways write the key faster than its values come.
+func (p *Pool) isOutrun(c *cell) bool {
+	return c.overlaps >= maxOverlaps && c.valueAt < c.foreign && !p.holds(c) && !p.holds(c.contract)
 }
 
 // heard returns the nonce after the sender's last attempt, as far as updates and this gateway's own attempts tell, or 0.

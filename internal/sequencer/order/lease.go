@@ -100,7 +100,7 @@ func (m *Machine) isGivenUp(k entry.Key) bool {
 }
 
 func (m *Machine) grant(k entry.Key, holder string) {
-	if holder != m.holder(k) {
+	if holder != m.holder(k) || holder == "" && !m.isGivenUp(k) {
 		m.moved = append(m.moved, k)
 	}
 	l := m.leases[k]
@@ -118,7 +118,7 @@ func (m *Machine) Moved() (leases []protocol.Lease) {
 
 func (m *Machine) describeLease(k entry.Key) protocol.Lease {
 	w := m.writers.last(k)
-	return protocol.Lease{Key: k, Holder: m.holder(k), Busy: w.heatAt(m.clockMs) >= busyHeat, Writer: w.position}
+	return protocol.Lease{Key: k, Holder: m.holder(k), Busy: w.heatAt(m.clockMs) >= busyHeat, Loose: m.isGivenUp(k), Writer: w.position}
 }
 
 func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.Lease {
@@ -128,6 +128,8 @@ func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.
 			caller = m.collector(caller)
 		}
 		m.grant(r.Key, caller)
+	case r.Action == protocol.GiveLease && r.To == "" && holder == "" && len(m.leases) < maxLeases:
+		m.grant(r.Key, "")
 	case r.Action == protocol.AskLease || holder != caller:
 	case r.Action == protocol.GiveLease:
 		m.grant(r.Key, r.To)
