@@ -137,7 +137,12 @@ func (g *gateway) work(worker *txpool.Worker, task *txpool.Task) {
 		took += signatureTime
 	}
 	g.after(w.between(took*3/4, took*5/4), func() {
-		g.idle = append(g.idle, worker)
+		if next := task.Next(); next != nil {
+			w.mark("pool runs a chain of jobs on one core", g)
+			g.spawn(func() { g.work(worker, next) })
+		} else {
+			g.idle = append(g.idle, worker)
+		}
 		g.step(func() { g.pool.Done(task, w.now-began) })
 	})
 }

@@ -47,11 +47,16 @@ type loop struct {
 // A worker runs the tasks that the loop gives it.
 type worker struct {
 	*txpool.Worker
-	given  atomic.Bool // it has a task that it has not finished
+	given  atomic.Pointer[txpool.Task] // until it has begun that
 	parked atomic.Bool
 	wake   chan struct{}
-	task   *txpool.Task
-	took   time.Duration
+	// finished counts its tasks, and took has the times of the last few.
+	finished atomic.Uint32
+	took     [txpool.MaxChain]time.Duration
+
+	// Only the loop uses these.
+	task      *txpool.Task // the first that it has not collected
+	collected uint32
 }
 
 func (l *loop) init(pool *txpool.Pool, cores int, chainID uint64) {
@@ -178,7 +183,7 @@ func (l *loop) takeArrivals(now time.Duration) {
 
 func (l *loop) hasWork() bool {
 	for _, w := range l.working {
-		if !w.given.Load() {
+		if w.finished.Load() != w.collected {
 			return true
 		}
 	}
@@ -213,13 +218,16 @@ func (l *loop) sleep(ctx context.Context, timer *time.Timer, until time.Duration
 // collect takes the finished tasks. Each one's worker is the next to be given one, while it is still awake.
 func (l *loop) collect() {
 	for i := 0; i < len(l.working); i++ {
-		if w := l.working[i]; !w.given.Load() {
-			last := len(l.working) - 1
-			l.working[i], l.working = l.working[last], l.working[:last]
-			l.pool.Step(l.now(), func() { l.pool.Done(w.task, w.took) })
-			w.task, l.idle = nil, append(l.idle, w)
-			l.assign()
+		w := l.working[i]
+		for finished := w.finished.Load(); w.collected != finished; w.collected++ {
+			task, took := w.task, w.took[w.collected%txpool.MaxChain]
+			if w.task = task.Next(); w.task == nil {
+				last := len(l.working) - 1
+				l.working[i], l.working, l.idle = l.working[last], l.working[:last], append(l.idle, w)
+			}
+			l.pool.Step(l.now(), func() { l.pool.Done(task, took) })
 		}
+		l.assign()
 	}
 }
 
@@ -232,7 +240,7 @@ func (l *loop) assign() {
 		w := l.idle[len(l.idle)-1]
 		l.idle, l.working = l.idle[:len(l.idle)-1], append(l.working, w)
 		w.task = task
-		w.given.Store(true)
+		w.given.Store(task)
 		rouse(&w.parked, w.wake)
 	}
 }
@@ -252,7 +260,8 @@ func (l *loop) send() {
 }
 
 func (l *loop) work(ctx context.Context, w *worker) {
-	for given := w.given.Load; ; {
+	given := func() bool { return w.given.Load() != nil }
+	for {
 		for !given() {
 			if w.parked.Store(true); !given() {
 				select {
@@ -263,15 +272,17 @@ func (l *loop) work(ctx context.Context, w *worker) {
 			}
 			w.parked.Store(false)
 		}
-		began := l.now()
-		w.Run(w.task)
-		ended := l.now()
-		w.took = ended - began
-		w.given.Store(false)
-		if l.asleep.Load() {
+		now := l.now()
+		for task := w.given.Swap(nil); task != nil; {
+			began := now
+			w.Run(task)
+			now, task = l.now(), task.Next()
+			w.took[w.finished.Load()%txpool.MaxChain] = now - began
+			w.finished.Add(1)
 			rouse(&l.asleep, l.wake)
-		} else if l.busy.Load() {
-			l.spin(ended+spinFor, given)
+		}
+		if l.busy.Load() && !l.asleep.Load() {
+			l.spin(now+spinFor, given)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package txpool
 
 import (
+	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,14 +28,13 @@ const (
 
 // A cell is all that the pool knows of one key.
 type cell struct {
+	// Runs read these two cache lines, which the pool seldom writes.
 	key      entry.Key
+	gone     atomic.Bool // from its shard
+	visible  sharedHash  // the overlay's value, or a guess
 	tag      uint64
 	shard    *shard
 	collides *cell // the next with the same tag
-
-	// Runs read these, under the shard's lock.
-	visible   common.Hash // the overlay's value, or a guess
-	elsewhere bool        // another gateway has to predict whoever reads it
 	// site says how the guess was made. It does not change.
 	site site
 
@@ -76,11 +77,24 @@ func (c *cell) current() common.Hash {
 }
 
 // publish shows the current value to runs.
-func (c *cell) publish() {
-	value := c.current()
-	c.shard.Lock()
-	c.visible = value
-	c.shard.Unlock()
+func (c *cell) publish() { c.visible.store(c.current()) }
+
+// A sharedHash may be read while it is written. A run that gets half of each value does not stand.
+type sharedHash [4]atomic.Uint64
+
+func (h *sharedHash) load() (value common.Hash) {
+	for i := range h {
+		binary.LittleEndian.PutUint64(value[8*i:], h[i].Load())
+	}
+	return value
+}
+
+func (h *sharedHash) store(value common.Hash) {
+	for i := range h {
+		if word := binary.LittleEndian.Uint64(value[8*i:]); h[i].Load() != word {
+			h[i].Store(word)
+		}
+	}
 }
 
 // immutable reports whether the key is code that exists.
@@ -92,7 +106,10 @@ type cache struct {
 	shards [shards]shard
 	codes  Codes
 	images images
-	listed fifo[*cell] // only the pool uses this
+
+	// Only the pool uses these.
+	recent recentCells
+	listed fifo[*cell]
 }
 
 type shard struct {
@@ -154,14 +171,30 @@ func (s *shard) find(k *entry.Key, tag uint64) *cell {
 	return c
 }
 
-// read returns a key's cell and its visible value. siteOf is called only if the cell is new.
-func (c *cache) read(k *entry.Key, siteOf func(*entry.Key) uint32) (found *cell, value common.Hash, elsewhere, isNew bool) {
+// recentCells spares one goroutine the shards' locks for the keys that it uses most. A lock's cache line would move between cores at each use.
+type recentCells [1 << 12]struct {
+	tag  uint64
+	cell *cell
+}
+
+// readThrough returns a key's cell. siteOf is called only if the cell is new.
+func (c *cache) readThrough(recent *recentCells, k *entry.Key, siteOf func(*entry.Key) uint32) (found *cell, isNew bool) {
 	tag := k.Tag(c.seed)
+	kept := &recent[tag/shards%uint64(len(recent))]
+	if kept.tag == tag && kept.cell.key == *k && !kept.cell.gone.Load() {
+		return kept.cell, false
+	}
+	found, isNew = c.read(k, tag, siteOf)
+	kept.tag, kept.cell = tag, found
+	return found, isNew
+}
+
+func (c *cache) read(k *entry.Key, tag uint64, siteOf func(*entry.Key) uint32) (found *cell, isNew bool) {
 	s := &c.shards[tag%shards]
 	s.Lock()
 	defer s.Unlock()
 	if found = s.find(k, tag); found != nil {
-		return found, found.visible, found.elsewhere, false
+		return found, false
 	}
 	made := &cell{key: *k, tag: tag, shard: s}
 	if siteOf != nil {
@@ -174,7 +207,7 @@ func (c *cache) read(k *entry.Key, siteOf func(*entry.Key) uint32) (found *cell,
 		}
 		if s.Lock(); s.find(k, tag) != nil {
 			found = s.find(k, tag)
-			return found, found.visible, found.elsewhere, true
+			return found, true
 		}
 	}
 	if g := s.findGuess(tag); g != nil {
@@ -182,8 +215,9 @@ func (c *cache) read(k *entry.Key, siteOf func(*entry.Key) uint32) (found *cell,
 			made.value, made.valueAt, made.site.remembered = g.value, g.valueAt, true
 		}
 	}
-	made.visible, made.collides, s.cells[tag] = made.value, s.cells[tag], made
-	return made, made.visible, false, true
+	made.publish()
+	made.collides, s.cells[tag] = s.cells[tag], made
+	return made, true
 }
 
 func (c *cache) withSite(at site, use func(*siteRecord)) {
@@ -275,6 +309,7 @@ func (c *cell) forget() {
 	if s.find(&c.key, c.tag) != c {
 		return
 	}
+	c.gone.Store(true)
 	switch before := s.cells[c.tag]; {
 	case before != c:
 		for before.collides != c {
@@ -296,7 +331,7 @@ func (c *cell) forget() {
 
 // cellOf returns a key's cell.
 func (p *Pool) cellOf(k entry.Key) *cell {
-	c, _, _, _ := p.cache.read(&k, nil)
+	c, _ := p.cache.readThrough(&p.cache.recent, &k, nil)
 	return p.listed(c)
 }
 

@@ -144,8 +144,8 @@ func (c *census) checkCell(cell *cell) {
 	}
 	c.demand(cell.tail == before, "the uses of %v have the wrong tail", cell)
 	c.demand(cell.last == nil || cell.last == last, "%v has the wrong last write", cell)
-	c.demand(cell.visible == cell.current(), "runs do not see the value of %v", cell)
-	c.demand(cell.readers == c.readers[cell] && cell.writing == (c.writers[cell] == 1) && c.writers[cell] <= 1, "the locks on %v are not those that jobs hold", cell)
+	c.demand(cell.visible.load() == cell.current(), "runs do not see the value of %v", cell)
+	c.demand(cell.readers == c.readers[cell] && cell.writers == c.writers[cell], "the locks on %v are not those that jobs hold", cell)
 	c.demand(len(cell.queue) == c.queued[cell], "the queue of %v is not the jobs that wait for it", cell)
 	c.demand(cell.repairs == c.repairs[cell], "%v counts the wrong number of repairs", cell)
 	c.demand(cell.line == nil || cell.line.admitted == c.admitted[cell] && cell.line.admitted > 0, "the line of %v has lost count", cell)

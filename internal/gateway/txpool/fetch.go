@@ -205,26 +205,32 @@ func (p *Pool) fetched(g *group, f *fetch, reply *protocol.WitnessReply) {
 		}
 		p.witness(c, reply.Witnesses[i])
 		for _, ref := range c.waiters {
-			j := ref.job()
-			if j == nil {
-				continue
-			}
-			if j.missing--; j.missing == 0 && j.state == predicted {
-				p.sendable.push(j.attempt)
-			} else if j.missing == 0 {
-				p.wake(j)
-			}
+			p.arrived(ref)
 		}
 		c.waiters = nil
 	}
 	f.cells, f.wants = nil, nil
 }
 
+// arrived counts one of the answers that a job waits for.
+func (p *Pool) arrived(ref jobRef) {
+	j := ref.job()
+	if j == nil {
+		return
+	}
+	if j.missing--; j.missing == 0 && j.state == predicted {
+		p.sendable.push(j.attempt)
+	} else if j.missing == 0 {
+		p.wake(j)
+	}
+}
+
 // witness takes a host's word on a key.
 func (p *Pool) witness(c *cell, w entry.Witness) {
 	if !c.witnessed {
-		p.cache.train(c, w.Value)
-		c.witnessedAt = p.now
+		if c.witnessedAt = p.now; c.site.hash != 0 {
+			p.cache.train(c, w.Value)
+		}
 	}
 	if c.key.Kind == entry.Code && w.Value != (common.Hash{}) {
 		w.AsOf = entry.Forever

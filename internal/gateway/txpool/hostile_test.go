@@ -257,6 +257,7 @@ func TestAnAttemptThatUsesFarMoreGasThanPredictedIsVoid(t *testing.T) {
 			code := baited(func(*program.Program) {}, func(p *program.Program) { p.Push(c.memory).Op(vm.MLOAD) })
 			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
 			n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32))).runs(promptly)
+			n.gateways[0].holdAnswers[updates] = true // as if the slot were set at the last moment
 			n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
 			s := n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32)))
 			s.runs(2 * promptly)

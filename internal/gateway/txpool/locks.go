@@ -23,6 +23,7 @@ type locks struct {
 	rank      int64  // its place in the queues; negative if it goes first, having been in the overlay
 	via       *cell  // whose line it came through
 	holding   bool
+	chain     *chain // with which it shares them
 	grantedAt time.Duration
 }
 
@@ -35,7 +36,9 @@ type lock struct {
 type lockState struct {
 	queue   []queuedJob
 	readers int32
-	writing bool
+	writers int32  // more than one only in a chain
+	chain   *chain // that of all who hold the key, if they have the same
+	grantee *job   // the last of them
 	// repairs counts the attempts that write the key and are to be run again, or are doubted. Meanwhile its value is in doubt.
 	repairs int32
 	loose   int32 // unfinished attempts that write it as a loose key
@@ -53,7 +56,7 @@ type keyLine struct {
 }
 
 func (s *lockState) locked() bool {
-	return len(s.queue) > 0 || s.readers > 0 || s.writing || s.line != nil || s.loose > 0
+	return len(s.queue) > 0 || s.readers > 0 || s.writers > 0 || s.line != nil || s.loose > 0
 }
 
 // blocks reports whether a job that has no locks must take its turn on the key.
@@ -62,8 +65,11 @@ func (s *lockState) blocks(write bool) bool {
 }
 
 func (s *lockState) heldAgainst(write bool) bool {
-	return s.writing || s.repairs > 0 || s.loose >= maxLoose || write && s.readers > 0
+	return s.writers > 0 || write && s.readers > 0 || s.isBarred()
 }
+
+// isBarred reports whether the key waits for attempts, and not for runs.
+func (s *lockState) isBarred() bool { return s.repairs > 0 || s.loose >= maxLoose }
 
 func (p *Pool) locksFor(j *job) []lock {
 	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
@@ -160,17 +166,17 @@ func (p *Pool) enqueue(j *job) {
 }
 
 func (j *job) mayHaveLocks() bool {
-	for _, l := range j.list {
-		if l.cell.heldAgainst(l.write) {
-			return false
+	return !slices.ContainsFunc(j.list, func(l lock) bool { return l.cell.heldAgainst(l.write) || !j.isFirstFor(l) })
+}
+
+// isFirstFor reports whether the job is first in a key's queue, or reads the key and has only readers before it.
+func (j *job) isFirstFor(l lock) bool {
+	for _, before := range l.cell.queue {
+		if before.job == j {
+			break
 		}
-		for _, before := range l.cell.queue {
-			if before.job == j {
-				break
-			}
-			if l.write || before.write {
-				return false
-			}
+		if l.write || before.write {
+			return false
 		}
 	}
 	return true
@@ -178,18 +184,29 @@ func (j *job) mayHaveLocks() bool {
 
 func (p *Pool) tryGrant(j *job) bool {
 	if !j.mayHaveLocks() {
-		return false
+		return p.joinChain(j)
 	}
-	for _, l := range j.list {
-		if l.cell.dequeue(j); l.write {
-			l.cell.writing = true
-		} else {
-			l.cell.readers++
-		}
-	}
-	j.holding, j.grantedAt = true, p.now
+	p.grant(j)
 	p.wake(j)
 	return true
+}
+
+func (p *Pool) grant(j *job) {
+	for _, l := range j.list {
+		c := l.cell
+		if c.writers+c.readers == 0 {
+			c.chain = j.chain
+		} else if c.chain != j.chain {
+			c.chain = nil
+		}
+		if c.dequeue(j); l.write {
+			c.writers++
+		} else {
+			c.readers++
+		}
+		c.grantee = j
+	}
+	j.holding, j.grantedAt = true, p.now
 }
 
 func (c *cell) dequeue(j *job) {
@@ -199,7 +216,7 @@ func (c *cell) dequeue(j *job) {
 
 // grantNext offers a key to the first in its queue, and to the readers right behind a reader.
 func (p *Pool) grantNext(c *cell) {
-	for i := 0; i < len(c.queue) && !c.writing && c.repairs == 0 && c.loose < maxLoose; {
+	for i := 0; i < len(c.queue) && (c.writers == 0 || c.chain != nil) && !c.isBarred(); {
 		next := c.queue[i]
 		if p.tryGrant(next.job) {
 			continue
@@ -218,12 +235,15 @@ func (j *job) letGo() []lock {
 		case !j.holding:
 			l.cell.dequeue(j)
 		case l.write:
-			l.cell.writing = false
+			l.cell.writers--
 		default:
 			l.cell.readers--
 		}
+		if l.cell.writers+l.cell.readers == 0 {
+			l.cell.chain, l.cell.grantee = nil, nil
+		}
 	}
-	j.list, j.holding = nil, false
+	j.list, j.holding, j.chain = nil, false, nil
 	return list
 }
 

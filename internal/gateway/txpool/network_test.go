@@ -248,18 +248,28 @@ func (g *gateway) work() {
 		if task == nil {
 			return
 		}
-		g.worker.Run(task)
-		gas, _ := task.Gas()
-		took := time.Duration(gas) * g.n.perGas
-		if took < step/2 {
-			g.Step(g.n.now, func() { g.Done(task, took) })
-			continue
-		}
 		g.busy++
-		g.n.send(took, func() bool { return g.dead }, func() {
+		g.run(task)
+	}
+}
+
+// run does a task, and those that follow it on its core.
+func (g *gateway) run(task *txpool.Task) {
+	g.worker.Run(task)
+	gas, _ := task.Gas()
+	took := time.Duration(gas) * g.n.perGas
+	finish := func() {
+		next := task.Next()
+		if g.Step(g.n.now, func() { g.Done(task, took) }); next == nil {
 			g.busy--
-			g.Step(g.n.now, func() { g.Done(task, took) })
-		})
+		} else {
+			g.run(next)
+		}
+	}
+	if took < step/2 {
+		finish()
+	} else {
+		g.n.send(took, func() bool { return g.dead }, finish)
 	}
 }
 

@@ -100,6 +100,9 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 	}
 
 	j.attempt, j.timeline.Predicted = a, p.now-j.timeline.Arrived
+	if j.chain != nil {
+		j.chain.open = !j.chain.broken.Load()
+	}
 	p.wait(j, predicted)
 	if p.awaitCells(j, missing); len(missing) > 0 {
 		p.Counts.Guesses++

@@ -14,7 +14,7 @@
 // A Pool has no goroutines, clock or sockets, and is not safe for concurrent use. Its driver must:
 //
 //  1. Make every call, and every callback that the pool gave to its World, inside Step.
-//  2. Take tasks from Work while it has free cores, Run each outside Step, and then call Done.
+//  2. Take tasks from Work while it has free cores, Run each outside Step, and then call Done. If a task has a Next, the same core runs that.
 //  3. Call Flush after some steps, and step again no later than the time that Flush returns.
 //  4. Follow the sequencer's updates, with Config.Seed as their seed, and pass each page to Sift and then to Hear.
 package txpool

@@ -53,10 +53,8 @@ func (p *Pool) listCells(r *run) {
 			r.cells[i] = p.listed(c)
 		}
 	}
-	for _, c := range [...]*cell{r.leased, r.overflow} {
-		if c != nil {
-			p.listed(c)
-		}
+	if r.overflow != nil {
+		p.listed(r.overflow)
 	}
 }
 
@@ -139,7 +137,7 @@ type review struct {
 }
 
 func (p *Pool) review(j *job) review {
-	r, v := j.run, review{missing: p.groups.missing[:0], odds: certain}
+	r, v := j.run, review{missing: p.groups.missing[:0], odds: certain, stale: j.run.forwarded}
 	j.needed = j.needed[:0]
 	for i, c := range r.cells {
 		if c == nil {

@@ -201,12 +201,17 @@ func (s *sender) turnOf(j *job, mustBeSure bool) (turn, *attempt) {
 			}
 		}
 	}
-	heard := s.heard()
-	sure, unlikely := s.known && s.next == nonce || nonce > 0 && heard == nonce, j.sawGap || heard > 0 && heard < nonce
-	if sure || !mustBeSure && !unlikely && nonce == s.jobs[0].tx.Nonce {
+	unlikely := j.sawGap || s.heard() > 0 && s.heard() < nonce
+	if s.isNext(j) || !mustBeSure && !unlikely && nonce == s.jobs[0].tx.Nonce {
 		return mayGo, nil
 	}
 	return t, nil
+}
+
+// isNext reports whether the job's nonce is known to be the first without a live attempt.
+func (s *sender) isNext(j *job) bool {
+	nonce := j.tx.Nonce
+	return s.known && s.next == nonce || nonce > 0 && s.heard() == nonce || j.inTurn && !s.known
 }
 
 func (s *sender) mayGo(j *job) bool {

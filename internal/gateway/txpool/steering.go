@@ -64,7 +64,9 @@ func (p *Pool) compareRuns(j *job, old, r *run) {
 			first = c
 		}
 		if c.evidence.add(turned); overloaded && !p.leasedElsewhere(c) && !p.isLoose(j, c) && c.changes >= leastChanges && !c.steers() {
-			p.askLease(c, protocol.GiveLease)
+			if p.askLease(c, protocol.GiveLease); p.holds(c.contract) {
+				p.askLease(c.contract, protocol.GiveLease)
+			}
 		}
 	}
 	// A contract whose keys lead to others of its own holds a structure, such as an order book. Any write to that can

@@ -26,6 +26,7 @@ type work struct {
 	repairs   repairs
 	repairing bool
 	urgent    fifo[jobRef]   // jobs that hold locks
+	chained   fifo[*Task]    // whose chain's worker had just stopped
 	answers   fifo[*attempt] // exact ones, whose outcome is computed here
 	fast      line
 	slow      fifo[*client] // whose turn it is for a slow run
@@ -43,10 +44,10 @@ type Task struct {
 	// For a prediction:
 	check   bool
 	slow    *client // whose turn it takes
-	defers  bool    // it stops at a key that another gateway has leased
 	guesses int
 	run     *run
 	invalid error
+	chainLink
 
 	// For an attempt:
 	attempt *attempt
@@ -58,11 +59,12 @@ type Task struct {
 
 // A run is one execution of a job's transaction on the overlay.
 type run struct {
-	env     evm.Env
-	aimMs   int64
-	started time.Duration
-	locked  bool // it was made under the locks that the job holds now
-	inTime  bool // it ended before its block did, and has only waited for witnesses since
+	env       evm.Env
+	aimMs     int64
+	started   time.Duration
+	locked    bool // it was made under the locks that the job holds now
+	forwarded bool // another gateway made it, and has told only its keys
+	inTime    bool // it ended before its block did, and has only waited for witnesses since
 
 	result  *evm.Result
 	cells   []*cell // for each access; nil for a first transaction's "has sent"
@@ -72,7 +74,6 @@ type run struct {
 
 	// If it was cut short, how far it had come, and why:
 	spent    uint64 // gas
-	leased   *cell
 	lacks    Code
 	overflow *cell
 }
@@ -89,9 +90,14 @@ func (p *Pool) Work() *Task {
 			return p.attemptTask(a, false)
 		}
 	}
+	if w.chained.len() > 0 {
+		return w.chained.pop()
+	}
 	for w.urgent.len() > 0 {
 		if j := w.urgent.pop().job(); j != nil {
-			return p.predictionTask(j)
+			t := p.predictionTask(j)
+			p.startChain(t)
+			return t
 		}
 	}
 	if w.answers.len() > 0 {
@@ -163,7 +169,7 @@ func (p *Pool) predictionTask(j *job) *Task {
 	}
 	return &Task{
 		job: j.ref(), tx: j.tx, cache: p.cache, run: r,
-		check: j.sender == nil, defers: p.mayDefer(j), guesses: firstGuesses << min(2*j.rounds, 10),
+		check: j.sender == nil, guesses: firstGuesses << min(2*j.rounds, 10),
 	}
 }
 
@@ -190,6 +196,10 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		return
 	}
 	j := t.job.j // nothing else moves a job that is running
+	if t.chain != nil && t.run.result == nil {
+		p.chainRan(t, nil)
+		return
+	}
 	gas, _ := t.Gas()
 	took = fair.Cost(took, gas)
 	c := j.client
@@ -230,6 +240,10 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		return
 	}
 	if p.mayKeep(j, t.run) {
+		if t.chain != nil {
+			p.chainRan(t, func() { p.ran(j, t.run, took) })
+			return
+		}
 		p.ran(j, t.run, took)
 	}
 	p.weigh(j)
@@ -285,7 +299,8 @@ type Worker struct {
 	codes    map[common.Address]uint64 // the start of the hash of each contract's code that the run has met
 	siteOf   func(*entry.Key) uint32
 
-	recentCode [128]struct {
+	recentCells recentCells
+	recentCode  [128]struct {
 		hash common.Hash
 		code []byte
 	}
@@ -315,6 +330,10 @@ func (w *Worker) Run(t *Task) {
 			return
 		}
 	}
+	if t.chain != nil && t.chain.broken.Load() {
+		t.after = nil
+		return
+	}
 	r := t.run
 	w.task = t
 	if w.Interprets {
@@ -328,6 +347,12 @@ func (w *Worker) Run(t *Task) {
 	if w.task, w.cells = nil, w.cells[:0]; !r.result.Aborted && !r.result.OverBudget {
 		r.prepareClaims()
 	}
+	for i := 0; t.chain != nil && i < len(r.result.Accesses); i++ {
+		if access := &r.result.Accesses[i]; isWrite(access) && i < len(r.cells) {
+			t.writes = append(t.writes, write{r.cells[i], access.After})
+		}
+	}
+	t.after = nil
 	r.result.Output, r.result.Logs = nil, nil // they can be megabytes, and the job may wait for long
 	for _, code := range r.result.Code {
 		t.cache.codes.Add(crypto.Keccak256Hash(code), code)
@@ -337,29 +362,35 @@ func (w *Worker) Run(t *Task) {
 // overlayState is the state of a run that never waits.
 type overlayState Worker
 
+// isFirstSend reports whether the key is the "has sent" of a sender's first transaction. That is 0, so it needs no word from the sender's group.
+func isFirstSend(tx *evm.Tx, k *entry.Key) bool {
+	return k.Kind == entry.Nonce && tx.Nonce == 0 && k.Address == tx.From
+}
+
 func (s *overlayState) Get(k entry.Key) (common.Hash, bool) {
 	t := s.task
-	// A sender's "has sent" is 0 until its first transaction, which so needs no word from the sender's group.
-	if k.Kind == entry.Nonce && t.tx.Nonce == 0 && k.Address == t.tx.From {
+	if isFirstSend(t.tx, &k) {
 		s.cells = append(s.cells, nil)
 		return common.Hash{}, true
 	}
-	c, value, elsewhere, isNew := t.cache.read(&k, s.siteOf)
+	c, isNew := t.cache.readThrough(&s.recentCells, &k, s.siteOf)
 	if isNew {
 		t.guesses--
 	}
-	switch {
-	case elsewhere && t.defers:
-		t.run.leased = c
-	case t.guesses < 0:
-		t.run.overflow = c
-	default:
-		if s.cells = append(s.cells, c); k.Kind == entry.Code {
-			s.codes[k.Address] = binary.LittleEndian.Uint64(value[:])
-		}
-		return value, true
+	var value common.Hash
+	if written := t.written(c); written != nil {
+		value = *written
+	} else {
+		value = c.visible.load()
 	}
-	return common.Hash{}, false
+	if t.guesses < 0 {
+		t.run.overflow = c
+		return common.Hash{}, false
+	}
+	if s.cells = append(s.cells, c); k.Kind == entry.Code {
+		s.codes[k.Address] = binary.LittleEndian.Uint64(value[:])
+	}
+	return value, true
 }
 
 func (s *overlayState) Code(address common.Address, hash common.Hash) ([]byte, bool) {

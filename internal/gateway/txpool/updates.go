@@ -104,7 +104,7 @@ func (c *cell) dropOverwritten() {
 
 // isLoose reports whether a job is to take the key's last known value, and leave it to the hosts to find the real one.
 func (p *Pool) isLoose(j *job, c *cell) bool {
-	return p.now < c.looseUntil && !j.exact && c.contract.holder == nil
+	return p.now < c.looseUntil && !j.exact
 }
 
 // isOutrun reports whether other gateways write the key faster than its values come.

@@ -2603,8 +2603,8 @@ func (z *ForwardReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForwardRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendBytes(o, z.Raw)
@@ -2616,6 +2616,14 @@ func (z *ForwardRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendBool(o, z.Backlog)
+	o = msgp.AppendBool(o, z.InTurn)
+	o, err = z.Keys.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	o = msgp.AppendBool(o, z.Failed)
+	o = msgp.AppendUint32(o, z.CostMicros)
 	return
 }
 
@@ -2627,8 +2635,8 @@ func (z *ForwardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
@@ -2670,13 +2678,33 @@ func (z *ForwardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Backlog")
 		return
 	}
+	z.InTurn, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "InTurn")
+		return
+	}
+	bts, err = z.Keys.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	z.Failed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Failed")
+		return
+	}
+	z.CostMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CostMicros")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForwardRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + msgp.StringPrefixSize + len(z.Client) + z.Key.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + msgp.StringPrefixSize + len(z.Client) + z.Key.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Keys.Msgsize() + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
