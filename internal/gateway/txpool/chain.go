@@ -54,13 +54,14 @@ func (p *Pool) mayChain(j *job) bool {
 // startChain takes the task of a job that has its locks to itself.
 func (p *Pool) startChain(t *Task) {
 	if j := t.job.j; p.mayChain(j) {
-		j.chain = &chain{open: true}
+		j.chain = &chain{tasks: []*Task{t}, open: true}
+		t.chain = j.chain
 		for _, l := range j.list {
 			if l.cell.writers+l.cell.readers == 1 {
 				l.cell.chain = j.chain
 			}
 		}
-		p.addToChain(t)
+		p.extend(j.chain)
 	}
 }
 
@@ -96,17 +97,12 @@ func (p *Pool) joinChain(j *job) bool {
 	j.chain = c
 	p.grant(j)
 	t := p.predictionTask(j)
-	if t.after = slices.Clone(c.tasks); !c.last().next.CompareAndSwap(nil, t) {
+	if t.chain, t.after = c, slices.Clone(c.tasks); !c.last().next.CompareAndSwap(nil, t) { // from here on a worker may have it
 		p.work.chained.push(t)
 	}
-	p.addToChain(t)
-	return true
-}
-
-func (p *Pool) addToChain(t *Task) {
-	c := t.job.j.chain
-	t.chain, c.tasks = c, append(c.tasks, t)
+	c.tasks = append(c.tasks, t)
 	p.extend(c)
+	return true
 }
 
 // extend offers the chain to those who wait for its last job.

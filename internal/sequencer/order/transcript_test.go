@@ -94,7 +94,7 @@ func (p *player) play(t *testing.T, c command) {
 	case "heat":
 		for i := range c.number("times") {
 			name := []string{fmt.Sprint(c.word("keys"), i)}
-			args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}}
+			args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}, {Key: "asof", Vals: []string{fmt.Sprint(c.number("asof"))}}}
 			request.Submissions = append(request.Submissions, p.submission(command{&datadriven.TestData{CmdArgs: args}}))
 		}
 		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
@@ -107,6 +107,9 @@ func (p *player) play(t *testing.T, c command) {
 		request.Settled = []entry.Settlement{s}
 	case "lease":
 		request.Leases = leaseRequests(c)
+		for i := 0; c.CmdArgs[0].Key == "hold" && i < len(request.Leases); i++ { // wherever a new lease would go
+			p.machine.grant(request.Leases[i].Key, request.Gateway)
+		}
 	case "hear":
 	case "wait":
 		for range c.number("ms") / 10 {
