@@ -32,10 +32,10 @@ A client that has its share is paused in the fair queue. Looking past such clien
 
 ## Keys in bytes
 
-A key takes about 750 bytes with its cell: 720,000 took 519 MiB. Counting all would make a swap count six times what it did, and an overloaded pool's client would be turned away for its other contracts too.
+A key takes about 750 bytes with its cell: 720,000 took 519 MiB. Counting all would make a swap count several times what it did, and an overloaded pool's client would be turned away for its other contracts too.
 So only keys beyond the first 32 count. A run for which its client has no room is refused.
 
-The wrong guess was that this would cure the flood of 4,000 calls a second with 60 new slots each. Those calls finish, and their keys stay in the cache, which was already bounded: 824 MiB before, and 924 after.
+The wrong guess was that this would cure the flood of 4,000 calls a second with 60 new slots each. Those calls finish, and their keys stay in the cache, which was already bounded: 824 MiB before, and 924 after, at the 2,800 a second that the flood reached.
 
 ## Bursts
 
