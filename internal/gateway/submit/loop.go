@@ -18,7 +18,8 @@ const (
 	spinFor   = 60 * time.Microsecond
 	judgeFor  = 5 * time.Millisecond
 	// While it is busy, it gathers what it sends for flushEvery.
-	flushEvery = 200 * time.Microsecond
+	flushEvery     = 200 * time.Microsecond
+	repliesPerTurn = 16
 )
 
 // A loop makes all of a pool's steps, on one goroutine. That keeps the pool in one core's
@@ -128,8 +129,12 @@ func (l *loop) run(ctx context.Context) {
 		events, l.inbox.events = l.inbox.events, events[:0]
 		l.inbox.filled.Store(false)
 		l.inbox.Unlock()
+		// Replies end work, and tasks and arrivals begin more. So under overload replies get most of the turns.
 		for i := 0; i <= len(events); i++ {
-			l.collect() // first, since a contended key stands idle meanwhile
+			turn := i%repliesPerTurn == 0 || i == len(events)
+			if turn {
+				l.collect()
+			}
 			now := l.now()
 			if i < len(events) {
 				l.pool.Step(now, events[i])
@@ -137,7 +142,9 @@ func (l *loop) run(ctx context.Context) {
 			} else {
 				l.pool.Step(now, nil)
 			}
-			l.takeArrivals(now)
+			if turn {
+				l.takeArrivals(now)
+			}
 			if l.assign(); now-flushedAt >= flushEvery || i == len(events) && !l.busy.Load() && !l.intake.filled.Load() {
 				due, flushedAt = l.pool.Flush(), now
 				l.send()

@@ -231,7 +231,7 @@ func (p *Pool) keepOrShed(j *job) {
 	}
 	why := p.reasonForWait(j)
 	if why != "" {
-		j.run = nil // it would be out of date anyway, and takes more room than the job
+		j.shrinkRun() // it would be out of date anyway, and takes more room than the job
 		p.weigh(j)
 	}
 	switch {

@@ -56,8 +56,7 @@ type cell struct {
 	foreign   entry.Position // the last other writer that is known of; if it is beyond valueAt, the value is out of date
 	writtenAt time.Duration  // when this gateway last predicted a write
 
-	overlaps   int32
-	looseUntil time.Duration
+	overlaps int32
 
 	fetchState
 	first, tail *use // of the attempts in the overlay, in their order

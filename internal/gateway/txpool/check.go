@@ -123,10 +123,10 @@ func (c *census) checkJob(j *job) {
 	if a := j.attempt; a != nil && !a.withdrawn {
 		for i := range a.uses {
 			u := &a.uses[i]
-			if c.demand(!u.linked || !u.cell.evicted, "%v uses a key that was evicted", j); a.stale && u.write && !u.loose {
+			if c.demand(!u.linked || !u.cell.evicted, "%v uses a key that was evicted", j); a.stale && u.write {
 				c.repairs[u.cell]++
 			}
-			if a.doubted && u.write && !u.loose {
+			if a.doubted && u.write {
 				c.repairs[u.cell]++
 			}
 		}

@@ -1,7 +1,6 @@
 package txpool
 
 import (
-	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -95,13 +94,11 @@ func (p *Pool) placed(a *attempt, place *entry.Place, writers []entry.Position, 
 			if u.from = nil; u.writer != c.writer {
 				p.overwritten(c, u.writer)
 			}
-			if !u.loose && u.writer <= c.valueAt && c.valueAt < place.Position {
+			if u.writer <= c.valueAt && c.valueAt < place.Position {
 				p.setInput(u, c.value)
 			}
 		}
-		if u.loose && u.write {
-			c.foreign = max(c.foreign, place.Position)
-		} else if c.last == u {
+		if c.last == u {
 			c.dropOverwritten()
 		}
 	}
@@ -239,11 +236,9 @@ func (p *Pool) takeOutcome(a *attempt, o *entry.Outcome) {
 func (p *Pool) finalize(a *attempt, verified bool) {
 	j, o, position := a.job, a.outcome, a.place.Position
 	a.verified = verified
-	// Runs fail on a pool whose keys are known as of different positions. One that changes it has read them all, and one that does not may have read only some.
-	writesLoose := slices.ContainsFunc(a.uses, func(u use) bool { return u.loose && u.write })
 	for i := range a.uses {
 		switch u, c := &a.uses[i], a.uses[i].cell; {
-		case !u.linked && !u.loose:
+		case !u.linked:
 		case u.write && u.outKnown:
 			c.writer = max(c.writer, position)
 			p.remember(c, entry.Witness{Value: u.out, AsOf: position}, verified)
@@ -251,12 +246,12 @@ func (p *Pool) finalize(a *attempt, verified bool) {
 			if c.foreign = max(c.foreign, position); c.valueAt < position && c.last == u {
 				c.value = u.out // as a guess
 			}
-		case u.inKnown && (!u.loose || writesLoose):
+		case u.inKnown:
 			p.learn(c, entry.Witness{Value: u.in, AsOf: position}, verified)
 		}
 	}
-	p.chargeOutcome(a)
-	if p.weighOutcome(a); o.Verdict == entry.Void && !a.doomed() {
+	if p.chargeOutcome(a); o.Verdict == entry.Void && !a.doomed() {
+		p.leaseWhatMisled(a)
 		j.sender.shrinkWindow()
 	}
 	if took := p.now - a.enteredAt; p.admission.baseline.isExceeded(took) && !a.held {

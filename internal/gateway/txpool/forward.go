@@ -185,7 +185,7 @@ func (p *Pool) awaitProbe(j *job) {
 
 // forwardedKeys lists the keys of a run in their order, with such witnesses as there are.
 func (r *run) forwardedKeys() entry.Claims {
-	if r == nil || r.result.Aborted {
+	if r.result.Aborted || r.shrunk {
 		return nil
 	}
 	keys := make(entry.Claims, len(r.cells))
@@ -198,10 +198,10 @@ func (r *run) forwardedKeys() entry.Claims {
 	return keys
 }
 
-// takeKeys gives a job a run that has another gateway's keys. It never stands.
+// takeKeys gives a job the outline of another gateway's run.
 func (p *Pool) takeKeys(j *job, request *protocol.ForwardRequest) {
 	n := len(request.Keys)
-	r := &run{forwarded: true, started: p.now, cells: make([]*cell, n), guessed: make([]bool, n), result: &evm.Result{Accesses: make([]evm.Access, n)}}
+	r := &run{outline: true, started: p.now, cells: make([]*cell, n), guessed: make([]bool, n), result: &evm.Result{Accesses: make([]evm.Access, n)}}
 	if request.Failed {
 		r.result.Err = errFailedElsewhere
 	}
@@ -317,7 +317,7 @@ func (p *Pool) receiveForward(j *job, request *protocol.ForwardRequest, isNew bo
 	if request.Backlog {
 		p.toBacklog(j)
 	}
-	if !p.holds(j.cameFor) && !p.isLoose(j, j.cameFor) { // it may have been given to this gateway
+	if !p.holds(j.cameFor) { // it may have been given to this gateway
 		p.askLease(j.cameFor, protocol.RenewLease)
 	}
 }

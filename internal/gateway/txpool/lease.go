@@ -53,8 +53,6 @@ type leaseState struct {
 	onlyUses  int32
 	restUntil time.Duration
 
-	evidence
-
 	set     *cell // another of the keys that recent attempts have used together with it
 	setWork time.Duration
 }
@@ -115,10 +113,7 @@ func (p *Pool) learnLease(l *protocol.Lease, seq uint64, atEnd bool) {
 	if version < c.version {
 		return
 	}
-	if c.version, c.looseUntil = version, 0; l.Holder == "" {
-		if l.Loose {
-			c.looseUntil = p.now + looseFor
-		}
+	if c.version = version; l.Holder == "" {
 		p.setHolder(c, nil, false)
 		return
 	}

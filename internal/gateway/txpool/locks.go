@@ -41,7 +41,6 @@ type lockState struct {
 	grantee *job   // the last of them
 	// repairs counts the attempts that write the key and are to be run again, or are doubted. Meanwhile its value is in doubt.
 	repairs int32
-	loose   int32 // unfinished attempts that write it as a loose key
 	line    *keyLine
 }
 
@@ -56,7 +55,7 @@ type keyLine struct {
 }
 
 func (s *lockState) locked() bool {
-	return len(s.queue) > 0 || s.readers > 0 || s.writers > 0 || s.line != nil || s.loose > 0
+	return len(s.queue) > 0 || s.readers > 0 || s.writers > 0 || s.line != nil
 }
 
 // blocks reports whether a job that has no locks must take its turn on the key.
@@ -65,11 +64,8 @@ func (s *lockState) blocks(write bool) bool {
 }
 
 func (s *lockState) heldAgainst(write bool) bool {
-	return s.writers > 0 || write && s.readers > 0 || s.isBarred()
+	return s.writers > 0 || write && s.readers > 0 || s.repairs > 0
 }
-
-// isBarred reports whether the key waits for attempts, and not for runs.
-func (s *lockState) isBarred() bool { return s.repairs > 0 || s.loose >= maxLoose }
 
 func (p *Pool) locksFor(j *job) []lock {
 	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
@@ -80,12 +76,7 @@ func (p *Pool) locksFor(j *job) []lock {
 		if c == nil || c.immutable() {
 			continue
 		}
-		switch write := isWrite(&j.run.result.Accesses[i]); {
-		case p.isLoose(j, c):
-			if write && c.blocks(false) { // it only waits for room
-				list = append(list, lock{c, false})
-			}
-		case write || j.exact || !j.ignoresChangedReads() && (c.locked() || p.now-c.writtenAt < writtenLately):
+		if write := isWrite(&j.run.result.Accesses[i]); write || j.exact || !j.ignoresChangedReads() && (c.locked() || p.now-c.writtenAt < writtenLately) {
 			list = append(list, lock{c, write})
 		}
 	}
@@ -116,7 +107,7 @@ func (p *Pool) lock(j *job) {
 	}
 	p.setState(j, inLine)
 	if j.via = fullest; j.stays {
-		j.run = nil
+		j.shrinkRun()
 	}
 	fullest.line.push(j, flow)
 	p.admitFromLine(fullest)
@@ -216,7 +207,7 @@ func (c *cell) dequeue(j *job) {
 
 // grantNext offers a key to the first in its queue, and to the readers right behind a reader.
 func (p *Pool) grantNext(c *cell) {
-	for i := 0; i < len(c.queue) && (c.writers == 0 || c.chain != nil) && !c.isBarred(); {
+	for i := 0; i < len(c.queue) && (c.writers == 0 || c.chain != nil) && c.repairs == 0; {
 		next := c.queue[i]
 		if p.tryGrant(next.job) {
 			continue

@@ -49,7 +49,6 @@ type use struct {
 	from          *use // the write that it reads, if that was in the overlay
 	in, out       common.Hash
 	write, linked bool
-	loose         bool // so it is not linked
 
 	// Once the attempt has a position:
 	writer            entry.Position // as the sequencer stamped it
@@ -78,13 +77,6 @@ func (p *Pool) enter(j *job, previous *attempt, missing []*cell) {
 		access, c, u := &r.result.Accesses[i], r.cells[i], &a.uses[k]
 		*u = use{attempt: a, cell: c, in: c.current(), out: access.After, write: isWrite(access)}
 		if c.immutable() {
-			continue
-		}
-		if u.loose = p.isLoose(j, c); u.loose {
-			if u.in = access.Before; u.write {
-				c.loose++
-				p.checkOn(c)
-			}
 			continue
 		}
 		if p.link(u); u.write {
@@ -229,10 +221,6 @@ func (p *Pool) leaveOverlay(a *attempt) {
 	for i := range a.uses {
 		if u := &a.uses[i]; u.linked {
 			u.unlink()
-		} else if u.loose && u.write {
-			if u.cell.loose--; u.cell.loose == maxLoose-1 {
-				p.grantNext(u.cell)
-			}
 		}
 	}
 	if a.previous != nil && a.previous.next == a {
@@ -360,7 +348,7 @@ func (p *Pool) markStale(a *attempt) {
 
 func (a *attempt) blockWrites() {
 	for i := range a.uses {
-		if u := &a.uses[i]; u.write && !u.loose {
+		if u := &a.uses[i]; u.write {
 			u.cell.repairs++
 		}
 	}
@@ -375,7 +363,7 @@ func (p *Pool) markSound(a *attempt) {
 
 func (p *Pool) unblockWrites(a *attempt) {
 	for i := range a.uses {
-		if u := &a.uses[i]; u.write && !u.loose {
+		if u := &a.uses[i]; u.write {
 			if u.cell.repairs--; u.cell.repairs == 0 {
 				p.grantNext(u.cell)
 			}

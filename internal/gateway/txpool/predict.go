@@ -83,7 +83,7 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 		}
 	}
 	if j.run != nil && r.locked {
-		p.compareRuns(j, j.run, r)
+		p.leaseIfSteered(j.run, r)
 	}
 	j.run, j.needed = r, j.needed[:0]
 	p.advance(j)
@@ -91,6 +91,23 @@ func (p *Pool) ran(j *job, r *run, took time.Duration) {
 
 func (r *run) lacksAny(cells []*cell) bool {
 	return slices.ContainsFunc(cells[max(len(cells)-keptNeeds, 0):], func(c *cell) bool { return !c.evicted && !slices.Contains(r.cells, c) })
+}
+
+// shrinkRun keeps of a waiting job's run only the leased keys, so that it can still queue for those without being run first.
+func (j *job) shrinkRun() {
+	old := j.run
+	if old == nil || old.shrunk {
+		return
+	}
+	r := &run{outline: true, shrunk: true, result: new(evm.Result)}
+	for i, c := range old.cells {
+		if c != nil && c.holder != nil && len(r.cells) < keptNeeds {
+			r.cells, r.result.Accesses = append(r.cells, c), append(r.result.Accesses, old.result.Accesses[i])
+		}
+	}
+	if r.guessed, j.run = make([]bool, len(r.cells)), r; r.cells == nil {
+		j.run = nil
+	}
 }
 
 // isKnown reports whether the overlay's value of a key is good enough for a job, and has a witness behind it.
@@ -109,7 +126,7 @@ func (p *Pool) mustReach(j *job, c *cell) entry.Position {
 	switch {
 	case j.exact:
 		return max(c.foreign, c.writer)
-	case c.valueAt < c.foreign && !p.isLoose(j, c) && !p.isOutrun(c):
+	case c.valueAt < c.foreign && !p.isOutrun(c):
 		return c.foreign
 	}
 	return 0
@@ -137,7 +154,7 @@ type review struct {
 }
 
 func (p *Pool) review(j *job) review {
-	r, v := j.run, review{missing: p.groups.missing[:0], odds: certain, stale: j.run.forwarded}
+	r, v := j.run, review{missing: p.groups.missing[:0], odds: certain, stale: j.run.outline}
 	j.needed = j.needed[:0]
 	for i, c := range r.cells {
 		if c == nil {
@@ -157,20 +174,16 @@ func (p *Pool) review(j *job) review {
 		}
 		write := isWrite(access)
 		overwritten := p.now-c.writtenAt < writtenLately
-		loose := p.isLoose(j, c)
-		ignored := loose && r.result.Err == nil && !r.guessed[i] || overwritten && !write && j.ignoresChangedReads()
+		ignored := overwritten && !write && j.ignoresChangedReads()
 		if c.current() != access.Before && !ignored {
 			v.stale, v.astray = true, v.astray || r.guessed[i] && c.last == nil
 			v.raced = v.raced || overwritten || !r.guessed[i]
-			if r.locked && j.holding && !r.guessed[i] && !loose && c.last == nil && c.valueAt <= c.foreign { // locks don't keep other gateways out
+			if r.locked && j.holding && !r.guessed[i] && c.last == nil && c.valueAt <= c.foreign { // locks don't keep other gateways out
 				p.takeLease(c)
 			}
 		}
-		v.contended = v.contended || write && !loose && p.now-c.writtenAt < backlogAge
-		v.blocked = v.blocked || (loose && write && c.blocks(false) || !loose && c.blocks(write) && !ignored) || j.exact && c.last != nil
-		if !loose && c.holder == nil && p.isOutrun(c) {
-			p.askLease(c, protocol.AskLease)
-		}
+		v.contended = v.contended || write && p.now-c.writtenAt < backlogAge
+		v.blocked = v.blocked || c.blocks(write) && !ignored || j.exact && c.last != nil
 		if p.isKnown(j, c) {
 			continue
 		}
@@ -180,7 +193,7 @@ func (p *Pool) review(j *job) review {
 		v.missing, v.overdue = append(v.missing, c), v.overdue || c.overdue || c.group.overdue > 0
 		switch {
 		case c.last != nil:
-		case c.valueAt < c.foreign && !loose:
+		case c.valueAt < c.foreign:
 			v.odds = 0
 		case !c.witnessed:
 			v.odds = min(v.odds, p.cache.oddsOf(c))
@@ -206,7 +219,7 @@ func (p *Pool) advance(j *job) {
 	case p.forwardIfLeased(j):
 		return
 	case s.isFarAhead(j):
-		j.run = nil
+		j.shrinkRun()
 		p.awaitNonce(j)
 		return
 	case j.holding && !s.mayGo(j):

@@ -59,12 +59,13 @@ type Task struct {
 
 // A run is one execution of a job's transaction on the overlay.
 type run struct {
-	env       evm.Env
-	aimMs     int64
-	started   time.Duration
-	locked    bool // it was made under the locks that the job holds now
-	forwarded bool // another gateway made it, and has told only its keys
-	inTime    bool // it ended before its block did, and has only waited for witnesses since
+	env     evm.Env
+	aimMs   int64
+	started time.Duration
+	locked  bool // it was made under the locks that the job holds now
+	outline bool // it has only keys, from another gateway's run or an old one, so it never stands
+	shrunk  bool // and of those only the leased ones
+	inTime  bool // it ended before its block did, and has only waited for witnesses since
 
 	result  *evm.Result
 	cells   []*cell // for each access; nil for a first transaction's "has sent"

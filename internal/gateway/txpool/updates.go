@@ -1,8 +1,6 @@
 package txpool
 
 import (
-	"time"
-
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -10,12 +8,8 @@ import (
 // The sequencer tells every gateway which keys the others' attempts write, and later their values. So a cached
 // value is right unless it was overwritten in the last few milliseconds, and a job waits only for a write that is under way.
 
-const (
-	// Nobody waits for a key's value once so many foreign writes in a row have come before the value of the one before.
-	maxOverlaps = 64
-	// A key stays loose for looseFor after its holder has given it up, or after its last foreign write.
-	looseFor = time.Second
-)
+// Nobody waits for a key's value once maxOverlaps foreign writes in a row have come before the value of the one before.
+const maxOverlaps = 64
 
 // Heard is the part of the sequencer's updates that concerns keys in use.
 type Heard struct {
@@ -88,9 +82,7 @@ func (p *Pool) overwritten(c *cell, position entry.Position) {
 	if c.overlaps++; c.valueAt >= c.foreign {
 		c.overlaps = 0
 	}
-	if c.foreign = position; p.now < c.looseUntil {
-		c.looseUntil = p.now + looseFor
-	}
+	c.foreign = position
 	c.dropOverwritten()
 }
 
@@ -100,11 +92,6 @@ func (c *cell) dropOverwritten() {
 		c.last = nil
 		c.publish()
 	}
-}
-
-// isLoose reports whether a job is to take the key's last known value, and leave it to the hosts to find the real one.
-func (p *Pool) isLoose(j *job, c *cell) bool {
-	return p.now < c.looseUntil && !j.exact
 }
 
 // isOutrun reports whether other gateways write the key faster than its values come.

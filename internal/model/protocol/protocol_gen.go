@@ -3715,8 +3715,8 @@ func (z *InputsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -3724,7 +3724,6 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendBool(o, z.Busy)
-	o = msgp.AppendBool(o, z.Loose)
 	o = msgp.AppendUint64(o, uint64(z.Writer))
 	return
 }
@@ -3737,8 +3736,8 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -3756,11 +3755,6 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Busy")
 		return
 	}
-	z.Loose, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loose")
-		return
-	}
 	{
 		var zb0002 uint64
 		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
@@ -3776,7 +3770,7 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -114,7 +114,7 @@ const (
 type LeaseRequest struct {
 	Key    entry.Key
 	Action LeaseAction
-	To     string // for GiveLease; empty says that the key needs no lease, and also applies if it has none
+	To     string // for GiveLease; empty ends the lease
 }
 
 // A Lease says which gateway predicts the transactions that write a key. No outcome depends on it.
@@ -122,7 +122,6 @@ type Lease struct {
 	Key    entry.Key
 	Holder string         // empty if there is none
 	Busy   bool           // the key is written so often that the lease covers its readers too
-	Loose  bool           // it has been given up as needing no lease
 	Writer entry.Position // its last, or 0
 }
 

@@ -114,12 +114,6 @@ func (f *Feed) addSettlement(note *entry.Settlement) {
 	for i, value := range entry.Unpack(note.Outputs, len(e.claims)) {
 		f.updates.push(update{e.claims[i].Key, true, value, note.Position, e.gateway}, keptUpdates)
 	}
-	// What a writer has only read goes along, so that a pool's keys are all known as of one position.
-	for i, value := range entry.Unpack(note.Inputs, len(e.claims)) {
-		if !e.claims[i].Write && len(note.Outputs) > 0 {
-			f.updates.push(update{e.claims[i].Key, true, value, note.Position, e.gateway}, keptUpdates)
-		}
-	}
 }
 
 // Grown returns a channel that the next Add closes.

@@ -27,8 +27,6 @@ const (
 	// if another's attempt follows within raceMs: that one can't have seen the write.
 	leaseHeat = 12
 	raceMs    = 10
-	// One that its holder has given up is not, while it is this hot: some 1,500 writes a second.
-	looseHeat = 256
 
 	// A lease's heat halves every coolMs. That outlasts a stall, in which a pool would else look as idle as its users.
 	coolMs     = 512
@@ -82,7 +80,7 @@ func (m *Machine) liveGateways() (names []string, loads []uint32) {
 
 // forgetLeases drops the leases and gateways that have ended.
 func (m *Machine) forgetLeases() {
-	maps.DeleteFunc(m.leases, func(k entry.Key, _ lease) bool { return m.holder(k) == "" && !m.isGivenUp(k) })
+	maps.DeleteFunc(m.leases, func(k entry.Key, _ lease) bool { return m.holder(k) == "" })
 	maps.DeleteFunc(m.gateways, func(name string, _ gateway) bool { return !m.alive(name) })
 }
 
@@ -93,14 +91,8 @@ func (m *Machine) holder(k entry.Key) string {
 	return ""
 }
 
-// isGivenUp reports whether a key's last holder has said that it needs no lease, and that still stands.
-func (m *Machine) isGivenUp(k entry.Key) bool {
-	l := m.leases[k]
-	return l.Holder == "" && m.clockMs < l.UntilMs
-}
-
 func (m *Machine) grant(k entry.Key, holder string) {
-	if holder != m.holder(k) || holder == "" && !m.isGivenUp(k) {
+	if holder != m.holder(k) {
 		m.moved = append(m.moved, k)
 	}
 	l := m.leases[k]
@@ -118,7 +110,7 @@ func (m *Machine) Moved() (leases []protocol.Lease) {
 
 func (m *Machine) describeLease(k entry.Key) protocol.Lease {
 	w := m.writers.last(k)
-	return protocol.Lease{Key: k, Holder: m.holder(k), Busy: w.heatAt(m.clockMs) >= busyHeat, Loose: m.isGivenUp(k), Writer: w.position}
+	return protocol.Lease{Key: k, Holder: m.holder(k), Busy: w.heatAt(m.clockMs) >= busyHeat, Writer: w.position}
 }
 
 func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.Lease {
@@ -128,8 +120,6 @@ func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.
 			caller = m.collector(caller)
 		}
 		m.grant(r.Key, caller)
-	case r.Action == protocol.GiveLease && r.To == "" && holder == "" && len(m.leases) < maxLeases:
-		m.grant(r.Key, "")
 	case r.Action == protocol.AskLease || holder != caller:
 	case r.Action == protocol.GiveLease:
 		m.grant(r.Key, r.To)
@@ -160,12 +150,6 @@ func gatewayID(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 // leaseOnRace grants the lease on a key for which two gateways are racing, before that makes a storm of voids.
 func (m *Machine) leaseOnRace(k entry.Key, w writer, caller uint32) {
 	if w.gateway == caller || m.clockMs-w.atMs > raceMs || w.heatAt(m.clockMs) < leaseHeat || m.holder(k) != "" || len(m.leases) >= maxLeases {
-		return
-	}
-	if m.isGivenUp(k) {
-		if w.heatAt(m.clockMs) >= looseHeat {
-			m.grant(k, "")
-		}
 		return
 	}
 	names, _ := m.liveGateways()
