@@ -1,7 +1,10 @@
 package txpool
 
 import (
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 )
@@ -135,7 +138,11 @@ func (p *Pool) attemptRan(t *Task) {
 // confirm takes an ordered attempt as far as it can go: to its question, or from the answer to its end.
 func (p *Pool) confirm(a *attempt) {
 	switch {
-	case a.final || a.place.Position == 0 || a.stale && a.outcome == nil:
+	case a.final || a.place.Position == 0:
+	case a.isVoidByRule():
+		p.takeOutcome(a, a.voidOutcome())
+		p.finalize(a, true)
+	case a.stale && a.outcome == nil:
 	case !a.asked:
 		p.ask(a)
 	case a.outcome != nil:
@@ -146,6 +153,31 @@ func (p *Pool) confirm(a *attempt) {
 			p.finalize(a, true)
 		}
 	}
+}
+
+// isVoidByRule reports whether the attempt is chained to a void one, and hosts have computed what it finds in each key that it claims to write.
+// It leaves those as they are, so there is nothing to ask. Its sender can then try all its void attempts again at once.
+func (a *attempt) isVoidByRule() bool {
+	if !a.chained || !a.previous.verified || !a.previous.void {
+		return false
+	}
+	return !slices.ContainsFunc(a.uses, func(u use) bool {
+		vouched := u.writer == 0 || u.from != nil && u.from.attempt.place.Position == u.writer && u.from.attempt.final && !u.from.isUnvouched()
+		return u.write && (!vouched || u.cell.key.Kind == entry.Code)
+	})
+}
+
+func (a *attempt) voidOutcome() *entry.Outcome {
+	values := make([]common.Hash, len(a.claims))
+	for i := range a.uses {
+		if u := &a.uses[i]; u.write && u.writer != 0 {
+			values[i] = u.from.out
+		} else {
+			values[i] = a.claims[i].Value
+		}
+	}
+	e := entry.Entry{Attempt: entry.Attempt{Claims: a.claims[:len(a.uses)]}}
+	return &entry.Outcome{Position: a.place.Position, Verdict: entry.Void, Outputs: e.PackOutputs(values)}
 }
 
 // check compares what the host was told to assume with the final outcomes of the writers.
