@@ -57,6 +57,7 @@ do_lay-out() {
 	for word in "${names[@]}"; do echo "$word${roles[$word]}"; done |
 		"$weft" init - --out "$conf" --dev-accounts --retention 2m \
 			--sequencers "${count[sequencer]}" --relays "${count[relay]}" --gateways "${count[gateway]}" "$@" | sed -n '1,/^JSON-RPC/p'
+	sed -i '1a\  "openProfiles": true,' "$file" # for do_profile
 }
 
 # nodes DATA prints the name and the ops address of each node that runs here.
