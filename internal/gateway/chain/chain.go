@@ -173,11 +173,16 @@ func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary) ([]*en
 
 // ReserveReceipt makes room in the reply for the part of a receipt that may be large.
 func ReserveReceipt(ctx context.Context, output []byte, logs []entry.Log) error {
+	return share.Reserve(ctx, ReceiptBytes(output, logs))
+}
+
+// ReceiptBytes bounds that part's JSON.
+func ReceiptBytes(output []byte, logs []entry.Log) int {
 	size := len(output)
 	for i := range logs {
 		size += logs[i].Size()
 	}
-	return share.Reserve(ctx, 2*size)
+	return 2 * size
 }
 
 // fillVerdicts fills in the verdicts that the log has not noted yet, and returns the voids among those.

@@ -41,6 +41,7 @@ type backend struct {
 	pipeline Pipeline
 	filters  *filters
 	large    *share.Turns
+	fresh    freshReceipts
 }
 
 // largeAtOnce bounds the replies of many megabytes that are being put together.

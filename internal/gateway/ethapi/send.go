@@ -49,6 +49,9 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		case err != nil && !result.Saved:
 			done(nil, unknown(result, err))
 		default:
+			if err == nil {
+				b.fresh.keep(receipt{result.Tx, &result.Place, result.Outcome}, time.Now())
+			}
 			done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
 		}
 	})

@@ -2,6 +2,7 @@ package ethapi
 
 import (
 	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -121,6 +122,9 @@ func (e eth) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (*he
 
 // GetTransactionReceipt gives a *receipt or nothing: the rpc package would call a nil one's MarshalJSON.
 func (e eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (any, error) {
+	if text := e.fresh.find(hash, time.Now()); text != nil {
+		return text, nil
+	}
 	r, err := e.receipt(ctx, hash)
 	if r == nil {
 		return nil, err
