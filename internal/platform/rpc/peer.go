@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -259,14 +261,8 @@ var Rejections atomic.Uint64
 // watch ends a link that has gone quiet or is no longer used.
 func (p *Peer) watch(ctx context.Context, l *link) {
 	defer l.cancel()
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	for quiet, idle := 0, 0; quiet < quietIntervals; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	quiet, idle := 0, 0
+	for range wait.Every(ctx, pingInterval) {
 		p.mu.Lock()
 		switch {
 		case l.heard.Swap(false):
@@ -279,7 +275,9 @@ func (p *Peer) watch(ctx context.Context, l *link) {
 				p.link, quiet = nil, quietIntervals
 			}
 		}
-		p.mu.Unlock()
+		if p.mu.Unlock(); quiet >= quietIntervals {
+			return
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 )
 
 func TestWaitsEndWithTheirContext(t *testing.T) {
+	phase = 0
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 4500*time.Millisecond)
 		defer cancel()
@@ -20,6 +21,26 @@ func TestWaitsEndWithTheirContext(t *testing.T) {
 		}
 		if live := For(ctx, time.Hour); live || ticks != 3 || time.Since(began) != 4500*time.Millisecond {
 			t.Errorf("after %v and %d ticks, the context is live: %v", time.Since(began), ticks, live)
+		}
+	})
+}
+
+func TestLoopsThatBeginApartKeepOneBeat(t *testing.T) {
+	phase = 123 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		var first time.Time
+		for _, interval := range []time.Duration{time.Second, 2 * time.Second, time.Second / 2, time.Second} {
+			time.Sleep(700 * time.Millisecond)
+			began := time.Now()
+			for now := range Every(t.Context(), interval) {
+				if first.IsZero() {
+					first = now
+				}
+				if waited := now.Sub(began); waited < interval/2 || waited > 3*interval/2 || now.Sub(first)%(time.Second/2) != 0 {
+					t.Errorf("a loop of %v waited %v, until %v after the first", interval, waited, now.Sub(first))
+				}
+				break
+			}
 		}
 	})
 }
