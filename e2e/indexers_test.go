@@ -33,6 +33,10 @@ import (
 // patience is how long anything here may take before the test gives up. It is no claim about speed.
 const patience = 2 * time.Minute
 
+// mostLead is how long the load goes on while an indexer catches up. Without a bound, one that a
+// busy machine makes slower than the load would have more to do at each stage than at the one before.
+const mostLead = 10 * time.Second
+
 // Three indexers read from block 0 once that has been pruned, then follow the chain, also
 // while a group is paused. Each must find exactly the events of the senders' receipts, in order.
 func TestIndexers(t *testing.T) {
@@ -51,8 +55,12 @@ func TestIndexers(t *testing.T) {
 		var want []string
 		await(t, "new events come "+when, func() bool { want = lines(load.sofar()); return len(want) > began+50 })
 		since := time.Now()
+		defer load.held.Store(false)
 		for _, i := range indexers {
-			await(t, i.name+" catches up "+when, func() bool { return strings.Contains(i.found(t), want[len(want)-1]) })
+			await(t, i.name+" catches up "+when, func() bool {
+				load.held.Store(time.Since(since) > mostLead)
+				return strings.Contains(i.found(t), want[len(want)-1])
+			})
 			t.Logf("%s has %d events %s, within %v", i.name, len(want), when, time.Since(since).Round(time.Millisecond))
 		}
 	}

@@ -46,6 +46,7 @@ type traffic struct {
 	tokens  []common.Address // one in each group
 	almanac common.Address   // its Transfer has the oldest hash that BLOCKHASH gives
 	stop    func()
+	held    atomic.Bool // the senders rest
 
 	mu       sync.Mutex
 	receipts []sent
@@ -85,7 +86,9 @@ func startTraffic(t *testing.T, urls []string, groups int) *traffic {
 		for i := range accounts {
 			senders.Go(func() {
 				for a := l.newAccount(i); ctx.Err() == nil; time.Sleep(time.Until(time.Now().Truncate(every).Add(every))) {
-					act(a, i)
+					if !l.held.Load() {
+						act(a, i)
+					}
 				}
 			})
 		}
