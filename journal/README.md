@@ -55,6 +55,7 @@ are still of use, but not as a guide to the code.
 - The first core's results, on [one machine](first-core-results.md) and on [separate machines](first-core-scale.md). †
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
+- [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)
 - [The ceiling at 400 groups](ceiling.md) † In part: the gate.
 
 ## Measuring and testing
