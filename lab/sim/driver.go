@@ -180,6 +180,7 @@ func (g *gateway) admit(string, *evm.Result) (func(*entry.Outcome), *protocol.Re
 
 func (g *gateway) receive(r *txpool.Request) {
 	g.arrivals = append(g.arrivals, g.w.now)
+	g.pool.Prepare(r)
 	g.step(func() { g.pool.Receive(r) })
 }
 

@@ -79,5 +79,6 @@ func (p *Pipeline) takeForward(_ context.Context, request *protocol.ForwardReque
 	r.Done = func(result txpool.Result, err error) {
 		p.later(func() { done(txpool.ForwardReply(result, err), nil) })
 	}
+	p.pool.Prepare(r)
 	p.postFor(r.Client, func() { p.pool.Receive(r) })
 }

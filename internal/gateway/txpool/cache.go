@@ -56,7 +56,8 @@ type cell struct {
 	foreign   entry.Position // the last other writer that is known of; if it is beyond valueAt, the value is out of date
 	writtenAt time.Duration  // when this gateway last predicted a write
 
-	overlaps int32
+	overlaps  int32
+	listeners []jobRef // who wait for an update
 
 	fetchState
 	first, tail *use // of the attempts in the overlay, in their order
@@ -101,10 +102,11 @@ func (c *cell) immutable() bool { return c.witness.AsOf == entry.Forever }
 
 // A cache holds the cells. Runs on other goroutines read it, and add cells for keys that it lacks.
 type cache struct {
-	seed   uint64
-	shards [shards]shard
-	codes  Codes
-	images images
+	seed         uint64
+	shards       [shards]shard
+	codes        Codes
+	images       images
+	spareRecents sync.Pool // of *recentCells
 
 	// Only the pool uses these.
 	recent recentCells
@@ -155,6 +157,7 @@ const (
 
 func newCache(seed uint64, codes Codes) *cache {
 	c := &cache{seed: seed, codes: codes}
+	c.spareRecents.New = func() any { return new(recentCells) }
 	for i := range c.shards {
 		c.shards[i].cells = map[uint64]*cell{}
 	}

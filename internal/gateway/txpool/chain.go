@@ -71,7 +71,7 @@ func (j *job) chainFor() (found *chain) {
 	followsLast := false
 	for _, l := range j.list {
 		switch c := l.cell; {
-		case c.repairs > 0 || !j.isFirstFor(l):
+		case c.isBarred() || !j.isFirstFor(l):
 			return nil
 		case !c.heldAgainst(l.write):
 		case c.chain == nil || found != nil && c.chain != found || !c.chain.open || len(c.chain.tasks) == 0 || len(c.chain.tasks) >= MaxChain:

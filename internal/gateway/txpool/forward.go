@@ -21,6 +21,7 @@ type route struct {
 	cameFor *cell // the leased key for which it is here
 	defers  bool  // the sequencer has said that another gateway must submit it
 	outside bool
+	split   bool     // it also uses another gateway's keys, and only a submission can merge the leases
 	to      *gateway // while it is forwarded
 	bounces int
 	inTurn  bool // the gateway that forwarded it knew that its nonce is the next
@@ -101,7 +102,7 @@ func (p *Pool) leaseOver(j *job) (other *cell) {
 			meet(c.contract)
 		}
 	}
-	if own != nil && !j.defers {
+	if j.split = own != nil && other != nil; own != nil && !j.defers {
 		j.cameFor = own
 		return nil
 	}
@@ -198,27 +199,44 @@ func (r *run) forwardedKeys() entry.Claims {
 	return keys
 }
 
-// takeKeys gives a job the outline of another gateway's run.
-func (p *Pool) takeKeys(j *job, request *protocol.ForwardRequest) {
-	n := len(request.Keys)
-	r := &run{outline: true, started: p.now, cells: make([]*cell, n), guessed: make([]bool, n), result: &evm.Result{Accesses: make([]evm.Access, n)}}
-	if request.Failed {
+// Prepare does the part of receiving a forwarded request that needs no Step. Any goroutine may call it, and Receive must follow.
+func (p *Pool) Prepare(request *Request) {
+	if request.Forward == nil || len(request.Forward.Keys) == 0 {
+		return
+	}
+	keys := request.Forward.Keys
+	r := &run{outline: true, cells: make([]*cell, 0, len(keys)), guessed: make([]bool, 0, len(keys)), result: &evm.Result{Accesses: make([]evm.Access, 0, len(keys))}}
+	if request.outline = r; request.Forward.Failed {
 		r.result.Err = errFailedElsewhere
 	}
-	for i := range request.Keys {
-		claim, access := &request.Keys[i], &r.result.Accesses[i]
-		if access.Key, access.Before, access.After = claim.Key, claim.Value, claim.Value; claim.Write {
+	recent := p.cache.spareRecents.Get().(*recentCells)
+	defer p.cache.spareRecents.Put(recent)
+	for i := range keys {
+		claim := &keys[i]
+		access := evm.Access{Key: claim.Key, Before: claim.Value, After: claim.Value}
+		if claim.Write {
 			access.After[0]++
 		}
-		if isFirstSend(j.tx, &claim.Key) {
-			continue
+		var c *cell
+		if !isFirstSend(request.Tx, &claim.Key) {
+			c, _ = p.cache.readThrough(recent, &claim.Key, nil)
 		}
-		c := p.cellOf(claim.Key)
-		if r.cells[i], r.guessed[i] = c, claim.AsOf == 0; claim.AsOf > c.witness.AsOf {
-			p.witness(c, claim.Witness)
+		r.cells, r.result.Accesses, r.guessed = append(r.cells, c), append(r.result.Accesses, access), append(r.guessed, claim.AsOf == 0)
+	}
+}
+
+// takeOutline takes the witnesses of a prepared request. A new job also gets its keys.
+func (p *Pool) takeOutline(j *job, request *Request, isNew bool) {
+	r, keys := request.outline, request.Forward.Keys
+	request.outline = nil
+	for i, c := range r.cells {
+		if c != nil && keys[i].AsOf > c.witness.AsOf {
+			p.witness(c, keys[i].Witness)
 		}
 	}
-	j.run, j.cost = r, time.Duration(request.CostMicros)*time.Microsecond
+	if isNew && p.log.heard {
+		j.run, j.cost = r, time.Duration(request.Forward.CostMicros)*time.Microsecond
+	}
 }
 
 var errFailedElsewhere = errors.New("the run failed at the gateway that forwarded it")
@@ -311,9 +329,6 @@ func (p *Pool) receiveForward(j *job, request *protocol.ForwardRequest, isNew bo
 		return
 	}
 	j.cameFor, j.timeline.Forwarded, j.inTurn = p.cellOf(request.Key), true, request.InTurn
-	if len(request.Keys) > 0 && p.log.heard {
-		p.takeKeys(j, request)
-	}
 	if request.Backlog {
 		p.toBacklog(j)
 	}

@@ -161,8 +161,9 @@ type Request struct {
 	// does an Invalid. After any other error the transaction may yet run. Only another gateway gets a Redirect.
 	Done func(Result, error)
 
-	job   *job
-	asked bool // it was here when the log was asked whether its transaction may be refused
+	outline *run // see Prepare
+	job     *job
+	asked   bool // it was here when the log was asked whether its transaction may be refused
 }
 
 // A Result is what is known of a transaction.
@@ -181,6 +182,9 @@ func (i Invalid) Unwrap() error { return i.Err }
 
 // Receive takes a transaction to its final outcome. A duplicate gets the original's.
 func (p *Pool) Receive(r *Request) {
+	if r.outline != nil {
+		p.listCells(r.outline)
+	}
 	j := p.byHash[r.Tx.Hash]
 	isNew := j == nil
 	if isNew {
@@ -192,6 +196,9 @@ func (p *Pool) Receive(r *Request) {
 	r.job, j.requests = j, append(j.requests, r)
 	if j.own = j.own || r.Forward == nil; isNew && r.Checked {
 		p.joinSender(j)
+	}
+	if r.outline != nil {
+		p.takeOutline(j, r, isNew)
 	}
 	if r.Forward != nil {
 		p.receiveForward(j, r.Forward, isNew)

@@ -13,6 +13,8 @@ import (
 const (
 	// maxQueue bounds a key's queue. Further jobs wait in its line, which is fair, and lets as many through at a time.
 	maxQueue = 32
+	// maxKeyAttempts keeps an overload out of the log, where hosts would time out on each other. It is 40 ms of the busiest key.
+	maxKeyAttempts = 512
 	// A key that is only read is worth locking if it has been written within writtenLately.
 	writtenLately = time.Second
 )
@@ -40,8 +42,9 @@ type lockState struct {
 	chain   *chain // that of all who hold the key, if they have the same
 	grantee *job   // the last of them
 	// repairs counts the attempts that write the key and are to be run again, or are doubted. Meanwhile its value is in doubt.
-	repairs int32
-	line    *keyLine
+	repairs    int32
+	unfinished int32 // attempts in the overlay that write it
+	line       *keyLine
 }
 
 type queuedJob struct {
@@ -64,8 +67,11 @@ func (s *lockState) blocks(write bool) bool {
 }
 
 func (s *lockState) heldAgainst(write bool) bool {
-	return s.writers > 0 || write && s.readers > 0 || s.repairs > 0
+	return s.writers > 0 || write && s.readers > 0 || s.isBarred()
 }
+
+// isBarred reports whether the key waits for attempts, and not for runs.
+func (s *lockState) isBarred() bool { return s.repairs > 0 || s.unfinished >= maxKeyAttempts }
 
 func (p *Pool) locksFor(j *job) []lock {
 	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
@@ -207,7 +213,7 @@ func (c *cell) dequeue(j *job) {
 
 // grantNext offers a key to the first in its queue, and to the readers right behind a reader.
 func (p *Pool) grantNext(c *cell) {
-	for i := 0; i < len(c.queue) && (c.writers == 0 || c.chain != nil) && c.repairs == 0; {
+	for i := 0; i < len(c.queue) && (c.writers == 0 || c.chain != nil) && !c.isBarred(); {
 		next := c.queue[i]
 		if p.tryGrant(next.job) {
 			continue

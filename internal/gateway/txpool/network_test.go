@@ -409,10 +409,10 @@ func (g *gateway) Forward(name string, request *protocol.ForwardRequest, done fu
 	tx, _ := evm.Decode(request.Raw, request.Sender)
 	tx.Hash = request.Hash
 	g.n.send(step, func() bool { return to.dead || g.holdQuestions[forwards] }, func() {
-		to.Step(g.n.now, func() {
-			to.Receive(&txpool.Request{Tx: tx, Checked: true, Client: request.Client, Forward: request, Done: func(result txpool.Result, err error) {
-				g.answer(forwards, func() { done(txpool.ForwardReply(result, err), nil) })
-			}})
-		})
+		r := &txpool.Request{Tx: tx, Checked: true, Client: request.Client, Forward: request, Done: func(result txpool.Result, err error) {
+			g.answer(forwards, func() { done(txpool.ForwardReply(result, err), nil) })
+		}}
+		to.Prepare(r)
+		to.Step(g.n.now, func() { to.Receive(r) })
 	})
 }

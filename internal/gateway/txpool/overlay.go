@@ -114,6 +114,7 @@ func (p *Pool) link(u *use) {
 			a.follow(reader.attempt)
 		}
 		c.last = u
+		c.unfinished++
 		c.publish()
 	}
 	if u.linked, u.before = true, c.tail; c.tail == nil {
@@ -220,7 +221,11 @@ func (p *Pool) withdrawAll() {
 func (p *Pool) leaveOverlay(a *attempt) {
 	for i := range a.uses {
 		if u := &a.uses[i]; u.linked {
-			u.unlink()
+			if u.unlink(); u.write {
+				if u.cell.unfinished--; u.cell.unfinished == maxKeyAttempts-1 {
+					p.grantNext(u.cell)
+				}
+			}
 		}
 	}
 	if a.previous != nil && a.previous.next == a {

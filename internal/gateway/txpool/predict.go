@@ -24,12 +24,13 @@ const (
 
 // A prediction is a job's search for the keys that it will use.
 type prediction struct {
-	run    *run          // the last; nil if it is of no more use
-	rounds int           // runs that met unknown keys
-	cost   time.Duration // of the last whole run
-	lasted time.Duration // from its start to its end, with any time that it was kept from its core
-	slow   bool          // it needs more than fair.GasBudget
-	astray bool          // the last run made a wrong guess
+	run     *run          // the last; nil if it is of no more use
+	listens int           // waits for updates
+	rounds  int           // runs that met unknown keys
+	cost    time.Duration // of the last whole run
+	lasted  time.Duration // from its start to its end, with any time that it was kept from its core
+	slow    bool          // it needs more than fair.GasBudget
+	astray  bool          // the last run made a wrong guess
 
 	// needed has the unknown keys that the last run was sure to need. If the next
 	// run does without one, the job's keys move with the state, and waiting for them is futile.
@@ -115,18 +116,20 @@ func (p *Pool) isKnown(j *job, c *cell) bool {
 	switch {
 	case c.immutable():
 		return true
-	case !c.witnessed || c.witness.AsOf < p.log.horizon:
+	case !p.isWitnessed(c):
 		return false
 	}
 	return c.last != nil || c.witness.AsOf >= p.mustReach(j, c)
 }
+
+func (p *Pool) isWitnessed(c *cell) bool { return c.witnessed && c.witness.AsOf >= p.log.horizon }
 
 // mustReach returns the position as of which a job needs a key's witness, at least.
 func (p *Pool) mustReach(j *job, c *cell) entry.Position {
 	switch {
 	case j.exact:
 		return max(c.foreign, c.writer)
-	case c.valueAt < c.foreign && !p.isOutrun(c):
+	case c.valueAt < c.foreign && !p.isOutrun(j, c):
 		return c.foreign
 	}
 	return 0
@@ -144,6 +147,7 @@ type review struct {
 	missing []*cell // keys to wait for, which have been asked for
 	odds    odds    // the worst, of the guesses among those
 	overdue bool    // one of them is
+	pending *cell   // one of the keys whose update it has to wait for
 	absent  *group  // the run leads into a group that is suspected to be down
 
 	stale     bool // an input has changed, so the run does not stand
@@ -187,6 +191,16 @@ func (p *Pool) review(j *job) review {
 		if p.isKnown(j, c) {
 			continue
 		}
+		if c.valueAt < c.foreign && c.last == nil && !j.exact {
+			if c.overlaps >= overlapsToLease && c.holder == nil {
+				p.takeLease(c)
+			}
+			if j.listens < maxListens {
+				if v.pending = c; p.isWitnessed(c) {
+					continue
+				}
+			}
+		}
 		if p.want(c, j); c.overdue && v.astray {
 			continue
 		}
@@ -198,6 +212,9 @@ func (p *Pool) review(j *job) review {
 		case !c.witnessed:
 			v.odds = min(v.odds, p.cache.oddsOf(c))
 		}
+	}
+	if (v.contended || v.blocked) && j.listens < maxListens && j.sender.followsUnsettled(j) {
+		v.pending = j.sender.cell
 	}
 	p.groups.missing, j.astray = v.missing, v.astray
 	return v
@@ -239,6 +256,11 @@ func (p *Pool) advance(j *job) {
 	whole := !r.result.Aborted && v.absent == nil
 	stands := whole && !v.stale && (fits || early)
 	switch {
+	case v.pending != nil && v.absent == nil && len(v.missing) > 0:
+		p.unlock(j)
+		p.awaitWitnesses(j, &v)
+	case v.pending != nil && v.absent == nil && turn != notYet:
+		p.awaitUpdate(j, v.pending)
 	case j.holding && !r.locked && (v.stale || r.result.Aborted || !fits && !early):
 		p.schedule(j)
 	case len(v.missing) > 0 && stands && fits && turn == mayGo && p.mayGuess(j, &v):
@@ -366,6 +388,6 @@ func (p *Pool) awaitGroup(j *job, g *group) {
 
 // refresh wakes a job that has waited for long, to start its search again.
 func (p *Pool) refresh(j *job) {
-	j.rounds = 0
+	j.rounds, j.listens = 0, 0
 	p.wake(j)
 }

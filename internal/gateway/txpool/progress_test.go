@@ -224,6 +224,7 @@ func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
 		g.take(n.newAccount().call(0, tally, nil)).runs(promptly)
 	}
 	for _, g := range n.gateways {
+		g.holdAnswers[updates] = true
 		for range 4 {
 			all = append(all, g.take(n.newAccount().call(0, tally, nil)))
 		}

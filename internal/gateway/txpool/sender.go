@@ -25,8 +25,9 @@ const (
 	probesAtOnce = 4096
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
-	// Nonces that are spread over gateways take a few round trips each. So a sender is leased if its nonces rise by
-	// fastNonces in half a leasePeriod, or manyNonces wait here. How long they wait says nothing: in a stall everybody's do.
+	// Nonces that are spread over gateways take up to nonceEvery each. So a sender is leased if its nonces get fastNonces
+	// ahead of that pace, or manyNonces wait here. How long they wait says nothing: in a stall everybody's do.
+	nonceEvery = 25 * time.Millisecond
 	fastNonces = 8
 	manyNonces = 64
 )
@@ -71,11 +72,11 @@ func (p *Pool) joinSender(j *job) {
 	if len(s.jobs) == 0 {
 		s.movedAt = p.now
 	}
-	switch nonce, at := j.tx.Nonce, j.timeline.Arrived; {
+	switch ahead, at := int64(j.tx.Nonce-s.markedNonce), j.timeline.Arrived; {
 	case !j.own:
-	case s.markedAt == 0 || (at-s.markedAt).Abs() > max(leasePeriod/2, fastNonces*p.log.roundTrip):
-		s.markedNonce, s.markedAt = nonce, at
-	case max(nonce, s.markedNonce)-min(nonce, s.markedNonce) >= fastNonces:
+	case s.markedAt == 0 || max(ahead, -ahead) <= int64((at-s.markedAt).Abs()/nonceEvery):
+		s.markedNonce, s.markedAt = j.tx.Nonce, at
+	case max(ahead, -ahead) >= fastNonces+int64((at-s.markedAt).Abs()/nonceEvery):
 		s.fastUntil = p.now + leasePeriod
 	}
 	j.sender, c.usedAt = s, p.now

@@ -1,15 +1,26 @@
 package txpool
 
 import (
+	"slices"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 // The sequencer tells every gateway which keys the others' attempts write, and later their values. So a cached
 // value is right unless it was overwritten in the last few milliseconds, and a job waits only for a write that is under way.
-
-// Nobody waits for a key's value once maxOverlaps foreign writes in a row have come before the value of the one before.
-const maxOverlaps = 64
+//
+// It waits outside the log, for the update. To ask the key's host would be quicker, but that would have to ask the writer's
+// lead, and so every host would come to talk to every other. And an attempt that is ordered behind another gateway's
+// unfinished one holds up all that are predicted on it, while that one may itself be waiting for them.
+const (
+	// After maxListens waits, or one that is overdue, a job asks the host after all.
+	maxListens = 2
+	// Foreign writes overlap if each comes before the value of the one before. After so many in
+	// a row, a job that needs the key leases it. If that does not stop them, it makes do with an old value.
+	overlapsToLease = 5
+	maxOverlaps     = 64
+)
 
 // Heard is the part of the sequencer's updates that concerns keys in use.
 type Heard struct {
@@ -64,6 +75,12 @@ func (p *Pool) Hear(h *Heard) {
 			continue
 		}
 		p.learn(c, entry.Witness{Value: u.Value, AsOf: u.Position}, false)
+		if c.valueAt >= c.foreign {
+			for _, ref := range c.listeners {
+				p.runnable.push(ref)
+			}
+			c.listeners = nil
+		}
 		if s := c.sender; s != nil && len(s.jobs) > 0 && c.valueAt == u.Position {
 			s.movedAt = p.now
 			p.wakeAt(s, s.heard())
@@ -94,15 +111,42 @@ func (c *cell) dropOverwritten() {
 	}
 }
 
-// isOutrun reports whether other gateways write the key faster than its values come.
-func (p *Pool) isOutrun(c *cell) bool {
-	return c.overlaps >= maxOverlaps && c.valueAt < c.foreign && !p.holds(c) && !p.holds(c.contract)
+// awaitUpdate has a job wait for the value of a write that is under way at another gateway.
+func (p *Pool) awaitUpdate(j *job, c *cell) {
+	p.Counts.RoundTrips++
+	p.wait(j, fetching)
+	j.listens++
+	c.listeners = append(c.listeners, j.ref())
+	ref := j.ref()
+	p.after(overdueAfter+4*p.log.roundTrip, func() {
+		if ref.job() != nil {
+			j.listens, c.listeners = maxListens, slices.DeleteFunc(c.listeners, func(other jobRef) bool { return other == ref })
+			p.wake(j)
+		}
+	})
+}
+
+// isOutrun reports whether other gateways write a key faster than a job could wait for its values.
+func (p *Pool) isOutrun(j *job, c *cell) bool {
+	if p.leasedElsewhere(c) || p.leasedElsewhere(c.contract) {
+		return j.split || j.outside
+	}
+	return c.overlaps >= maxOverlaps && !p.holds(c) && !p.holds(c.contract)
 }
 
 // heard returns the nonce after the sender's last attempt, as far as updates and this gateway's own attempts tell, or 0.
 // That is the value of its cell, so it is remembered like any other. It decides only when a job is submitted.
-func (s *sender) heard() uint64 { return protocol.NonceOf(s.cell.value) }
+func (s *sender) heard() uint64 {
+	next, _ := protocol.NonceOf(s.cell.value)
+	return next
+}
+
+// followsUnsettled reports whether the job would be chained to another gateway's attempt.
+func (s *sender) followsUnsettled(j *job) bool {
+	next, unsettled := protocol.NonceOf(s.cell.value)
+	return unsettled && next == j.tx.Nonce
+}
 
 func (p *Pool) setHeard(s *sender, next uint64, asOf entry.Position) {
-	p.remember(s.cell, entry.Witness{Value: protocol.NonceValue(next), AsOf: asOf}, false)
+	p.remember(s.cell, entry.Witness{Value: protocol.NonceValue(next, false), AsOf: asOf}, false)
 }

@@ -80,14 +80,18 @@ const MaxPending = 1024
 // SenderKey stands for a sender in leases. Its holder submits all the sender's transactions.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
 
-// NonceValue is the value of a SenderKey in updates: the sender's next nonce.
-func NonceValue(next uint64) (value common.Hash) {
-	binary.BigEndian.PutUint64(value[common.HashLength-8:], next)
+// NonceValue is the value of a SenderKey in updates: the sender's next nonce, and whether the attempt before that awaits its verdict.
+func NonceValue(next uint64, unsettled bool) (value common.Hash) {
+	if binary.BigEndian.PutUint64(value[common.HashLength-8:], next); unsettled {
+		value[common.HashLength-9] = 1
+	}
 	return value
 }
 
 // NonceOf reverses NonceValue.
-func NonceOf(value common.Hash) uint64 { return binary.BigEndian.Uint64(value[common.HashLength-8:]) }
+func NonceOf(value common.Hash) (next uint64, unsettled bool) {
+	return binary.BigEndian.Uint64(value[common.HashLength-8:]), value[common.HashLength-9] == 1
+}
 
 // ContractKey stands for all of a contract's storage in leases. Unlike a key's, its lease never draws a busy key to its holder.
 func ContractKey(contract common.Address) entry.Key {

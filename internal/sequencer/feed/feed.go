@@ -105,14 +105,20 @@ func (f *Feed) addEntry(e *entry.Entry, gateway uint64) {
 			f.updates.push(update{key: c.Key, position: e.Position, gateway: gateway}, keptUpdates)
 		}
 	}
-	f.updates.push(update{protocol.SenderKey(e.Sender), true, protocol.NonceValue(e.Nonce + 1), e.Position, gateway}, keptUpdates)
+	f.updates.push(update{protocol.SenderKey(e.Sender), true, protocol.NonceValue(e.Nonce+1, true), e.Position, gateway}, keptUpdates)
 }
 
 func (f *Feed) addSettlement(note *entry.Settlement) {
-	e := f.unsettled[note.Position]
+	e, known := f.unsettled[note.Position]
+	if !known {
+		return
+	}
 	delete(f.unsettled, note.Position)
 	for i, value := range entry.Unpack(note.Outputs, len(e.claims)) {
 		f.updates.push(update{e.claims[i].Key, true, value, note.Position, e.gateway}, keptUpdates)
+	}
+	if note.Verdict != entry.Void {
+		f.updates.push(update{protocol.SenderKey(note.Sender), true, protocol.NonceValue(note.Nonce+1, false), note.Position, e.gateway}, keptUpdates)
 	}
 }
 
