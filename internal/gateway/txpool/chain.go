@@ -91,7 +91,7 @@ func (c *chain) last() *Task { return c.tasks[len(c.tasks)-1] }
 
 func (p *Pool) joinChain(j *job) bool {
 	c := j.chainFor()
-	if c == nil || !p.mayChain(j) {
+	if c == nil || !p.mayChain(j) || !j.sender.mayGo(j) && j.sender.cell.chain != c {
 		return false
 	}
 	j.chain = c

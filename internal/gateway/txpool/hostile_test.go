@@ -75,13 +75,15 @@ func TestAttemptsThatHostsAreSlowToFinishHoldUpNoOtherClient(t *testing.T) {
 
 func fillOverlay(t *testing.T, clients int) {
 	counter := addressIn(0, "counter")
-	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: mint().Bytes()}}})
+	// It counts in the slot that its first word names. One key alone can't have that many unfinished attempts.
+	code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.CALLDATALOAD, vm.SSTORE)
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: code.Bytes()}}})
 	n.perGas, n.slowFor = 0, &counter
 	g := n.gateways[0]
 	var flood []*submission
 	for range 2 {
 		for range 4500 { // one client after the other, so that each finds the most room
-			flood = append(flood, g.takeFrom(fmt.Sprint("flood ", len(flood)*clients/9000), n.newAccount().call(0, counter, nil)))
+			flood = append(flood, g.takeFrom(fmt.Sprint("flood ", len(flood)*clients/9000), n.newAccount().call(0, counter, word(len(flood)%20).Bytes())))
 		}
 		n.pass(300 * ms)
 	}

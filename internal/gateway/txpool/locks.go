@@ -249,6 +249,9 @@ func (p *Pool) unlock(j *job) {
 	if j.list == nil {
 		return
 	}
+	if j.attempt == nil && j.state != ended {
+		p.unqueueSuccessors(j)
+	}
 	via, queued := j.via, j.rank != 0
 	if j.via, j.rank = nil, 0; !queued {
 		j.list = nil
@@ -258,6 +261,21 @@ func (p *Pool) unlock(j *job) {
 	p.passOn(j.letGo())
 	if via != nil {
 		p.admitFromLine(via)
+	}
+}
+
+// unqueueSuccessors takes out of the queues the later jobs of a sender whose job steps aside. Each would reach the front only to step aside too.
+func (p *Pool) unqueueSuccessors(j *job) {
+	s := j.sender
+	first := s.index(j.tx.Nonce + 1)
+	end := first
+	for end < len(s.jobs) && s.jobs[end].tx.Nonce == j.tx.Nonce+1+uint64(end-first) && s.jobs[end].list != nil && !s.jobs[end].holding {
+		end++
+	}
+	for _, later := range slices.Backward(s.jobs[first:end]) {
+		if turn, _ := s.turnOf(later, false); turn != mayGo && later.list != nil && !later.holding {
+			p.awaitNonce(later)
+		}
 	}
 }
 
