@@ -45,7 +45,7 @@ func TestIndexers(t *testing.T) {
 	dependOn(t, "indexers", "indexers/ponder", "indexers/ponder/src")
 	const groups, paused = 4, 1
 	config, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Replicas: 2, Gateways: 2}, Retention: 5 * time.Second})
-	load, url := startTraffic(t, network.URLs(), groups), network.URLs()[1]
+	load, url := startTraffic(t, network), network.URLs()[1]
 	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20)
 	follower := followWithGoEthereum(t, url)
 	indexers := []indexer{follower, startPonder(t, url), startNode(t, "Subsquid", ".", url, "indexers/subsquid.js")}
@@ -87,8 +87,8 @@ func TestIndexers(t *testing.T) {
 			}
 		}
 	}
-	if voids := strings.Count(follower.said(), "void"); voids == 0 {
-		t.Error("no block had a void")
+	if voids := strings.Count(follower.said(), "void"); voids < max(int(load.voids.Load()), 1) {
+		t.Errorf("the blocks had %d voids, though %d were made on purpose", voids, load.voids.Load())
 	} else {
 		t.Logf("%d transactions, %d events, %d voids", len(load.sofar()), len(want), voids)
 	}

@@ -19,7 +19,9 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/contracts"
+	"weft.dev/weft/lab/mispredict"
 )
 
 // oldestHash is how many blocks BLOCKHASH reaches back.
@@ -37,7 +39,7 @@ type sent struct {
 }
 
 // traffic is contended load that keeps every receipt. Buyers race through all the gateways for
-// the items of one drop after another, which makes voids. Others pay one account in
+// the items of one drop after another, and the first attempts of one buyer are all void. Others pay one account in
 // tokens that lie in every group, or send plain transfers, which have no logs.
 type traffic struct {
 	t       *testing.T
@@ -46,7 +48,8 @@ type traffic struct {
 	tokens  []common.Address // one in each group
 	almanac common.Address   // its Transfer has the oldest hash that BLOCKHASH gives
 	stop    func()
-	held    atomic.Bool // the senders rest
+	held    atomic.Bool  // the senders rest
+	voids   atomic.Int64 // that it has made on purpose
 
 	mu       sync.Mutex
 	receipts []sent
@@ -59,9 +62,10 @@ type account struct {
 	nonce  uint64
 }
 
-func startTraffic(t *testing.T, urls []string, groups int) *traffic {
+func startTraffic(t *testing.T, network *devnet.Network) *traffic {
+	groups := network.File.Groups
 	l := &traffic{t: t, tokens: make([]common.Address, groups)}
-	for _, url := range urls {
+	for _, url := range network.URLs() {
 		l.clients = append(l.clients, dial(t, url))
 	}
 	deployer := l.newAccount(0)
@@ -95,6 +99,16 @@ func startTraffic(t *testing.T, urls []string, groups int) *traffic {
 	}
 	repeat(1, time.Second, func(a *account, _ int) { newDrop(a) })
 	repeat(12, 150*time.Millisecond, func(a *account, _ int) { a.send(l.drop.Load(), mint.Call("mint", common.Big2)) })
+	repeat(1, 250*time.Millisecond, func(a *account, _ int) {
+		to, data := l.drop.Load(), mint.Call("mint", common.Big1)
+		raw, _ := a.sign(to, data).MarshalBinary()
+		if err := mispredict.Submit(t.Context(), network.ClusterFile, raw); err == nil {
+			l.voids.Add(1)
+		} else if t.Context().Err() == nil {
+			t.Error(err)
+		}
+		a.send(to, data)
+	})
 	repeat(2*groups, 170*time.Millisecond, func(a *account, i int) {
 		a.send(&l.tokens[i/2], token.Call("transfer", common.Address{1}, new(big.Int).SetUint64(a.nonce)))
 	})
@@ -117,9 +131,13 @@ func (l *traffic) newAccount(gateway int) *account {
 	return &account{traffic: l, key: key, client: l.clients[gateway%len(l.clients)]}
 }
 
+func (a *account) sign(to *common.Address, data []byte) *types.Transaction {
+	return types.MustSignNewTx(a.key, signer, &types.DynamicFeeTx{Nonce: a.nonce, To: to, Data: data, Gas: 3_000_000})
+}
+
 // send repeats a transaction until it has a receipt: its group may be paused.
 func (a *account) send(to *common.Address, data []byte) *types.Receipt {
-	tx := types.MustSignNewTx(a.key, signer, &types.DynamicFeeTx{Nonce: a.nonce, To: to, Data: data, Gas: 3_000_000})
+	tx := a.sign(to, data)
 	for ctx := a.t.Context(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if receipt, err := a.client.SendTransactionSync(ctx, tx, nil); err == nil {
 			a.mu.Lock()

@@ -20,6 +20,7 @@ import (
 
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/contracts"
+	"weft.dev/weft/lab/mispredict"
 )
 
 func TestBlocksReceiptsAndLogsAgree(t *testing.T) {
@@ -53,44 +54,46 @@ func TestBlocksReceiptsAndLogsAgree(t *testing.T) {
 	u.equal("genesis", u.call("eth_getBlockByNumber", "earliest", false).Get("[number,transactions]"), `["0x0",[]]`)
 }
 
-// Buyers who mint at once, through two gateways, spoil one another's predictions.
+// Buyers mint at once, through two gateways. Every fifth has had a wrong prediction.
 func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
+	const buyers, wrongEvery = 20, 5
 	u, mint := newUser(t), contracts.Get("Mint")
-	for range 50 {
-		address := common.HexToAddress(u.send(nil, mint.Deploy()).Get("contractAddress").Str)
-		first := number(u.call("eth_blockNumber"))
-		batch := make([]rpc.BatchElem, 20)
-		for i := range batch {
-			batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{newUser(t).next(&address, mint.Call("mint", common.Big1))}, Result: new(string)}
+	address := common.HexToAddress(u.send(nil, mint.Deploy()).Get("contractAddress").Str)
+	first := number(u.call("eth_blockNumber"))
+	batch := make([]rpc.BatchElem, buyers)
+	for i := range batch {
+		raw := newUser(t).next(&address, mint.Call("mint", common.Big1))
+		if i%wrongEvery == 0 {
+			u.equal("a wrong prediction", mispredict.Submit(t.Context(), network().ClusterFile, raw), nil)
 		}
-		other := make(chan error)
-		go func() { other <- u.reads.BatchCall(batch[10:]) }()
-		u.equal("batch", errors.Join(u.sends.BatchCall(batch[:10]), <-other), nil)
-		listed, byPosition := map[string][]string{}, map[string]string{}
-		for n, last := first, number(u.call("eth_blockNumber")); n <= last; n++ {
-			for i, tx := range u.call("eth_getBlockByNumber", hexutil.Uint64(n), true).Get("transactions").Array() {
-				u.equal("index", number(tx.Get("transactionIndex")), i)
-				byPosition[tx.Get("position").Str] = cmp.Or(byPosition[tx.Get("position").Str], tx.Raw)
-				listed[tx.Get("hash").Str] = append(listed[tx.Get("hash").Str], tx.Get("position").Str)
-			}
-		}
-		voids := 0
-		for _, call := range batch {
-			hash := *call.Result.(*string)
-			attempts := u.call("weft_attempts", hash)
-			ran := attempts.Get(`#(verdict=="committed")#.position`).Array()
-			u.equal("positions in blocks", listed[hash], ran)
-			u.equal("the receipt's position", u.call("eth_getTransactionReceipt", hash).Get("[position]").Array(), ran)
-			for _, void := range attempts.Get(`#(verdict=="void")#.position`).Array() {
-				u.checkSystemTransaction(gjson.Parse(byPosition[void.Str]))
-				voids++
-			}
-		}
-		if voids > 0 {
-			return
+		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransactionSync", Args: []any{raw, time.Minute.Milliseconds()}, Result: new(types.Receipt)}
+	}
+	other := make(chan error)
+	go func() { other <- u.reads.BatchCall(batch[buyers/2:]) }()
+	u.equal("batch", errors.Join(u.sends.BatchCall(batch[:buyers/2]), <-other), nil)
+	listed, byPosition := map[string][]string{}, map[string]string{}
+	for n, last := first, number(u.call("eth_blockNumber")); n <= last; n++ {
+		for i, tx := range u.call("eth_getBlockByNumber", hexutil.Uint64(n), true).Get("transactions").Array() {
+			u.equal("index", number(tx.Get("transactionIndex")), i)
+			byPosition[tx.Get("position").Str] = cmp.Or(byPosition[tx.Get("position").Str], tx.Raw)
+			listed[tx.Get("hash").Str] = append(listed[tx.Get("hash").Str], tx.Get("position").Str)
 		}
 	}
-	t.Fatal("no attempt was void")
+	for i, call := range batch {
+		u.equal("the call's error", call.Error, nil)
+		hash := call.Result.(*types.Receipt).TxHash.Hex()
+		attempts := u.call("weft_attempts", hash)
+		ran := attempts.Get(`#(verdict=="committed")#.position`).Array()
+		u.equal("positions in blocks", listed[hash], ran)
+		u.equal("the receipt's position", u.call("eth_getTransactionReceipt", hash).Get("[position]").Array(), ran)
+		voids := attempts.Get(`#(verdict=="void")#.position`).Array()
+		if i%wrongEvery == 0 && len(voids) == 0 {
+			t.Fatalf("no attempt was void: %s", attempts)
+		}
+		for _, void := range voids {
+			u.checkSystemTransaction(gjson.Parse(byPosition[void.Str]))
+		}
+	}
 }
 
 func TestReadsAtAPosition(t *testing.T) {

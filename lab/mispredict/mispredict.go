@@ -1,0 +1,53 @@
+// Package mispredict gives a test a void attempt whenever it needs one. Real gateways seldom make any.
+package mispredict
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// Submit saves a signed transaction, in the name of a dev network's first gateway, with an attempt that claims no key.
+// That is sure to be void. The gateway that is next sent the transaction, or else the one that adopts it, makes another.
+//
+// The transaction must have its sender's next nonce.
+func Submit(ctx context.Context, clusterFile string, raw []byte) error {
+	tx := new(types.Transaction)
+	if err := tx.UnmarshalBinary(raw); err != nil {
+		return err
+	}
+	sender, err := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)
+	if err != nil {
+		return err
+	}
+	file, err := cluster.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	name := file.WithRole(cluster.Gateway)[0].Name
+	identity, err := certs.Load(certs.Beside(clusterFile), name, cluster.Gateway)
+	if err != nil {
+		return err
+	}
+	network := peers.New(file, name, identity)
+	defer network.Close()
+
+	attempt := entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw}
+	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{{Attempt: attempt, Outside: true}}}
+	reply, _, err := peers.AskLeader(ctx, network, protocol.Submit, request)
+	if err != nil {
+		return err
+	}
+	// It is a duplicate if the request had to be sent again.
+	if status := reply.Admissions[0].Status; status != protocol.Placed && status != protocol.Duplicate {
+		return fmt.Errorf("the sequencer turned the attempt down with status %d", status)
+	}
+	return nil
+}
