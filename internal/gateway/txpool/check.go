@@ -148,7 +148,7 @@ func (c *census) checkCell(cell *cell) {
 	c.demand(cell.readers == c.readers[cell] && cell.writers == c.writers[cell], "the locks on %v are not those that jobs hold", cell)
 	c.demand(len(cell.queue) == c.queued[cell], "the queue of %v is not the jobs that wait for it", cell)
 	c.demand(cell.repairs == c.repairs[cell], "%v counts the wrong number of repairs", cell)
-	c.demand(cell.line == nil || cell.line.admitted == c.admitted[cell] && cell.line.admitted > 0, "the line of %v has lost count", cell)
+	c.demand(cell.line == nil || cell.line.admitted == c.admitted[cell] && (cell.line.admitted > 0 || cell.isFull()), "the line of %v has lost count", cell)
 	c.demand(len(cell.waiters) == 0 || cell.fetching, "jobs wait for %v, which is not being fetched", cell)
 }
 

@@ -14,6 +14,7 @@ const (
 	// maxQueue bounds a key's queue. Further jobs wait in its line, which is fair, and lets as many through at a time.
 	maxQueue = 32
 	// maxKeyAttempts keeps an overload out of the log, where hosts would time out on each other. It is 40 ms of the busiest key.
+	// It closes the key's line, and not its queue: a job that waits in one queue holds up all the others that it is in.
 	maxKeyAttempts = 512
 	// A key that is only read is worth locking if it has been written within writtenLately.
 	writtenLately = time.Second
@@ -63,7 +64,7 @@ func (s *lockState) locked() bool {
 
 // blocks reports whether a job that has no locks must take its turn on the key.
 func (s *lockState) blocks(write bool) bool {
-	return len(s.queue) > 0 || s.line != nil || s.heldAgainst(write)
+	return len(s.queue) > 0 || s.line != nil || s.isFull() || s.heldAgainst(write)
 }
 
 func (s *lockState) heldAgainst(write bool) bool {
@@ -71,7 +72,9 @@ func (s *lockState) heldAgainst(write bool) bool {
 }
 
 // isBarred reports whether the key waits for attempts, and not for runs.
-func (s *lockState) isBarred() bool { return s.repairs > 0 || s.unfinished >= maxKeyAttempts }
+func (s *lockState) isBarred() bool { return s.repairs > 0 }
+
+func (s *lockState) isFull() bool { return s.unfinished >= maxKeyAttempts }
 
 func (p *Pool) locksFor(j *job) []lock {
 	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
@@ -98,8 +101,8 @@ func (p *Pool) lock(j *job) {
 	var fullest *cell
 	var flow uint64
 	for _, l := range j.list {
-		if c := l.cell; len(c.queue) >= maxQueue || c.line != nil {
-			if flow += entry.Mix(c.serial, 0); fullest == nil || c.waiting() > fullest.waiting() {
+		if c := l.cell; len(c.queue) >= maxQueue || c.line != nil || c.isFull() {
+			if flow += entry.Mix(c.serial, 0); fullest == nil || c.isFullerThan(fullest) {
 				fullest = c
 			}
 		}
@@ -119,6 +122,13 @@ func (p *Pool) lock(j *job) {
 	p.admitFromLine(fullest)
 }
 
+func (c *cell) isFullerThan(other *cell) bool {
+	if c.isFull() != other.isFull() {
+		return c.isFull()
+	}
+	return c.waiting() > other.waiting()
+}
+
 func (c *cell) waiting() int {
 	if c.line == nil {
 		return 0
@@ -128,12 +138,15 @@ func (c *cell) waiting() int {
 
 func (p *Pool) admitFromLine(c *cell) {
 	l := c.line
-	for l.admitted < maxQueue && l.len() > 0 {
+	if l == nil { // those who left with the caller may have been its last
+		return
+	}
+	for l.admitted < maxQueue && l.len() > 0 && !c.isFull() {
 		j := l.pop(true)
 		l.admitted++
 		p.enqueue(j)
 	}
-	if l.admitted == 0 {
+	if l.admitted == 0 && l.len() == 0 {
 		c.line = nil
 	}
 }

@@ -223,7 +223,7 @@ func (p *Pool) leaveOverlay(a *attempt) {
 		if u := &a.uses[i]; u.linked {
 			if u.unlink(); u.write {
 				if u.cell.unfinished--; u.cell.unfinished == maxKeyAttempts-1 {
-					p.grantNext(u.cell)
+					p.admitFromLine(u.cell)
 				}
 			}
 		}

@@ -26,6 +26,7 @@ const (
 type prediction struct {
 	run     *run          // the last; nil if it is of no more use
 	listens int           // waits for updates
+	chases  int           // fetches of what other gateways have written meanwhile
 	rounds  int           // runs that met unknown keys
 	cost    time.Duration // of the last whole run
 	lasted  time.Duration // from its start to its end, with any time that it was kept from its core
@@ -267,6 +268,8 @@ func (p *Pool) advance(j *job) {
 		p.enter(j, previous, v.missing)
 	case len(v.missing) > 0 && whole && !j.holding && turn != notYet && len(s.jobs) > 1 && v.odds >= safeOdds && !v.overdue && p.now >= j.asideUntil && !j.isLong():
 		p.lock(j) // its successors would all wait for the fetch
+	case len(v.missing) > 0 && whole && !j.holding && turn == mayGo && j.exact && j.chases >= maxChases && !v.overdue && p.now >= j.asideUntil:
+		p.lock(j)
 	case len(v.missing) > 0:
 		p.awaitWitnesses(j, &v)
 	case v.absent != nil && !v.astray:
@@ -351,7 +354,7 @@ func (p *Pool) mayHold(j *job) bool {
 // After a whole run it does so however long that took: the fetch is short, and the next run would be as long.
 func (p *Pool) awaitFetch(j *job, overdue bool) {
 	p.Counts.RoundTrips++
-	if p.setState(j, fetching); j.holding && (j.moving && !j.run.result.Aborted || p.mayHold(j)) && j.moving && !overdue {
+	if p.setState(j, fetching); j.holding && (j.moving && !j.run.result.Aborted || p.mayHold(j)) && (j.moving || j.exact) && !overdue {
 		p.wakeAfter(j, j.patience)
 	} else {
 		p.unlock(j)
@@ -359,6 +362,7 @@ func (p *Pool) awaitFetch(j *job, overdue bool) {
 }
 
 func (p *Pool) awaitWitnesses(j *job, v *review) {
+	p.chase(j, v.missing)
 	p.awaitFetch(j, v.overdue)
 	p.awaitCells(j, v.missing)
 }
@@ -388,6 +392,6 @@ func (p *Pool) awaitGroup(j *job, g *group) {
 
 // refresh wakes a job that has waited for long, to start its search again.
 func (p *Pool) refresh(j *job) {
-	j.rounds, j.listens = 0, 0
+	j.rounds, j.listens, j.chases = 0, 0, 0
 	p.wake(j)
 }

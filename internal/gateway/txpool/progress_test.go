@@ -10,8 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -136,19 +138,21 @@ func TestALongWalkBesideAMintEndsAndHoldsUpNoMint(t *testing.T) {
 	}
 }
 
+// makeVoids logs attempts of a first transaction that claim nothing, and so are void.
+func (n *network) makeVoids(tx *evm.Tx, count int) {
+	var void entry.Position
+	for range count {
+		submission := protocol.Submission{Attempt: entry.Attempt{Hash: tx.Hash, Sender: tx.From, Raw: tx.Raw}, Replaces: void}
+		void = n.apply(&protocol.SubmitRequest{Gateway: "gone", Submissions: []protocol.Submission{submission}})[0].Admissions[0].Place.Position
+	}
+}
+
 // The transaction only reads the key, and the key is not busy, so its lease would not matter to any other attempt.
 func TestATransactionThatMustBeExactEndsWhoeverLeasesWhatItReads(t *testing.T) {
 	reader := addressIn(0, "reader")
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{reader: {Code: program.New().Op(vm.PUSH0, vm.SLOAD).Bytes()}}})
 	g, holder, tx := n.gateways[0], n.gateways[1], n.newAccount().call(0, reader, nil)
-	// An attempt that claims nothing is void.
-	for void := entry.Position(0); ; {
-		submission := protocol.Submission{Attempt: entry.Attempt{Hash: tx.Hash, Sender: tx.From, Raw: tx.Raw}, Replaces: void}
-		void = n.apply(&protocol.SubmitRequest{Gateway: "gone", Submissions: []protocol.Submission{submission}})[0].Admissions[0].Place.Position
-		if len(n.log) == 8 {
-			break
-		}
-	}
+	n.makeVoids(tx, limits.Voids)
 	holder.takeLease(entry.Key{Address: reader})
 	g.take(tx).runs(promptly)
 }

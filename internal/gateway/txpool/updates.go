@@ -15,7 +15,9 @@ import (
 // unfinished one holds up all that are predicted on it, while that one may itself be waiting for them.
 const (
 	// After maxListens waits, or one that is overdue, a job asks the host after all.
+	// After maxChases of those, it makes do with old values: if it has many keys, one may always be about to change.
 	maxListens = 2
+	maxChases  = 3
 	// Foreign writes overlap if each comes before the value of the one before. After so many in
 	// a row, a job that needs the key leases it. If that does not stop them, it makes do with an old value.
 	overlapsToLease = 5
@@ -126,8 +128,24 @@ func (p *Pool) awaitUpdate(j *job, c *cell) {
 	})
 }
 
+// chase counts a fetch if it is of keys that others are writing. A job that must be exact can't make
+// do with old values. So it leases those keys, and after maxChases it keeps its locks while it fetches.
+func (p *Pool) chase(j *job, missing []*cell) {
+	if slices.ContainsFunc(missing, func(c *cell) bool { return c.witnessed && (j.exact || c.valueAt < c.foreign) }) {
+		j.chases++
+	}
+	for _, c := range missing {
+		if j.exact && c.witness.AsOf < c.foreign {
+			p.takeLease(c)
+		}
+	}
+}
+
 // isOutrun reports whether other gateways write a key faster than a job could wait for its values.
 func (p *Pool) isOutrun(j *job, c *cell) bool {
+	if j.chases >= maxChases {
+		return true
+	}
 	if p.leasedElsewhere(c) || p.leasedElsewhere(c.contract) {
 		return j.split || j.outside
 	}

@@ -18,7 +18,7 @@ type Update struct {
 
 // Tag hashes a key, and is never zero. Whoever knows the seed can make keys collide, so clients must not learn it.
 func (k *Key) Tag(seed uint64) uint64 {
-	h := Mix(seed, uint64(k.Kind))
+	h := Mix(seed, uint64(k.Kind)<<32|uint64(binary.LittleEndian.Uint32(k.Address[:])))
 	for _, word := range [...][]byte{k.Address[4:], k.Address[12:], k.Slot[:], k.Slot[8:], k.Slot[16:], k.Slot[24:]} {
 		h = Mix(h, binary.LittleEndian.Uint64(word))
 	}
