@@ -23,11 +23,11 @@ type ForwardRequest struct {
 	Key      entry.Key      // the leased key that it comes for
 	Replaces entry.Position // its void attempt, if any
 	Backlog  bool           // it has waited long, and gives way to new transactions
-	InTurn bool // its nonce was seen to be the sender's next
+	InTurn   bool           // its nonce was seen to be the sender's next
 
 	// Of a run on the caller's values, if it has made one:
-	Keys entry.Claims // in the order of their use; an AsOf of 0 is no witness
-	Failed bool
+	Keys       entry.Claims // in the order of their use; an AsOf of 0 is no witness
+	Failed     bool
 	CostMicros uint32
 }
 
