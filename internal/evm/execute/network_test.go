@@ -71,15 +71,21 @@ func newNetwork(pre types.GenesisAlloc) *network {
 	return n
 }
 
-var worker, executor = txpool.NewWorker(chainID), execute.New(chainID)
+var executor = execute.New(chainID)
+
+const mostSteps = 1_000_000
 
 // send takes a transaction through a gateway's pool. Time passes only while that has nothing else to do.
 func (n *network) send(tx *evm.Tx) (result txpool.Result, err error) {
 	pool, done := txpool.New(txpool.Config{Name: "gateway", ChainID: chainID, Seed: 1, Cores: 1, Waiting: 1, Codes: n.codes}, n), false
+	worker := txpool.NewWorker(chainID)
 	n.later(func() {
 		pool.Receive(&txpool.Request{Tx: tx, Checked: true, Done: func(r txpool.Result, e error) { result, err, done = r, e, true }})
 	})
-	for now := time.Duration(0); !done; {
+	for now, steps := time.Duration(0), 0; !done; steps++ {
+		if steps > mostSteps {
+			return result, fmt.Errorf("the pool goes round in circles: %v", pool.Status().InState)
+		}
 		pool.Step(now, nil)
 		next := pool.Flush()
 		if len(n.replies) > 0 {

@@ -286,7 +286,7 @@ func (t *Task) Gas() (gas uint64, checkedSignature bool) {
 // IsSlow reports whether the task may take milliseconds.
 func (t *Task) IsSlow() bool { return t.slow != nil || t.run != nil && t.run.env.Budget == evm.NoLimit }
 
-// A Worker runs one task at a time.
+// A Worker runs one task at a time. It serves only one pool, since it remembers cells of its cache.
 type Worker struct {
 	// Interprets keeps predictions from using compiled traces. What a run that is cut short has read and spent
 	// depends a little on which traces the process has, so a simulation needs this to replay.
