@@ -76,6 +76,7 @@ type client struct {
 	paused                    bool
 	locksPaidAt               time.Duration // see chargeLocks
 	voidsPaidAt               time.Duration // see chargeOutcome
+	turnedDown                uint64        // see chargeTurnedDown
 	expiring                  bool          // a timer will forget it
 
 	slow      line // its jobs that need a long run

@@ -48,7 +48,7 @@ func (t *Task) Next() *Task {
 
 // mayChain reports whether a job's run is likely to be short, and to enter the overlay.
 func (p *Pool) mayChain(j *job) bool {
-	return j.run != nil && !j.run.result.Aborted && j.cost <= fair.SlowRun && !j.isHeavy() && !j.exact && j.missedBlocks <= 1 && !p.givesWay(j)
+	return j.run != nil && !j.run.result.Aborted && j.cost <= fair.SlowRun && !j.isHeavy() && !j.exact && j.missedBlocks <= 1 && !p.givesWay(j.client)
 }
 
 // startChain takes the task of a job that has its locks to itself.

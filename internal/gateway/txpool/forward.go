@@ -193,7 +193,7 @@ func (r *run) forwardedKeys() entry.Claims {
 	for i, c := range r.cells {
 		access := &r.result.Accesses[i]
 		if keys[i] = (entry.Claim{Key: access.Key, Write: isWrite(access)}); c != nil && c.witnessed {
-			keys[i].Witness = c.witness
+			keys[i].Key, keys[i].Witness = c.key, c.witness // whatever the run says, a witness goes with its own key
 		}
 	}
 	return keys

@@ -26,6 +26,7 @@ type locks struct {
 	rank      int64  // its place in the queues; negative if it goes first, having been in the overlay
 	via       *cell  // whose line it came through
 	holding   bool
+	begun     bool   // see beginTurn
 	chain     *chain // with which it shares them
 	grantedAt time.Duration
 }
@@ -56,6 +57,7 @@ type queuedJob struct {
 type keyLine struct {
 	line
 	admitted int
+	owner    *client // if it is a client's line, and not a key's: see givesWay
 }
 
 func (s *lockState) locked() bool {
@@ -78,9 +80,6 @@ func (s *lockState) isFull() bool { return s.unfinished >= maxKeyAttempts }
 
 func (p *Pool) locksFor(j *job) []lock {
 	list := append(make([]lock, 0, 12), lock{j.sender.cell, true})
-	if p.givesWay(j) {
-		list = append(list, lock{p.cellOf(j.client.key()), true})
-	}
 	for i, c := range j.run.cells {
 		if c == nil || c.immutable() {
 			continue
@@ -107,12 +106,18 @@ func (p *Pool) lock(j *job) {
 			}
 		}
 	}
+	var owner *client
+	if p.givesWay(j.client) {
+		if j.rank = 0; fullest == nil || !fullest.isFull() {
+			owner, fullest = j.client, p.cellOf(j.client.key())
+		}
+	}
 	if fullest == nil || j.rank < 0 {
 		p.enqueue(j)
 		return
 	}
 	if fullest.line == nil {
-		fullest.line = new(keyLine)
+		fullest.line = &keyLine{owner: owner}
 	}
 	p.setState(j, inLine)
 	if j.via = fullest; j.stays {
@@ -141,7 +146,11 @@ func (p *Pool) admitFromLine(c *cell) {
 	if l == nil { // those who left with the caller may have been its last
 		return
 	}
-	for l.admitted < maxQueue && l.len() > 0 && !c.isFull() {
+	width := maxQueue
+	if l.owner != nil && p.givesWay(l.owner) {
+		width = 1
+	}
+	for l.admitted < width && l.len() > 0 && !c.isFull() {
 		j := l.pop(true)
 		l.admitted++
 		p.enqueue(j)
@@ -154,7 +163,7 @@ func (p *Pool) admitFromLine(c *cell) {
 func (p *Pool) enqueue(j *job) {
 	p.setState(j, locking)
 	if j.rank == 0 {
-		if j.rank = int64(p.nextSerial()); p.givesWay(j) {
+		if j.rank = int64(p.nextSerial()); p.givesWay(j.client) {
 			j.rank += lastRanks
 		}
 	}
@@ -266,7 +275,7 @@ func (p *Pool) unlock(j *job) {
 		p.unqueueSuccessors(j)
 	}
 	via, queued := j.via, j.rank != 0
-	if j.via, j.rank = nil, 0; !queued {
+	if j.via, j.rank, j.begun = nil, 0, false; !queued {
 		j.list = nil
 	} else if via != nil {
 		via.line.admitted--

@@ -171,7 +171,9 @@ func (p *Pool) takeReply(b *batch) {
 		}
 		spoiled := a.withdrawn
 		p.withdraw(a)
-		p.withdrawAll()
+		if lost := p.withdrawAll(); b.err == nil && !b.ambiguous && !spoiled {
+			p.chargeTurnedDown(a, b.reply.Admissions[i].Status, lost)
+		}
 		if p.retry(a); b.err != nil {
 			p.end(j, fmt.Errorf("the sequencer rejects this gateway's request: %w", b.err))
 		} else {

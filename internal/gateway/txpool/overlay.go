@@ -198,14 +198,13 @@ func (p *Pool) withdraw(a *attempt) {
 
 // withdrawAll also takes out what relied on those attempts. Their jobs go back to the front of the
 // queues in the same order, so most find their runs still stand. One that is on its way to the sequencer waits for the answer.
-func (p *Pool) withdrawAll() {
+func (p *Pool) withdrawAll() (all []*attempt) {
 	for i := 0; i < len(p.withdrawals); i++ {
 		for dependent := range p.withdrawals[i].dependents {
 			p.withdraw(dependent)
 		}
 	}
-	all := p.withdrawals
-	p.withdrawals = nil
+	all, p.withdrawals = p.withdrawals, nil
 	slices.SortFunc(all, func(a, b *attempt) int { return cmp.Compare(a.serial, b.serial) })
 	for _, a := range slices.Backward(all) {
 		p.leaveOverlay(a)
@@ -216,6 +215,7 @@ func (p *Pool) withdrawAll() {
 			p.retry(a)
 		}
 	}
+	return all
 }
 
 func (p *Pool) leaveOverlay(a *attempt) {

@@ -39,6 +39,7 @@ type prediction struct {
 	moving bool
 
 	held, patience time.Duration
+	heldFetches    int // made under locks
 	asides         int
 	asideUntil     time.Duration
 
@@ -246,6 +247,9 @@ func (p *Pool) advance(j *job) {
 	case j.run == nil:
 		p.schedule(j)
 		return
+	case j.holding && !j.begun && !p.beginTurn(j):
+		p.lock(j)
+		return
 	}
 
 	r, v := j.run, p.review(j)
@@ -355,6 +359,7 @@ func (p *Pool) mayHold(j *job) bool {
 func (p *Pool) awaitFetch(j *job, overdue bool) {
 	p.Counts.RoundTrips++
 	if p.setState(j, fetching); j.holding && (j.moving && !j.run.result.Aborted || p.mayHold(j)) && (j.moving || j.exact) && !overdue {
+		p.chargeFetch(j)
 		p.wakeAfter(j, j.patience)
 	} else {
 		p.unlock(j)

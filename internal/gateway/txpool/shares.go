@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // Fair lines share the cores. This file keeps one client from taking what else all need: room in the overlay, locks, and sound predictions.
@@ -98,14 +99,15 @@ func (p *Pool) countShares(j *job, n int) {
 }
 
 const (
-	// A client's slow runs may keep other clients from their locks for lockBurst, and then for one part in lockShare of the time.
-	lockShare = 4
-	lockBurst = 25 * time.Millisecond
+	// A client's slow runs and fetches may keep other clients from their locks for lockBurst, and then for one part in lockShare of the time.
+	lockShare    = 4
+	lockBurst    = 25 * time.Millisecond
+	usualFetches = 2
 	// lastRanks puts a job behind all others.
 	lastRanks = 1 << 60
 )
 
-// chargeLocks takes a slow run that was made under locks.
+// chargeLocks takes a slow run, or a fetch, that is made under locks.
 func (p *Pool) chargeLocks(j *job, took time.Duration) {
 	c := j.client
 	isOthers := func(q queuedJob) bool { return q.job.client != c }
@@ -114,10 +116,31 @@ func (p *Pool) chargeLocks(j *job, took time.Duration) {
 	}
 }
 
-// givesWay reports whether a job's client is over its share. Its jobs then take their locks one at a
-// time, and behind all others, so that those wait for one of its runs at most. It loses no turn that nobody else wants.
-func (p *Pool) givesWay(j *job) bool {
-	return j.client.locksPaidAt-p.now > lockShare*lockBurst || p.isDoubted(j.client)
+// chargeFetch takes a fetch that is made under locks. Any job may need a few, so those count only in the line that it came through.
+func (p *Pool) chargeFetch(j *job) {
+	if j.via != nil {
+		j.via.line.fresh.Charge(j.client.id, int64(p.log.roundTrip))
+		j.via.line.backlog.Charge(j.client.id, int64(p.log.roundTrip))
+	}
+	if j.heldFetches++; j.heldFetches > usualFetches {
+		p.chargeLocks(j, p.log.roundTrip)
+	}
+}
+
+// givesWay reports whether a client is over its share. Its jobs then wait in a line of its own, and join the queues one at
+// a time, behind all others, so that those wait for one of its turns at most. It loses no turn that nobody else wants.
+func (p *Pool) givesWay(c *client) bool {
+	return c.locksPaidAt-p.now > lockShare*lockBurst || p.isDoubted(c)
+}
+
+// beginTurn reports whether a job may use the locks that it has got. Not if it queued before its client had to give way.
+// Once begun, a turn is like anybody's: a job that let others pass between its runs might never catch up with its keys.
+func (p *Pool) beginTurn(j *job) bool {
+	j.begun = !p.givesWay(j.client) || j.rank >= lastRanks && j.via != nil && j.via.line.owner != nil
+	if j.rank >= lastRanks {
+		j.rank -= lastRanks
+	}
+	return j.begun
 }
 
 // A void attempt on a busy key spoils all that was predicted on top of it, and a client can arrange voids at will: it need only
@@ -143,8 +166,26 @@ func (p *Pool) chargeOutcome(a *attempt) {
 		spoils = spoils || dependent.job.client != c
 	}
 	if spoils && a.isMisledByItsOwn() {
-		c.voidsPaidAt = min(max(c.voidsPaidAt, p.now)+voidEvery, p.now+2*voidBurst*voidEvery)
+		p.chargeVoid(c)
 	}
+}
+
+// chargeTurnedDown takes an attempt that got no position, and those that were withdrawn with it.
+// That spoils them as a void does, and a wrong nonce, or code that is new to the log, is as easy to arrange.
+// All that the client had in the overlay at the time count as one, since a contract's first users all lack its code.
+func (p *Pool) chargeTurnedDown(a *attempt, why protocol.Status, lost []*attempt) {
+	c := a.job.client
+	switch why {
+	case protocol.NonceGap, protocol.NonceUsed, protocol.Duplicate, protocol.UnknownCode:
+		if a.serial > c.turnedDown && (p.isDoubted(c) || slices.ContainsFunc(lost, func(a *attempt) bool { return a.job.client != c })) {
+			c.turnedDown = p.serial
+			p.chargeVoid(c)
+		}
+	}
+}
+
+func (p *Pool) chargeVoid(c *client) {
+	c.voidsPaidAt = min(max(c.voidsPaidAt, p.now)+voidEvery, p.now+2*voidBurst*voidEvery)
 }
 
 // isMisledByItsOwn reports whether the attempt was wrong about a key that no other client is using.
@@ -173,7 +214,7 @@ func (p *Pool) forgetClient(c *client) {
 	}
 }
 
-// key names the lock by which a client's jobs go one at a time.
+// key names the line by which a client's jobs go one at a time.
 func (c *client) key() entry.Key {
 	k := entry.Key{Kind: entry.Logs}
 	binary.BigEndian.PutUint64(k.Slot[:], c.id)

@@ -1,12 +1,14 @@
 package txpool_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
@@ -111,4 +113,91 @@ func TestARivalThatIsRefusedMayEmptyItsOwnLine(t *testing.T) {
 		s.await(time.Second)
 	}
 	n.isLeftEmpty()
+}
+
+// Each sender's first call touches no busy key, so it could go without a question about its nonce. Its second is a mint.
+func TestMintsBehindANonceGapSpoilNoOthers(t *testing.T) {
+	nft, idle := addressIn(0, "nft"), addressIn(0, "idle")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}}})
+	g := n.gateways[0]
+	n.perGas = 0
+	stop := n.stream(2*ms, nft, nil)
+	n.pass(promptly)
+	var flood []*submission
+	for range 1000 {
+		a := n.newAccount()
+		flood = append(flood, g.takeFrom("flood", a.call(1, idle, nil)), g.takeFrom("flood", a.call(2, nft, nil)))
+		n.step()
+	}
+	_, longest := stop()
+	if longest > promptly {
+		t.Errorf("a mint waited for %v", longest)
+	}
+	for _, s := range flood {
+		s.await(2 * time.Minute)
+	}
+	n.isLeftEmpty()
+}
+
+// Each call mints through a contract whose code the log does not have yet.
+func TestMintsThroughNewCodeSpoilNoOthers(t *testing.T) {
+	const calls = 500
+	nft := addressIn(0, "nft")
+	contracts := map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}}
+	for i := range calls {
+		contracts[addressIn(1, i)] = cluster.Account{Code: program.New().Call(nil, nft, 0, 0, 0, 0, 0).Push(i).Bytes()}
+	}
+	n := start(t, setup{contracts: contracts})
+	n.perGas = 0
+	stop := n.stream(3*step, nft, nil)
+	n.pass(promptly)
+	var flood []*submission
+	for i := range calls {
+		flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, addressIn(1, i), nil)))
+		n.step()
+	}
+	if _, longest := stop(); longest > promptly {
+		t.Errorf("a mint waited for %v", longest)
+	}
+	for _, s := range flood {
+		s.runs(10 * time.Second)
+	}
+	n.isLeftEmpty()
+}
+
+// Each call mints, and then follows a list from where the counter points. So it must keep its locks for each link's fetch.
+func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
+	const slots = 50_000
+	list := map[common.Hash]common.Hash{}
+	for i := range slots {
+		list[word(i)] = common.BytesToHash(crypto.Keccak256(word(i).Bytes())[:3])
+	}
+	for _, links := range []int{4, 8} {
+		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
+			nft, walker := addressIn(0, "nft"), addressIn(1, "walker")
+			code := program.New().Call(nil, nft, 0, 0, 0, 0, 32).Op(vm.PUSH0, vm.MLOAD)
+			for range links {
+				code.Op(vm.CALLER, vm.ADD).Push(slots).Op(vm.SWAP1, vm.MOD, vm.SLOAD)
+			}
+			n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: mint().Return(0, 32).Bytes()}, walker: {Code: code.Bytes(), Storage: list}}})
+			n.perGas, n.noPages = time.Nanosecond, true
+			stop := n.stream(3*step, nft, nil)
+			n.pass(promptly)
+			var flood []*submission
+			for range 600 {
+				flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, walker, nil)))
+				n.pass(ms)
+			}
+			for _, s := range flood[:100] { // which must not have to wait until the others stop
+				s.runs(2 * time.Second)
+			}
+			if _, longest := stop(); longest > 2*promptly {
+				t.Errorf("a mint waited for %v", longest)
+			}
+			for _, s := range flood {
+				s.runs(10 * time.Second)
+			}
+			n.isLeftEmpty()
+		})
+	}
 }
