@@ -1,6 +1,56 @@
 package entry
 
-import "testing"
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+var someUpdates = []Update{
+	{Tag: 1 << 63, Position: 1},
+	{Tag: 1<<64 - 1, Position: Forever, Settled: true, Value: common.MaxHash},
+	{Tag: 1<<63 | 5, Position: 300, Settled: true},
+	{Tag: 1<<63 | 6, Position: 301, Settled: true, Value: common.Hash{31: 7}},
+}
+
+func TestUpdatesThatAreCutShortYieldOnlyTheWholeOnes(t *testing.T) {
+	var packed []byte
+	for i, u := range someUpdates {
+		start := len(packed)
+		packed = u.Append(packed)
+		for end := start; end < len(packed); end++ {
+			if got := slices.Collect(Updates(packed[:end])); !slices.Equal(got, someUpdates[:i]) {
+				t.Fatalf("the first %d bytes give %v", end, got)
+			}
+		}
+	}
+	if got := slices.Collect(Updates(packed)); !slices.Equal(got, someUpdates) {
+		t.Fatalf("got %v", got)
+	}
+}
+
+func TestUpdatesEndAtGarbage(t *testing.T) {
+	good, tag := someUpdates[0].Append(nil), make([]byte, 8)
+	for name, garbage := range map[string][]byte{
+		"a position beyond 64 bits": slices.Concat(tag, bytes.Repeat([]byte{0xff}, 11)),
+		"a value of 33 bytes":       slices.Concat(tag, []byte{3, 33}, make([]byte, 33)),
+	} {
+		if got := slices.Collect(Updates(slices.Concat(good, garbage, good))); !slices.Equal(got, someUpdates[:1]) {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+	random := rand.NewChaCha8([32]byte{})
+	for size := range 2000 {
+		garbage := make([]byte, size%100)
+		random.Read(garbage)
+		if got := slices.Collect(Updates(garbage)); len(got)*len(good) > len(garbage) { // none is shorter than that one
+			t.Fatalf("%x gives %d updates", garbage, len(got))
+		}
+	}
+}
 
 // A contract may ask for the balance of any address, so a byte that is left out would let it fill one bucket of a gateway's cache.
 func TestATagDependsOnEveryByteOfItsKey(t *testing.T) {
