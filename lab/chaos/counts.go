@@ -101,13 +101,14 @@ func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 	}
 }
 
-// awaitVoid lets the load go on until some attempt has been void. A short run has so few that it may have had none.
+// awaitVoid overtakes mints until some attempt has been void. A short run has so few that it may have had none.
 func (s *stage) awaitVoid() {
 	hasHadOne := func(n cluster.Node) bool { return hasty.metrics(n)["weft_gateway_voids_total"] > 0 }
 	for deadline := time.Now().Add(patience / 2); s.ctx.Err() == nil && time.Now().Before(deadline); s.sleep(100 * time.Millisecond) {
 		if s.counts.Voids > 0 || slices.ContainsFunc(s.File.WithRole(cluster.Gateway), hasHadOne) {
 			return
 		}
+		<-s.overtakeMint(func() {})
 	}
 }
 
