@@ -16,6 +16,8 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	}{
 		{"quiet", 0.05, 3 * time.Second, 1},
 		{"one batch", 0.7, soonestReview, 1},
+		{"a few batches", 0.7, 4 * soonestReview, 2},
+		{"quiet after them", 0.05, 3 * time.Second, 1},
 		{"a burst", 0.9, soonestReview, 4},
 		{"busy", 1.1, 2 * time.Second, 5},
 		{"less busy", 0.6, 5 * time.Second, 5},

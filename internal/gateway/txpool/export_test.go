@@ -1,0 +1,3 @@
+package txpool
+
+const MaxKeyAttempts = maxKeyAttempts
