@@ -33,8 +33,8 @@ import (
 // patience is how long anything here may take before the test gives up. It is no claim about speed.
 const patience = 2 * time.Minute
 
-// mostLead is how long the load goes on while an indexer catches up. Without a bound, one that a
-// busy machine makes slower than the load would have more to do at each stage than at the one before.
+// mostLead is how long the load goes on while Ponder catches up. A busy machine makes it slower than the load,
+// and without a bound it would have more to do at each stage than at the one before. The others must keep up.
 const mostLead = 10 * time.Second
 
 // Three indexers read from block 0 once that has been pruned, then follow the chain, also
@@ -48,7 +48,8 @@ func TestIndexers(t *testing.T) {
 	load, url := startTraffic(t, network), network.URLs()[1]
 	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20)
 	follower := followWithGoEthereum(t, url)
-	indexers := []indexer{follower, startPonder(t, url), startNode(t, "Subsquid", ".", url, "indexers/subsquid.js")}
+	ponder := startPonder(t, url)
+	indexers := []indexer{follower, startNode(t, "Subsquid", ".", url, "indexers/subsquid.js"), ponder}
 	catchUp := func(when string) {
 		t.Helper()
 		began := len(lines(load.sofar()))
@@ -58,7 +59,7 @@ func TestIndexers(t *testing.T) {
 		defer load.held.Store(false)
 		for _, i := range indexers {
 			await(t, i.name+" catches up "+when, func() bool {
-				load.held.Store(time.Since(since) > mostLead)
+				load.held.Store(i.name == ponder.name && time.Since(since) > mostLead)
 				return strings.Contains(i.found(t), want[len(want)-1])
 			})
 			t.Logf("%s has %d events %s, within %v", i.name, len(want), when, time.Since(since).Round(time.Millisecond))

@@ -66,7 +66,7 @@ func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 		if i%wrongEvery == 0 {
 			u.equal("a wrong prediction", mispredict.Submit(t.Context(), network().ClusterFile, raw), nil)
 		}
-		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransactionSync", Args: []any{raw, time.Minute.Milliseconds()}, Result: new(types.Receipt)}
+		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{raw}, Result: new(string)}
 	}
 	other := make(chan error)
 	go func() { other <- u.reads.BatchCall(batch[buyers/2:]) }()
@@ -81,7 +81,7 @@ func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 	}
 	for i, call := range batch {
 		u.equal("the call's error", call.Error, nil)
-		hash := call.Result.(*types.Receipt).TxHash.Hex()
+		hash := *call.Result.(*string)
 		attempts := u.call("weft_attempts", hash)
 		ran := attempts.Get(`#(verdict=="committed")#.position`).Array()
 		u.equal("positions in blocks", listed[hash], ran)

@@ -40,7 +40,8 @@ func TestSeeds(t *testing.T) {
 			result, err := Run(t.Context(), config)
 			must(t, err)
 			must(t, result.Err())
-			if t.Log(result.Counts); result.Counts.Voids == 0 || result.Duplicates == 0 || result.Verdicts[checker.P6].Checks == 0 {
+			t.Log(result.Counts)
+			if result.Counts.Voids == 0 || result.Duplicates == 0 || result.Verdicts[checker.P6].Checks == 0 {
 				t.Errorf("the run was too tame: %v, %d duplicates", result.Counts, result.Duplicates)
 			}
 		})

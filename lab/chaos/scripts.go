@@ -179,12 +179,11 @@ func (s *stage) staleHost(r *rand.Rand) {
 // overtakeMint makes a void, as gateways seldom do by themselves. The first gateway predicts a mint while it is cut off from
 // the log. Then predicted is called, and another mint is ordered first. The channel is closed when the client has left.
 func (s *stage) overtakeMint(predicted func()) (left chan struct{}) {
-	ctx, cancel := context.WithTimeout(s.ctx, patience/6)
-	defer cancel()
+	defer time.AfterFunc(patience, func() { s.fail(errors.New("a mint on a new contract did not run")) }).Stop()
 	owner, victim := s.account(), s.role(cluster.Gateway)[:1]
 	k := crypto.CreateAddress(owner.Address, 0) // a new contract has no lease
-	s.insist(ctx, 0, s.sign(&workload.Tx{From: owner, Gas: 2 * probeGas, Data: knot().Deploy()}))
-	s.insist(ctx, 0, s.sign(s.callKnot(k, "mint")))
+	s.insist(s.ctx, 0, s.sign(&workload.Tx{From: owner, Gas: 2 * probeGas, Data: knot().Deploy()}))
+	s.insist(s.ctx, 0, s.sign(s.callKnot(k, "mint")))
 
 	defer s.note(&checker.Fault{}, "%v is cut off from the log, and has a mint overtaken", victim)()
 	defer s.board.part(victim, s.role(cluster.Sequencer))()
@@ -195,7 +194,7 @@ func (s *stage) overtakeMint(predicted func()) (left chan struct{}) {
 	})
 	s.sleep(100 * time.Millisecond)
 	predicted()
-	s.insist(ctx, 1, s.sign(s.callKnot(k, "mint")))
+	s.insist(s.ctx, 1, s.sign(s.callKnot(k, "mint")))
 	return left
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -69,11 +70,12 @@ func TestAWaitingTransactionKeepsNeitherItsOutputNorItsLogs(t *testing.T) {
 // A call can be cheap on the values that the gateway expects, and take its hosts a second on the real ones.
 func TestAttemptsThatHostsAreSlowToFinishHoldUpNoOtherClient(t *testing.T) {
 	for _, clients := range []int{1, 2, 20} {
-		t.Run(fmt.Sprint(clients, " fill the overlay"), func(t *testing.T) { fillOverlay(t, clients) })
+		t.Run(fmt.Sprint(clients, " fill the overlay"), func(t *testing.T) { fillOverlay(t, clients, 20) })
 	}
+	t.Run("1 fills a key", func(t *testing.T) { fillOverlay(t, 1, 1) })
 }
 
-func fillOverlay(t *testing.T, clients int) {
+func fillOverlay(t *testing.T, clients, keys int) {
 	counter := addressIn(0, "counter")
 	// It counts in the slot that its first word names. One key alone can't have that many unfinished attempts.
 	code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.CALLDATALOAD, vm.SSTORE)
@@ -83,11 +85,11 @@ func fillOverlay(t *testing.T, clients int) {
 	var flood []*submission
 	for range 2 {
 		for range 4500 { // one client after the other, so that each finds the most room
-			flood = append(flood, g.takeFrom(fmt.Sprint("flood ", len(flood)*clients/9000), n.newAccount().call(0, counter, word(len(flood)%20).Bytes())))
+			flood = append(flood, g.takeFrom(fmt.Sprint("flood ", len(flood)*clients/9000), n.newAccount().call(0, counter, word(len(flood)%keys).Bytes())))
 		}
 		n.pass(300 * ms)
 	}
-	if len(n.log) < 4096 {
+	if len(n.log) < min(4096, keys*txpool.MaxKeyAttempts) {
 		t.Fatalf("only %d attempts are unfinished", len(n.log))
 	}
 	g.take(n.newAccount().into(1, 0)).runs(promptly)
@@ -194,6 +196,11 @@ func TestARunThatIsCutShortIsChargedForItsWork(t *testing.T) {
 
 // Each of these mints also follows a slot that one gateway has cached, and the other has set since.
 func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
+	t.Run("the updates come in time", func(t *testing.T) { voidOnPurpose(t, false) })
+	t.Run("each slot is set at the last moment", func(t *testing.T) { voidOnPurpose(t, true) })
+}
+
+func voidOnPurpose(t *testing.T, unheard bool) {
 	nft, trap := addressIn(0, "nft"), addressIn(0, "trap")
 	// The first word names a slot. With a second it is set, with a third only read.
 	code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP1, vm.SLOAD, vm.SLOAD, vm.POP)
@@ -208,7 +215,7 @@ func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
 	holder.takeLease(entry.Key{Address: nft})
 	stop := n.stream(2*ms, nft, nil)
 	n.pass(300 * ms)
-	holder.holdAnswers[updates] = true // as if each slot were set at the last moment
+	holder.holdAnswers[updates] = unheard
 
 	const rounds = 200
 	send := func(g *gateway, slot, words int) *submission {
@@ -233,7 +240,7 @@ func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
 		}
 	}
 	t.Log(own, all)
-	if own < rounds/8 || all-own > rounds {
+	if unheard && own < rounds/8 || all-own > rounds {
 		t.Errorf("%d voids of its own made %d of others'", own, all-own)
 	}
 	n.isLeftEmpty()

@@ -220,6 +220,11 @@ func TestTheExcessHoldsUpNeitherItsRivalNorWhatFollowsThat(t *testing.T) {
 
 // Each gateway has predicted a whole chain that the other's first attempt makes wrong.
 func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
+	t.Run("with updates", func(t *testing.T) { raceChains(t, false) })
+	t.Run("without", func(t *testing.T) { raceChains(t, true) })
+}
+
+func raceChains(t *testing.T, unheard bool) {
 	tally := addressIn(0, "tally")
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{tally: {Code: code.Bytes()}}})
@@ -228,7 +233,7 @@ func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
 		g.take(n.newAccount().call(0, tally, nil)).runs(promptly)
 	}
 	for _, g := range n.gateways {
-		g.holdAnswers[updates] = true
+		g.holdAnswers[updates] = unheard
 		for range 4 {
 			all = append(all, g.take(n.newAccount().call(0, tally, nil)))
 		}
@@ -236,7 +241,7 @@ func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
 	for _, s := range all {
 		s.runs(promptly)
 	}
-	if n.gateways[0].Counts.Repairs+n.gateways[1].Counts.Repairs == 0 {
+	if unheard && n.gateways[0].Counts.Repairs+n.gateways[1].Counts.Repairs == 0 {
 		t.Error("no prediction was wrong")
 	}
 	n.isLeftEmpty()
