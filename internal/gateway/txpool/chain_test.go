@@ -83,6 +83,7 @@ func TestAChainThatBreaksLosesNoJob(t *testing.T) {
 	}
 }
 
+// The first of them are turned down, since the log lacks their code. Others fill the key before they come back.
 func TestAKeysUnfinishedAttemptsAreBounded(t *testing.T) {
 	const bound = txpool.MaxKeyAttempts
 	nft := addressIn(0, "nft")
@@ -100,8 +101,8 @@ func TestAKeysUnfinishedAttemptsAreBounded(t *testing.T) {
 			unfinished--
 		}
 	}
-	// Those of a chain have their locks already when the first of them reaches the bound.
-	if unfinished < bound || unfinished >= bound+txpool.MaxChain {
+	// Those in the key's queue are past its line already when the first of them reaches the bound.
+	if unfinished < bound || unfinished > bound+txpool.MaxQueue {
 		t.Errorf("%d attempts are unfinished", unfinished)
 	}
 	g.take(n.newAccount().into(0, 0)).runs(promptly)

@@ -1,3 +1,3 @@
 package txpool
 
-const MaxKeyAttempts = maxKeyAttempts
+const MaxKeyAttempts, MaxQueue = maxKeyAttempts, maxQueue

@@ -112,6 +112,9 @@ func (p *Pool) lock(j *job) {
 			owner, fullest = j.client, p.cellOf(j.client.key())
 		}
 	}
+	if fullest != nil && fullest.isFull() && j.exposure != saved {
+		j.rank = 0 // others have filled the key since its attempt was withdrawn
+	}
 	if fullest == nil || j.rank < 0 {
 		p.enqueue(j)
 		return
