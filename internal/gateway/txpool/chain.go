@@ -3,6 +3,7 @@ package txpool
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -18,7 +19,8 @@ const MaxChain = 8
 
 type chain struct {
 	tasks  []*Task
-	open   bool // to new jobs
+	open   bool          // to new jobs
+	took   time.Duration // so far; after a fair.SlowRun it ends if its core is wanted
 	broken atomic.Bool
 }
 
@@ -91,7 +93,7 @@ func (c *chain) last() *Task { return c.tasks[len(c.tasks)-1] }
 
 func (p *Pool) joinChain(j *job) bool {
 	c := j.chainFor()
-	if c == nil || !p.mayChain(j) || !j.sender.mayGo(j) && j.sender.cell.chain != c {
+	if c == nil || c.took > fair.SlowRun && p.work.isWanted() || !p.mayChain(j) || !j.sender.mayGo(j) && j.sender.cell.chain != c {
 		return false
 	}
 	j.chain = c

@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 )
 
@@ -193,6 +194,46 @@ func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
 			}
 			if _, longest := stop(); longest > 2*promptly {
 				t.Errorf("a mint waited for %v", longest)
+			}
+			for _, s := range flood {
+				s.runs(10 * time.Second)
+			}
+			n.isLeftEmpty()
+		})
+	}
+}
+
+// Other gateways run these calls first, so at the holder of their keys they go straight to their locks.
+func TestJobsThatHoldLocksLeaveCoresForOtherClients(t *testing.T) {
+	for _, keys := range []int{2 * cores, 200} {
+		t.Run(fmt.Sprint(keys, " keys"), func(t *testing.T) {
+			nft, own := addressIn(0, "nft"), addressIn(1, "own")
+			code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.CALLDATALOAD, vm.SSTORE).Push(200_000).Op(vm.MLOAD)
+			n := start(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, own: {Code: code.Bytes()}}})
+			n.perGas = 2 * ms / 130_000
+			holder := n.gateways[0]
+			holder.takeLease(entry.Key{Address: nft})
+			for slot := range keys {
+				holder.takeLease(entry.Key{Address: own, Slot: word(slot)})
+			}
+			stop := n.stream(3*step, nft, nil)
+			var flood, others []*submission
+			for range 500 {
+				for _, g := range n.gateways[1:] {
+					flood = append(flood, g.takeFrom("flood", n.newAccount().call(0, own, word(len(flood)%keys).Bytes())))
+				}
+				n.step()
+				if len(flood)%30 == 0 {
+					others = append(others, holder.take(n.newAccount().into(0, 0)))
+				}
+			}
+			_, longest := stop()
+			for _, s := range others {
+				s.runs(10 * time.Second)
+				longest = max(longest, s.took)
+			}
+			if longest > 2*promptly {
+				t.Errorf("another client waited for %v", longest)
 			}
 			for _, s := range flood {
 				s.runs(10 * time.Second)

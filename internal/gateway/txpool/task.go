@@ -19,15 +19,19 @@ const (
 	// A run is cut short after this many new keys, four times as many each round, so
 	// that a wrong guess at the length of an array does not fetch thousands of them.
 	firstGuesses = 128
+
+	// Jobs that hold locks go first, since others wait for them. But they leave the rest one part in unlockedShare of the cores' time.
+	unlockedShare = 4
 )
 
 // work holds what waits for a core.
 type work struct {
 	repairs   repairs
 	repairing bool
-	urgent    fifo[jobRef]   // jobs that hold locks
-	chained   fifo[*Task]    // whose chain's worker had just stopped
-	answers   fifo[*attempt] // exact ones, whose outcome is computed here
+	urgent    fair.Queue[jobRef] // jobs that hold locks
+	owed      time.Duration      // to those that hold none: see countCore
+	chained   fifo[*Task]        // whose chain's worker had just stopped
+	answers   fifo[*attempt]     // exact ones, whose outcome is computed here
 	fast      line
 	slow      fifo[*client] // whose turn it is for a slow run
 	evicted   []*cell       // to forget
@@ -94,13 +98,36 @@ func (p *Pool) Work() *Task {
 	if w.chained.len() > 0 {
 		return w.chained.pop()
 	}
-	for w.urgent.len() > 0 {
-		if j := w.urgent.pop().job(); j != nil {
+	if w.owed > fair.SlowRun {
+		if t := p.unlockedTask(); t != nil {
+			return t
+		}
+		w.owed = 0
+	}
+	for w.urgent.Ready() {
+		if j := w.urgent.Pop().job(); j != nil {
 			t := p.predictionTask(j)
 			p.startChain(t)
 			return t
 		}
 	}
+	return p.unlockedTask()
+}
+
+// countCore takes the time of a task that was not a repair.
+func (w *work) countCore(t *Task, took time.Duration) {
+	if t.run == nil || !t.run.locked {
+		w.owed = max(w.owed-(unlockedShare-1)*took, 0)
+	} else if w.fast.len()+w.slow.len()+w.answers.len() > 0 {
+		w.owed = min(w.owed+took, lockBurst)
+	}
+}
+
+// isWanted reports whether other work has a claim to a chain's core.
+func (w *work) isWanted() bool { return w.urgent.Ready() || w.owed > fair.SlowRun }
+
+func (p *Pool) unlockedTask() *Task {
+	w := &p.work
 	if w.answers.len() > 0 {
 		return p.attemptTask(w.answers.pop(), true)
 	}
@@ -146,7 +173,7 @@ func (p *Pool) schedule(j *job) {
 	p.setState(j, queued)
 	switch c := j.client; {
 	case j.holding:
-		p.work.urgent.push(j.ref())
+		p.work.urgent.Push(&fair.Item[jobRef]{Value: j.ref()}, c.id, 0, int64(p.nextSerial()), int64(j.cost))
 	case j.isHeavy():
 		if c.slow.push(j, flowOf(j.tx.To)); !c.slowTaken {
 			c.slowTaken = true
@@ -192,7 +219,9 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 		return
 	}
 	if t.attempt != nil {
-		p.Counts.Runs++
+		if p.Counts.Runs++; t.answers {
+			p.work.countCore(t, took)
+		}
 		p.attemptRan(t)
 		return
 	}
@@ -203,12 +232,16 @@ func (p *Pool) Done(t *Task, took time.Duration) {
 	}
 	gas, _ := t.Gas()
 	took = fair.Cost(took, gas)
+	if p.work.countCore(t, took); t.chain != nil {
+		t.chain.took += took
+	}
 	c := j.client
 	if t.run != nil || t.invalid != nil {
 		c.cost += (took - c.cost) / 8
 	}
 	if took > 2*j.cost {
 		p.work.fast.queueOf(j).Charge(c.id, int64(took-j.cost))
+		p.work.urgent.Charge(c.id, int64(took-j.cost))
 	}
 	if t.run != nil && t.run.locked && took > fair.SlowRun {
 		p.chargeLocks(j, took)
