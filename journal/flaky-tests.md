@@ -26,6 +26,7 @@ Then each test that has a clock or a socket ran alone, over and over: 130,000 ru
 | `TestAskEndsWithItsContext` hung if its set-up took over 20 ms | The test's: its callback blocked |
 | Chaos demands a void, and a short run had as few as 4. It read the count with a time-out of 300 ms. Neither was seen to fail | The test's. A run now goes on until it has had one, and waits for the count |
 | `TestIndexers` failed in two runs of three at a low priority on those cores. Ponder took 150 to 400 ms for a block with events, so it fell further behind at each stage, until two minutes were not enough. The other two indexers kept up | The test's: its load did not wait for the slowest indexer. It now rests once Ponder has been catching up for 10 s |
+| `TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare` lost its bystander's connection, once at a load of 110 on 32 cores | The test's: it cut the time-out for stalled clients to 1 s, for the bystander too. The time-out now has a test of its own |
 
 Starving whole packages found only that last one. Repeating single tests thousands of times, and the race detector's other timing, did better for their cost.
 The simulation's `TestSeeds` was suspected wrongly: two sweeps gave the same counts on four and on seven threads, so only a change of the code can fail it.

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,12 +48,12 @@ func greedySocket(t *testing.T, addr string) (*websocket.Conn, error) {
 }
 
 // beginMessage sends so many bytes of a longer message.
-func beginMessage(t *testing.T, addr string, size int) {
+func beginMessage(t *testing.T, addr string, size int) error {
 	conn, err := greedySocket(t, addr)
-	if err != nil {
-		t.Fatal(err)
+	if err == nil {
+		conn.NetConn().Write(append(binary.BigEndian.AppendUint64([]byte{0x81, 0xff}, 5<<20), make([]byte, 4+size)...))
 	}
-	conn.NetConn().Write(append(binary.BigEndian.AppendUint64([]byte{0x81, 0xff}, 5<<20), make([]byte, 4+size)...))
+	return err
 }
 
 func expectServed(t *testing.T, addr string) {
@@ -82,7 +84,9 @@ func TestHalfSentMessagesTakeOnlyTheirClientsShare(t *testing.T) {
 	addr := listen(t, s)
 	for size := 64 << 10; size > 256; size /= 2 {
 		for range 20 {
-			beginMessage(t, addr, size-1)
+			if err := beginMessage(t, addr, size-1); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 	eventually(t, "the client has its share", func() bool { return s.heldBytes.Free() <= memory/2 })
@@ -95,7 +99,8 @@ func TestStalledClientsGiveBackWhatTheyHold(t *testing.T) {
 	s := newServer(t, cluster.Limits{}, nil)
 	s.stall = 300 * time.Millisecond
 	addr := listen(t, s)
-	beginMessage(t, addr, 1000)
+	// On a busy machine the handshake itself can count as stalled.
+	eventually(t, "a message is begun", func() bool { return beginMessage(t, addr, 1000) == nil })
 	for _, method := range []string{http.MethodPost, http.MethodGet} {
 		conn, err := greedy.Dial("tcp", addr)
 		if err != nil {
@@ -104,7 +109,7 @@ func TestStalledClientsGiveBackWhatTheyHold(t *testing.T) {
 		defer conn.Close()
 		fmt.Fprintf(conn, "%s / HTTP/1.1\r\nHost: weft\r\nContent-Length: 1000\r\n\r\n{", method)
 		conn.SetReadDeadline(time.Now().Add(time.Minute))
-		if _, err := io.ReadAll(conn); err != nil {
+		if _, err := io.ReadAll(conn); err != nil && !errors.Is(err, syscall.ECONNRESET) {
 			t.Fatalf("half a %s keeps its connection: %v", method, err)
 		}
 	}
@@ -138,24 +143,44 @@ func TestReceiptsCountTowardsTheReplyLimit(t *testing.T) {
 	}
 }
 
-func TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare(t *testing.T) {
-	const memory = 16 << 20
-	s := newServer(t, cluster.Limits{HeldBytes: memory}, largeReceipts)
-	s.stall = time.Second
-	addr := listen(t, s)
-	for range 8 {
+const replyMemory = 16 << 20
+
+// leaveRepliesUnread asks for far more than the server has room for, on eight sockets or more. It returns once some of that waits.
+func leaveRepliesUnread(t *testing.T, stall time.Duration) (s *Server, addr string) {
+	s = newServer(t, cluster.Limits{HeldBytes: replyMemory}, largeReceipts)
+	s.stall = stall
+	addr = listen(t, s)
+	sockets := 0
+	eventually(t, "replies wait", func() bool {
 		conn, err := greedySocket(t, addr)
 		for i := 0; i < 40 && err == nil; i++ {
 			err = conn.WriteMessage(websocket.TextMessage, []byte(request(1, "send", "")))
 		}
+		sockets++
+		return sockets >= 8 && s.heldReplyBytes.Free() < replyMemory
+	})
+	return s, addr
+}
+
+func expectRoomForReplies(t *testing.T, s *Server) {
+	t.Helper()
+	if free := s.heldReplyBytes.Free(); free < replyMemory/3 {
+		t.Fatalf("one client left only %d bytes", free)
 	}
-	eventually(t, "replies wait", func() bool { return s.heldReplyBytes.Free() < memory })
+}
+
+// No time-out helps the other client, and none can hit it on a busy machine.
+func TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare(t *testing.T) {
+	s, addr := leaveRepliesUnread(t, time.Hour)
 	expectServed(t, addr)
+	expectRoomForReplies(t, s)
+}
+
+func TestRepliesThatNobodyReadsAreGivenUp(t *testing.T) {
+	s, _ := leaveRepliesUnread(t, time.Second)
 	eventually(t, "all is free", func() bool {
-		if free := s.heldReplyBytes.Free(); free < memory/3 {
-			t.Fatalf("one client left only %d bytes", free)
-		}
-		return s.heldReplyBytes.Free() == memory && s.sockets.Free() == s.limits.Connections
+		expectRoomForReplies(t, s)
+		return s.heldReplyBytes.Free() == replyMemory && s.sockets.Free() == s.limits.Connections
 	})
 }
 
