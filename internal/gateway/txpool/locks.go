@@ -167,7 +167,7 @@ func (p *Pool) enqueue(j *job) {
 	p.setState(j, locking)
 	if j.rank == 0 {
 		if j.rank = int64(p.nextSerial()); p.givesWay(j.client) {
-			j.rank += lastRanks
+			p.putLast(j)
 		}
 	}
 	if j.run != nil {

@@ -129,8 +129,21 @@ func (p *Pool) chargeFetch(j *job) {
 
 // givesWay reports whether a client is over its share. Its jobs then wait in a line of its own, and join the queues one at
 // a time, behind all others, so that those wait for one of its turns at most. It loses no turn that nobody else wants.
-func (p *Pool) givesWay(c *client) bool {
-	return c.locksPaidAt-p.now > lockShare*lockBurst || p.isDoubted(c)
+func (p *Pool) givesWay(c *client) bool { return p.now < c.givesWayUntil() }
+
+func (c *client) givesWayUntil() time.Duration {
+	return max(c.locksPaidAt-lockShare*lockBurst, c.voidsPaidAt-voidBurst*voidEvery)
+}
+
+// putLast has a job that is about to queue do so behind all others, but only until its client has paid: they may never stop coming.
+func (p *Pool) putLast(j *job) {
+	j.rank += lastRanks
+	ref := j.ref()
+	p.after(j.client.givesWayUntil()-p.now, func() {
+		if ref.job() != nil && !j.holding {
+			p.rest(j, 0)
+		}
+	})
 }
 
 // beginTurn reports whether a job may use the locks that it has got. Not if it queued before its client had to give way.

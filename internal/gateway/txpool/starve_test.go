@@ -242,3 +242,30 @@ func TestJobsThatHoldLocksLeaveCoresForOtherClients(t *testing.T) {
 		})
 	}
 }
+
+// The slow calls make their client give way, and the flood never leaves the key's queue empty.
+func TestAClientThatHasGivenWayGetsItsTurnBesideAFlood(t *testing.T) {
+	nft, slow := addressIn(0, "nft"), addressIn(0, "slow")
+	code := program.New().Call(nil, nft, 0, 0, 0, 0, 0).Push(700_000).Op(vm.MLOAD) // a million gas
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, slow: {Code: code.Bytes()}}})
+	n.perGas = 10 * time.Nanosecond
+	g := n.gateways[0]
+	var flood, calls []*submission
+	for range 2 * time.Second / step {
+		flood = append(flood, g.takeFrom("flood", n.newAccount().call(0, nft, nil)))
+		if len(flood)%40 == 0 && len(calls) < 10 {
+			calls = append(calls, g.take(n.newAccount().call(0, slow, nil)))
+		}
+		n.step()
+	}
+	if g.Status().InState["in_line"] < 100 {
+		t.Errorf("the key is not overloaded: %+v", g.Status())
+	}
+	for _, s := range calls {
+		s.runs(0)
+	}
+	for _, s := range flood {
+		s.runs(10 * time.Second)
+	}
+	n.isLeftEmpty()
+}
