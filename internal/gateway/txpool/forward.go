@@ -228,7 +228,7 @@ func (p *Pool) Prepare(request *Request) {
 // takeOutline takes the witnesses of a prepared request. A new job also gets its keys.
 func (p *Pool) takeOutline(j *job, request *Request, isNew bool) {
 	r, keys := request.outline, request.Forward.Keys
-	request.outline = nil
+	request.outline, request.Forward.Keys = nil, nil // the request may wait for long
 	for i, c := range r.cells {
 		if c != nil && keys[i].AsOf > c.witness.AsOf {
 			p.witness(c, keys[i].Witness)

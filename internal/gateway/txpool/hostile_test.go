@@ -46,23 +46,24 @@ func TestRivalsForOneNonceAreBounded(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+func heapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
 func TestAWaitingTransactionKeepsNeitherItsOutputNorItsLogs(t *testing.T) {
 	const calls, each = 500, 100_000
 	talker := addressIn(0, "talker")
 	n := startAlone(t, setup{contracts: map[common.Address]cluster.Account{talker: {Code: program.New().Push(each).Op(vm.PUSH0, vm.LOG0).Return(0, each).Bytes()}}})
 	n.perGas = 0
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
-	before := heap()
+	before := heapBytes()
 	for range calls {
 		n.gateways[0].take(n.newAccount().call(1, talker, nil))
 	}
 	n.pass(promptly)
-	if grown := heap() - before; grown > calls*each/4 || n.gateways[0].Status().Jobs != calls {
+	if grown := heapBytes() - before; grown > calls*each/4 || n.gateways[0].Status().Jobs != calls {
 		t.Errorf("%d transactions take %d bytes", n.gateways[0].Status().Jobs, grown)
 	}
 }

@@ -205,6 +205,7 @@ func (p *Pool) Receive(r *Request) {
 	}
 	if isNew {
 		p.advance(j)
+		p.weigh(j)
 	}
 }
 

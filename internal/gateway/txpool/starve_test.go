@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // tally counts in the slot that its first word names. Without calldata it reads so many of the first slots.
@@ -268,4 +269,27 @@ func TestAClientThatHasGivenWayGetsItsTurnBesideAFlood(t *testing.T) {
 		s.runs(10 * time.Second)
 	}
 	n.isLeftEmpty()
+}
+
+// Each is forwarded with the keys of its run, and waits at the holder behind a missing nonce.
+func TestTheKeysOfForwardedTransactionsAreCountedOrDropped(t *testing.T) {
+	const calls, slots = 1000, 500
+	book := addressIn(0, "book")
+	n := startAlone(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{book: {Code: tally(slots)}}})
+	n.perGas = 0
+	g, holder, a := n.gateways[0], n.gateways[1], n.newAccount()
+	g.take(n.newAccount().call(0, book, nil)).runs(promptly)
+	holder.takeLease(protocol.SenderKey(a.into(0, 0).From))
+	n.pass(promptly)
+	before := heapBytes()
+	for nonce := range uint64(calls) {
+		g.take(a.call(1+nonce, book, nil))
+	}
+	for _, d := range []time.Duration{promptly, 2 * time.Second} {
+		n.pass(d)
+		status := holder.Status()
+		if grown := heapBytes() - before; status.Jobs != calls || grown > status.Bytes+calls*slots*30 {
+			t.Errorf("%d transactions take %d bytes, and count as %d", status.Jobs, grown, status.Bytes)
+		}
+	}
 }
