@@ -70,7 +70,7 @@ func (p *Pool) want(c *cell, j *job) {
 		return
 	}
 	after := p.log.recent
-	if j != nil && c.last == nil && (j.exact || j.listens >= maxListens) {
+	if j != nil && c.last == nil && (j.exact || j.behind || j.listens >= maxListens) {
 		after = max(after, p.mustReach(j, c))
 	}
 	c.fetching, c.group = true, p.groupOf(c.key.Address)

@@ -27,6 +27,8 @@ type prediction struct {
 	run     *run          // the last; nil if it is of no more use
 	listens int           // waits for updates
 	chases  int           // fetches of what other gateways have written meanwhile
+	behind  bool          // it has waited for a nonce that was at another gateway
+	hurries bool          // and so it does not wait for values
 	rounds  int           // runs that met unknown keys
 	cost    time.Duration // of the last whole run
 	lasted  time.Duration // from its start to its end, with any time that it was kept from its core
@@ -162,6 +164,8 @@ type review struct {
 func (p *Pool) review(j *job) review {
 	r, v := j.run, review{missing: p.groups.missing[:0], odds: certain, stale: j.run.outline}
 	j.needed = j.needed[:0]
+	j.hurries = j.behind && j.replaces == 0 && r.result.Err == nil && !r.outline && !j.holding &&
+		!slices.ContainsFunc(r.cells, func(c *cell) bool { return c != nil && c.holder != nil })
 	for i, c := range r.cells {
 		if c == nil {
 			continue
@@ -197,7 +201,7 @@ func (p *Pool) review(j *job) review {
 			if c.overlaps >= overlapsToLease && c.holder == nil {
 				p.takeLease(c)
 			}
-			if j.listens < maxListens {
+			if j.listens < maxListens && !j.behind {
 				if v.pending = c; p.isWitnessed(c) {
 					continue
 				}
@@ -215,7 +219,7 @@ func (p *Pool) review(j *job) review {
 			v.odds = min(v.odds, p.cache.oddsOf(c))
 		}
 	}
-	if (v.contended || v.blocked) && j.listens < maxListens && j.sender.followsUnsettled(j) {
+	if (v.contended || v.blocked) && j.listens < maxListens && j.sender.followsWaiting(j) {
 		v.pending = j.sender.cell
 	}
 	p.groups.missing, j.astray = v.missing, v.astray

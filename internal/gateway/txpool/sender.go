@@ -264,7 +264,9 @@ func (p *Pool) awaitNonce(j *job) {
 	s := j.sender
 	if j.tx.Nonce > 0 && slices.ContainsFunc(s.at(j.tx.Nonce-1), func(k *job) bool { return k.state != forwarded }) {
 		p.probeWithin(s, backlogAge)
-	} else if !s.known {
+		return
+	}
+	if j.behind = j.sawGap || s.heard() > 0; !s.known {
 		p.probeWithin(s, 0)
 	} else {
 		p.probeWithin(s, min((p.now-s.movedAt)/probeShare, backlogAge))

@@ -13,6 +13,9 @@ import (
 // It waits outside the log, for the update. To ask the key's host would be quicker, but that would have to ask the writer's
 // lead, and so every host would come to talk to every other. And an attempt that is ordered behind another gateway's
 // unfinished one holds up all that are predicted on it, while that one may itself be waiting for them.
+//
+// But a sender's nonces pass through the log one after another, and a busy sender would never catch up if each waited so long.
+// So a job that has waited for its nonce makes do with old values if nobody builds on it, and else asks the host.
 const (
 	// After maxListens waits, or one that is overdue, a job asks the host after all.
 	// After maxChases of those, it makes do with old values: if it has many keys, one may always be about to change.
@@ -86,6 +89,7 @@ func (p *Pool) Hear(h *Heard) {
 		if s := c.sender; s != nil && len(s.jobs) > 0 && c.valueAt == u.Position {
 			s.movedAt = p.now
 			p.wakeAt(s, s.heard())
+			p.wakeAt(s, s.heard()+2)                                                                                          // to renew its witnesses in time
 			if p.leaseIfFast(s); s.jobs[0].tx.Nonce < s.heard() && s.jobs[0].attempt == nil && s.jobs[0].state != forwarded { // it has lost its nonce
 				p.probeWithin(s, 0)
 			}
@@ -141,7 +145,7 @@ func (p *Pool) chase(j *job, missing []*cell) {
 	}
 }
 
-// isOutrun reports whether other gateways write a key faster than a job could wait for its values.
+// isOutrun reports whether a job can't afford to wait for the value of another gateway's write.
 func (p *Pool) isOutrun(j *job, c *cell) bool {
 	if j.chases >= maxChases {
 		return true
@@ -149,7 +153,7 @@ func (p *Pool) isOutrun(j *job, c *cell) bool {
 	if p.leasedElsewhere(c) || p.leasedElsewhere(c.contract) {
 		return j.split || j.outside
 	}
-	return c.overlaps >= maxOverlaps && !p.holds(c) && !p.holds(c.contract)
+	return (c.overlaps >= maxOverlaps || j.hurries) && !p.holds(c) && !p.holds(c.contract)
 }
 
 // heard returns the nonce after the sender's last attempt, as far as updates and this gateway's own attempts tell, or 0.
@@ -159,10 +163,10 @@ func (s *sender) heard() uint64 {
 	return next
 }
 
-// followsUnsettled reports whether the job would be chained to another gateway's attempt.
-func (s *sender) followsUnsettled(j *job) bool {
-	next, unsettled := protocol.NonceOf(s.cell.value)
-	return unsettled && next == j.tx.Nonce
+// followsWaiting reports whether the job would be chained to another gateway's attempt that itself waits for others.
+func (s *sender) followsWaiting(j *job) bool {
+	next, waits := protocol.NonceOf(s.cell.value)
+	return waits && next == j.tx.Nonce
 }
 
 func (p *Pool) setHeard(s *sender, next uint64, asOf entry.Position) {

@@ -80,16 +80,16 @@ const MaxPending = 1024
 // SenderKey stands for a sender in leases. Its holder submits all the sender's transactions.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
 
-// NonceValue is the value of a SenderKey in updates: the sender's next nonce, and whether the attempt before that awaits its verdict.
-func NonceValue(next uint64, unsettled bool) (value common.Hash) {
-	if binary.BigEndian.PutUint64(value[common.HashLength-8:], next); unsettled {
+// NonceValue is the value of a SenderKey in updates: the sender's next nonce, and whether the attempt before that waits for an unsettled one.
+func NonceValue(next uint64, waits bool) (value common.Hash) {
+	if binary.BigEndian.PutUint64(value[common.HashLength-8:], next); waits {
 		value[common.HashLength-9] = 1
 	}
 	return value
 }
 
 // NonceOf reverses NonceValue.
-func NonceOf(value common.Hash) (next uint64, unsettled bool) {
+func NonceOf(value common.Hash) (next uint64, waits bool) {
 	return binary.BigEndian.Uint64(value[common.HashLength-8:]), value[common.HashLength-9] == 1
 }
 

@@ -27,7 +27,7 @@ type Feed struct {
 	first, seq uint64 // the batches that it has been given without a gap
 	updates    ring[update]
 	leases     ring[protocol.Lease]
-	unsettled  map[entry.Position]placed
+	unsettled  map[entry.Position]*placed
 	grown      chan struct{}
 }
 
@@ -66,6 +66,9 @@ type update struct {
 type placed struct {
 	claims  entry.Claims
 	gateway uint64
+	// waits is set if an input comes from an unsettled entry, other than the sender's previous.
+	waits bool
+	next  entry.Position // the sender's attempt that is chained to it
 }
 
 // Add takes a proposal, and what the rules made of it.
@@ -73,7 +76,7 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, replies []*p
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.first == 0 || batch.Seq != f.seq+1 {
-		f.first, f.updates, f.leases, f.unsettled = batch.Seq, ring[update]{}, ring[protocol.Lease]{}, map[entry.Position]placed{}
+		f.first, f.updates, f.leases, f.unsettled = batch.Seq, ring[update]{}, ring[protocol.Lease]{}, map[entry.Position]*placed{}
 	}
 	f.seq = batch.Seq
 	entries := batch.Entries
@@ -99,27 +102,41 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, replies []*p
 }
 
 func (f *Feed) addEntry(e *entry.Entry, gateway uint64) {
-	f.unsettled[e.Position] = placed{e.Claims, gateway}
+	p := &placed{claims: e.Claims, gateway: gateway}
 	for i := range e.Claims {
-		if c := &e.Claims[i]; c.Write {
+		c := &e.Claims[i]
+		if c.Write {
 			f.updates.push(update{key: c.Key, position: e.Position, gateway: gateway}, keptUpdates)
 		}
+		p.waits = p.waits || c.Writer != 0 && c.Writer != e.Previous && f.unsettled[c.Writer] != nil
 	}
-	f.updates.push(update{protocol.SenderKey(e.Sender), true, protocol.NonceValue(e.Nonce+1, true), e.Position, gateway}, keptUpdates)
+	previous := f.unsettled[e.Previous]
+	if f.unsettled[e.Position] = p; previous != nil {
+		previous.next = e.Position
+	}
+	f.addNonce(e.Sender, e.Nonce, p.waits || previous != nil, e.Position, gateway)
 }
 
 func (f *Feed) addSettlement(note *entry.Settlement) {
-	e, known := f.unsettled[note.Position]
-	if !known {
+	p := f.unsettled[note.Position]
+	if p == nil {
 		return
 	}
 	delete(f.unsettled, note.Position)
-	for i, value := range entry.Unpack(note.Outputs, len(e.claims)) {
-		f.updates.push(update{e.claims[i].Key, true, value, note.Position, e.gateway}, keptUpdates)
+	for i, value := range entry.Unpack(note.Outputs, len(p.claims)) {
+		f.updates.push(update{p.claims[i].Key, true, value, note.Position, p.gateway}, keptUpdates)
 	}
-	if note.Verdict != entry.Void {
-		f.updates.push(update{protocol.SenderKey(note.Sender), true, protocol.NonceValue(note.Nonce+1, false), note.Position, e.gateway}, keptUpdates)
+	switch next := f.unsettled[p.next]; {
+	case note.Verdict == entry.Void:
+	case next == nil:
+		f.addNonce(note.Sender, note.Nonce, false, note.Position, p.gateway)
+	case !next.waits:
+		f.addNonce(note.Sender, note.Nonce+1, false, p.next, next.gateway)
 	}
+}
+
+func (f *Feed) addNonce(sender common.Address, nonce uint64, waits bool, position entry.Position, gateway uint64) {
+	f.updates.push(update{protocol.SenderKey(sender), true, protocol.NonceValue(nonce+1, waits), position, gateway}, keptUpdates)
 }
 
 // Grown returns a channel that the next Add closes.
