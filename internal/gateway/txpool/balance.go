@@ -13,7 +13,7 @@ import (
 // now and then, so they split again when nothing joins them. A busy holder of several gives some to idle gateways.
 const (
 	// A move costs a few voids and round trips. So this gateway must carry shareAt thousandths of a core, and be rid of leastGain.
-	shareAt   = 450
+	shareAt   = 600
 	leastGain = 50
 	// A set must be whole, with the bots that send only now and then. What is left behind would draw it back.
 	// So after each gift, sets are watched for longer, up to longestWatch.

@@ -147,11 +147,8 @@ func (p *Pool) reviewLeases() {
 	if period < leasePeriod {
 		return
 	}
-	load := uint32(1000 * l.work / period)
-	if l.load = (l.load + load) / 2; p.admission.backlog > 0 { // no time to make sure that it lasts
-		l.load = max(l.load, load)
-	}
-	setsEnd := p.now-l.setsSince >= l.watchFor || l.load < leastGain
+	l.load = (l.load + uint32(1000*l.work/period)) / 2
+	setsEnd := p.now-l.setsSince >= max(l.watchFor, 2*leasePeriod) || l.load < leastGain
 	if setsEnd {
 		p.shareLoad(p.now - l.setsSince)
 		l.setsSince = p.now

@@ -28,7 +28,7 @@ const (
 	// Nonces that are spread over gateways take up to nonceEvery each. So a sender is leased if its nonces get fastNonces
 	// ahead of that pace, or manyNonces wait here. How long they wait says nothing: in a stall everybody's do.
 	nonceEvery = 25 * time.Millisecond
-	fastNonces = 8
+	fastNonces = 12
 	manyNonces = 64
 )
 

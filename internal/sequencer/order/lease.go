@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,7 +20,7 @@ const (
 	// Two gateways whose leases each take this many thousandths of a core are not merged, since one could not carry both.
 	heavyLoad = 500
 	// One that carries enoughLoad gets no new leases but those that it asks for.
-	enoughLoad = 300
+	enoughLoad = 600
 	// mergeAfterVoids is when a transaction merges them all the same.
 	mergeAfterVoids = 2
 
@@ -31,21 +32,22 @@ const (
 	// A lease's heat halves every coolMs. That outlasts a stall, in which a pool would else look as idle as its users.
 	coolMs     = 512
 	strongHeat = 64
-	// A strong lease that has moved this often lately belongs with the leases that it moves between.
-	restlessMoves = 3
 )
 
 // A lease sends a key's writers to one gateway, which can then predict each on top of the one before.
 type lease struct {
 	Holder  string
 	UntilMs int64
-	// Heat counts the recent attempts under it, and Moves those that took it to another gateway.
-	Heat, Moves uint32
-	UsedMs      int64
+	// Rank decides between strong leases. It is minus the time of its first grant, or plus that of its last gift.
+	Rank int64
+	// Heat counts the recent attempts under it.
+	Heat   uint32
+	UsedMs int64
 }
 
-func cooled(heat uint32, sinceMs, clockMs int64) uint32 {
-	return heat >> min(clockMs/coolMs-sinceMs/coolMs, 32)
+// halved returns what is left of a count that halves at each multiple of a period.
+func halved[T uint16 | uint32](count T, periodMs, sinceMs, clockMs int64) T {
+	return count >> min(clockMs/periodMs-sinceMs/periodMs, 32)
 }
 
 // A gateway is what the log knows of one.
@@ -58,7 +60,7 @@ type gateway struct {
 
 func (m *Machine) hear(request *protocol.SubmitRequest) {
 	g := m.gateways[request.Gateway]
-	g.Heat = cooled(g.Heat, g.HeardMs, m.clockMs)
+	g.Heat = halved(g.Heat, coolMs, g.HeardMs, m.clockMs)
 	if g.HeardMs = m.clockMs; request.Load != 0 {
 		g.Load = request.Load
 	}
@@ -92,11 +94,21 @@ func (m *Machine) holder(k entry.Key) string {
 }
 
 func (m *Machine) grant(k entry.Key, holder string) {
-	if holder != m.holder(k) {
+	l, old := m.leases[k], m.holder(k)
+	if holder != old {
 		m.moved = append(m.moved, k)
 	}
-	l := m.leases[k]
+	if old == "" {
+		l.Rank = -m.clockMs
+	}
 	l.Holder, l.UntilMs = holder, m.clockMs+protocol.LeaseTerm.Milliseconds()
+	m.leases[k] = l
+}
+
+func (m *Machine) moveLease(k entry.Key, to string, rank int64) {
+	m.grant(k, to)
+	l := m.leases[k]
+	l.Rank = rank
 	m.leases[k] = l
 }
 
@@ -122,7 +134,7 @@ func (m *Machine) changeLease(caller string, r *protocol.LeaseRequest) protocol.
 		m.grant(r.Key, caller)
 	case r.Action == protocol.AskLease || holder != caller:
 	case r.Action == protocol.GiveLease:
-		m.grant(r.Key, r.To)
+		m.moveLease(r.Key, r.To, m.clockMs)
 	default:
 		m.grant(r.Key, caller)
 	}
@@ -138,9 +150,7 @@ func (m *Machine) collector(name string) string {
 			name = other
 		}
 	}
-	g := m.gateways[name]
-	g.Heat++
-	m.gateways[name] = g
+	m.countHeat(name)
 	return name
 }
 
@@ -158,37 +168,37 @@ func (m *Machine) leaseOnRace(k entry.Key, w writer, caller uint32) {
 	}
 }
 
-// A meeting is the leases that one attempt falls under. They go to the holder of the one that ranks highest.
-type meeting struct {
-	keys    []entry.Key
-	winner  string
-	rank    rank
-	lighter uint32 // the most that another holder of a strong lease carries
+// A met is one of the leases that an attempt falls under.
+type met struct {
+	key entry.Key
+	lease
 }
 
-type rank struct {
-	strong, restless bool
-	heat             uint32
-	holder           gateway
+// isStrong is never true of a contract's lease, since the users of a token have nothing else in common. It is always
+// true of a sender's: only fast senders have one, and it could not get hot while it went to and fro between gateways.
+func (l *met) isStrong() bool {
+	return l.Heat >= strongHeat && !protocol.IsContractKey(l.key) || l.key == protocol.SenderKey(l.key.Address)
 }
 
-// above prefers the hotter lease, so a user's goes to the pool that they trade on, and never draws that pool to another's gateway.
-// But strong leases would go to and fro that way. Once one of them is restless, they merge at the busier holder.
-func (r rank) above(other rank) bool {
+// above reports whether a lease draws another to its holder.
+//
+// A weak lease follows the hotter, so a user's goes to the pool that they trade on. Between strong ones, heat would move them to and fro.
+// So they go by rank, and the loser takes the winner's. That can only end with all of them at one gateway.
+func (l *met) above(other *met) bool {
 	switch {
-	case r.strong != other.strong:
-		return r.strong
-	case r.strong && r.holder != other.holder && (r.restless || other.restless):
-		return r.holder.Heat > other.holder.Heat
+	case l.isStrong() != other.isStrong():
+		return l.isStrong()
+	case l.isStrong():
+		return cmp.Or(cmp.Compare(l.Rank, other.Rank), cmp.Compare(l.Holder, other.Holder)) > 0
 	}
-	return r.heat > other.heat
+	return l.Heat > other.Heat
 }
 
 // warm counts a use of a key's lease, if it has one.
 func (m *Machine) warm(k entry.Key) lease {
 	l, ok := m.leases[k]
 	if ok {
-		l.Heat, l.Moves, l.UsedMs = cooled(l.Heat, l.UsedMs, m.clockMs)+1, cooled(l.Moves, l.UsedMs, m.clockMs), m.clockMs
+		l.Heat, l.UsedMs = halved(l.Heat, coolMs, l.UsedMs, m.clockMs)+1, m.clockMs
 		m.leases[k] = l
 	}
 	return l
@@ -196,24 +206,9 @@ func (m *Machine) warm(k entry.Key) lease {
 
 // meet adds a key's lease to the meeting, if it has one.
 func (m *Machine) meet(k entry.Key) {
-	met, holder := &m.meeting, m.holder(k)
-	if holder == "" {
-		return
+	if m.holder(k) != "" {
+		m.meeting = append(m.meeting, met{k, m.warm(k)})
 	}
-	l := m.warm(k)
-	r := rank{l.isStrong(k), l.isStrong(k) && l.Moves >= restlessMoves || met.rank.restless, l.Heat, m.gateways[holder]}
-	if r.strong && met.rank.strong && holder != met.winner {
-		met.lighter = max(met.lighter, min(r.holder.Load, met.rank.holder.Load))
-	}
-	if met.keys = append(met.keys, k); r.above(met.rank) || met.winner == "" {
-		met.winner, met.rank = holder, r
-	}
-	met.rank.restless = r.restless
-}
-
-// isStrong is never true of a contract's lease, since the users of a token have nothing else in common.
-func (l lease) isStrong(k entry.Key) bool {
-	return l.Heat >= strongHeat && !protocol.IsContractKey(k)
 }
 
 // passesLeases reports whether the caller may submit an attempt. The leases that count are those of its sender, of
@@ -222,8 +217,8 @@ func (l lease) isStrong(k entry.Key) bool {
 //
 // No gateway can predict an attempt that falls under the leases of several, so these merge.
 func (m *Machine) passesLeases(caller string, a *entry.Attempt, voids int, reply *protocol.SubmitReply) bool {
-	met, id := &m.meeting, gatewayID(caller)
-	*met = meeting{keys: met.keys[:0]}
+	id := gatewayID(caller)
+	m.meeting = m.meeting[:0]
 	m.meet(protocol.SenderKey(a.Sender))
 	for i := range a.Claims {
 		c, w := &a.Claims[i], m.lastWriters[i]
@@ -244,26 +239,39 @@ func (m *Machine) passesLeases(caller string, a *entry.Attempt, voids int, reply
 			m.meet(protocol.ContractKey(c.Address))
 		}
 	}
-	merge := met.lighter < heavyLoad || voids >= mergeAfterVoids
-	if met.winner == "" || !merge && slices.ContainsFunc(met.keys, func(k entry.Key) bool { return m.holder(k) == caller }) {
+	return len(m.meeting) == 0 || m.merge(caller, voids, reply)
+}
+
+// merge moves the leases of the meeting to the holder of the highest, and reports whether the caller may submit.
+func (m *Machine) merge(caller string, voids int, reply *protocol.SubmitReply) bool {
+	winner := &m.meeting[0]
+	for i := range m.meeting {
+		if m.meeting[i].above(winner) {
+			winner = &m.meeting[i]
+		}
+	}
+	isHeavy := func(l *met) bool { return l.isStrong() && m.gateways[l.Holder].Load >= heavyLoad }
+	merges := voids >= mergeAfterVoids || !isHeavy(winner) || !slices.ContainsFunc(m.meeting, func(l met) bool { return l.Holder != winner.Holder && isHeavy(&l) })
+	if !merges && slices.ContainsFunc(m.meeting, func(l met) bool { return l.Holder == caller }) {
 		return true
 	}
-	for _, k := range met.keys {
+	for _, l := range m.meeting {
 		// A contract's lease stays with the leases of its keys.
-		follows := !protocol.IsContractKey(k) || slices.ContainsFunc(met.keys, func(key entry.Key) bool { return key != k && key.Address == k.Address })
-		moves := merge && follows && m.holder(k) != met.winner
+		moves := merges && l.Holder != winner.Holder && (!protocol.IsContractKey(l.key) ||
+			slices.ContainsFunc(m.meeting, func(other met) bool { return other.key != l.key && other.key.Address == l.key.Address }))
 		if moves {
-			l := m.leases[k]
-			l.Moves++
-			m.leases[k] = l
-			m.grant(k, met.winner)
+			m.moveLease(l.key, winner.Holder, winner.Rank)
 		}
-		if moves || met.winner != caller {
-			reply.Leases = append(reply.Leases, m.describeLease(k))
+		if moves || winner.Holder != caller {
+			reply.Leases = append(reply.Leases, m.describeLease(l.key))
 		}
 	}
-	g := m.gateways[met.winner]
+	m.countHeat(winner.Holder)
+	return winner.Holder == caller
+}
+
+func (m *Machine) countHeat(name string) {
+	g := m.gateways[name]
 	g.Heat++
-	m.gateways[met.winner] = g
-	return met.winner == caller
+	m.gateways[name] = g
 }

@@ -51,7 +51,7 @@ type Machine struct {
 
 	// For the attempt at hand:
 	lastWriters []writer // of its claims
-	meeting     meeting
+	meeting     []met
 }
 
 // New returns the machine at genesis.

@@ -91,7 +91,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		}
 	}
 	for k, l := range m.leases {
-		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.Heat, l.Moves, l.UsedMs})
+		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.Rank, l.Heat, l.UsedMs})
 	}
 	for name, g := range m.gateways {
 		im.Gateways[name] = gatewayImage(g)
@@ -133,7 +133,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.senders.add((*attempt)(&a))
 	}
 	for _, l := range im.Leases {
-		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.Heat, l.Moves, l.UsedMs}
+		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.Rank, l.Heat, l.UsedMs}
 	}
 	for name, g := range im.Gateways {
 		m.gateways[name] = gateway(g)

@@ -50,6 +50,4 @@ const (
 	busyHeat = 6 // some 30 writes a second
 )
 
-func (w writer) heatAt(clockMs int64) uint16 {
-	return w.heat >> min(clockMs/heatMs-w.atMs/heatMs, 16)
-}
+func (w writer) heatAt(clockMs int64) uint16 { return halved(w.heat, heatMs, w.atMs, clockMs) }
