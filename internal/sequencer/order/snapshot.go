@@ -62,8 +62,8 @@ type leaseImage struct {
 	Key     entry.Key
 	Holder  string
 	UntilMs int64
+	Rank    int64
 	Heat    uint32
-	Moves   uint32
 	UsedMs  int64
 }
 

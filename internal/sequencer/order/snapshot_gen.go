@@ -537,8 +537,8 @@ func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendInt64(o, z.UntilMs)
+	o = msgp.AppendInt64(o, z.Rank)
 	o = msgp.AppendUint32(o, z.Heat)
-	o = msgp.AppendUint32(o, z.Moves)
 	o = msgp.AppendInt64(o, z.UsedMs)
 	return
 }
@@ -570,14 +570,14 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UntilMs")
 		return
 	}
+	z.Rank, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank")
+		return
+	}
 	z.Heat, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Heat")
-		return
-	}
-	z.Moves, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Moves")
 		return
 	}
 	z.UsedMs, bts, err = msgp.ReadInt64Bytes(bts)
@@ -591,7 +591,7 @@ func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *leaseImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
