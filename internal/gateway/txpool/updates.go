@@ -89,8 +89,9 @@ func (p *Pool) Hear(h *Heard) {
 		if s := c.sender; s != nil && len(s.jobs) > 0 && c.valueAt == u.Position {
 			s.movedAt = p.now
 			p.wakeAt(s, s.heard())
-			p.wakeAt(s, s.heard()+2)                                                                                          // to renew its witnesses in time
-			if p.leaseIfFast(s); s.jobs[0].tx.Nonce < s.heard() && s.jobs[0].attempt == nil && s.jobs[0].state != forwarded { // it has lost its nonce
+			p.wakeAt(s, s.heard()+2) // to renew its witnesses in time
+			p.leaseIfFast(s)
+			if first := s.jobs[0]; first.tx.Nonce < s.heard() && first.attempt == nil && first.state != forwarded { // it has lost its nonce
 				p.probeWithin(s, 0)
 			}
 		}
