@@ -120,7 +120,7 @@ func (p *Pool) Guess(k entry.Key) (value common.Hash, ok bool) {
 	s := &p.cache.shards[tag%shards]
 	s.Lock()
 	c := s.find(&k, tag)
-	if g := s.findGuess(tag); c != nil {
+	if g := s.guesses.find(tag); c != nil {
 		value = c.visible.load()
 	} else if g != nil && g.valueAt != 0 {
 		value, ok = g.value, true

@@ -19,11 +19,8 @@ const (
 	// sweepAtOnce bounds the time for which a sweep holds up the pool.
 	sweepAtOnce = 4096
 
-	shards = 256
-	// The guesses take 56 bytes each. Their table grows with them, to 224 MiB.
-	guessesPerShard = 1 << 14
-	guessWays       = 4
-	sitesPerShard   = 256
+	shards        = 256
+	sitesPerShard = 256
 )
 
 // A cell is all that the pool knows of one key.
@@ -115,17 +112,9 @@ type cache struct {
 
 type shard struct {
 	sync.Mutex
-	cells map[uint64]*cell // by tag
-	// guesses has the last values of keys that have no cell. A tag can be another key's, which only makes a guess wrong.
-	guesses []guess
-	stored  int
+	cells   map[uint64]*cell // by tag
+	guesses guessTable
 	sites   [sitesPerShard]siteRecord
-}
-
-type guess struct {
-	tag              uint64
-	value            common.Hash
-	valueAt, foreign entry.Position // as in a cell
 }
 
 // A site is a point in a function at which it reads a contract: the hash of the
@@ -200,7 +189,7 @@ func (c *cache) read(k *entry.Key, tag uint64, siteOf func(*entry.Key) uint32) (
 	}
 	made := &cell{key: *k, tag: tag, shard: s}
 	if siteOf != nil {
-		g := s.findGuess(tag)
+		g := s.guesses.find(tag)
 		remembered := g != nil && g.valueAt != 0
 		s.Unlock()
 		made.site.hash = siteOf(k)
@@ -212,7 +201,7 @@ func (c *cache) read(k *entry.Key, tag uint64, siteOf func(*entry.Key) uint32) (
 			return found, true
 		}
 	}
-	if g := s.findGuess(tag); g != nil {
+	if g := s.guesses.find(tag); g != nil {
 		if made.foreign = g.foreign; g.valueAt != 0 && (!made.site.remembered || g.valueAt == g.foreign) {
 			made.value, made.valueAt, made.site.remembered = g.value, g.valueAt, true
 		}
@@ -260,49 +249,6 @@ func (c *cache) train(guessed *cell, actual common.Hash) {
 	})
 }
 
-func (s *shard) ways(tag uint64) []guess {
-	if s.guesses == nil {
-		return nil
-	}
-	first := tag / shards % uint64(len(s.guesses)/guessWays) * guessWays
-	return s.guesses[first : first+guessWays]
-}
-
-func (s *shard) findGuess(tag uint64) *guess {
-	ways := s.ways(tag)
-	for i := range ways {
-		if ways[i].tag == tag {
-			return &ways[i]
-		}
-	}
-	return nil
-}
-
-// guessFor finds or makes a guess. It is called with the lock held.
-func (s *shard) guessFor(tag uint64) *guess {
-	if old := s.guesses; s.stored >= len(old)/2 && len(old) < guessesPerShard {
-		s.guesses, s.stored = make([]guess, max(4*len(old), guessesPerShard>>8)), 0
-		for _, g := range old {
-			if g.tag != 0 {
-				*s.guessFor(g.tag) = g
-			}
-		}
-	}
-	if g := s.findGuess(tag); g != nil {
-		return g
-	}
-	ways := s.ways(tag)
-	s.stored++
-	oldest := &ways[0]
-	for i := range ways {
-		if g := &ways[i]; g.tag == 0 || max(g.valueAt, g.foreign) < max(oldest.valueAt, oldest.foreign) {
-			oldest = g
-		}
-	}
-	*oldest = guess{tag: tag}
-	return oldest
-}
-
 // forget takes an evicted cell out of its shard, unless that has been done. Any goroutine may call it.
 func (c *cell) forget() {
 	s := c.shard
@@ -325,9 +271,9 @@ func (c *cell) forget() {
 	}
 	switch {
 	case c.immutable():
-		*s.guessFor(c.tag) = guess{c.tag, c.value, 1, 0} // so that any witness overrides it
+		*s.guesses.findOrAdd(c.tag) = guess{c.tag, c.value, 1, 0} // so that any witness overrides it
 	case c.valueAt != 0:
-		*s.guessFor(c.tag) = guess{c.tag, c.value, c.valueAt, c.foreign}
+		*s.guesses.findOrAdd(c.tag) = guess{c.tag, c.value, c.valueAt, c.foreign}
 	}
 }
 

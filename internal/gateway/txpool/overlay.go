@@ -271,7 +271,8 @@ func (p *Pool) learn(c *cell, w entry.Witness, isWitness bool) {
 
 // remember is learn for a value that the overlay expects. It reports whether the cell's has changed.
 func (p *Pool) remember(c *cell, w entry.Witness, isWitness bool) (changed bool) {
-	if w.AsOf >= c.valueAt {
+	// An exact attempt must be predicted on the very values that it carries.
+	if w.AsOf >= c.valueAt && (isWitness || w.AsOf > c.witness.AsOf) {
 		changed = c.value != w.Value
 		if c.value, c.valueAt = w.Value, w.AsOf; changed && c.last == nil {
 			c.publish()

@@ -47,7 +47,7 @@ func (p *Pool) Sift(page *protocol.UpdatesReply) *Heard {
 		if c := s.cells[u.Tag]; c != nil {
 			h.writes = append(h.writes, heard{c, u})
 		} else {
-			s.guessFor(u.Tag).update(&u)
+			s.guesses.findOrAdd(u.Tag).update(&u)
 		}
 		s.Unlock()
 	}
