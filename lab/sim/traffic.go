@@ -36,6 +36,9 @@ func (c *clients) start(w *world) {
 	for range 20 {
 		c.at(w.between(0, busyTime), c.read)
 	}
+	if w.report.Seed%7 == 5 && len(w.gateways) > 1 && w.gasTime >= 10*time.Nanosecond {
+		c.planTwoMarkets(rush)
+	}
 }
 
 // newSender takes the next account. It sends through one gateway, or scatters its nonces over all.
@@ -101,6 +104,22 @@ func (c *clients) planCrowd(at time.Duration) {
 		at += w.between(0, 2*gap)
 		c.plan(at, crowd[i], nonces[crowd[i]], markets[i%len(markets)])
 		nonces[crowd[i]]++
+	}
+}
+
+// planTwoMarkets keeps two unrelated contracts busy for long enough that their holder gives one away.
+func (c *clients) planTwoMarkets(start time.Duration) {
+	const senders, every, cost = 16, 3 * ms, 2500 * time.Microsecond
+	toil := c.mix.toil(cost, true)
+	for i := range senders {
+		s := c.newSender(fmt.Sprint("trader-", i%4))
+		trade := func(tx *types.LegacyTx) {
+			tx.To = &c.mix.knots[i%2]
+			toil(tx)
+		}
+		for nonce := range 32 {
+			c.plan(start+time.Duration(nonce*senders+i)*every, s, uint64(nonce), func() kind { return trade })
+		}
 	}
 }
 
