@@ -107,6 +107,16 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 
 // An attempt is made from cached witnesses before anybody knows of the trouble, and the group is to lead it.
 func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
+	for range 20 {
+		if writePastAHungLead(t) {
+			return
+		}
+	}
+	t.Fatal("the group never came to lead an attempt")
+}
+
+// writePastAHungLead reports whether the attempt had to wait for that group. It uses a new network, since a key's chain keeps its lead.
+func writePastAHungLead(t *testing.T) bool {
 	increment := func(p *program.Program) []byte {
 		return p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()
 	}
@@ -118,27 +128,25 @@ func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
 		counter: {Code: increment(program.New())},
 		app:     {Code: increment(program.New().Call(nil, counter, 0, 0, 0, 0, 0))},
 	})
-	for {
-		c.Start("host-1-0", host.Run)
-		if _, err := p.Send(ctx, call(app, nil)); err != nil {
-			t.Fatal(err)
-		}
-		c.Stop("host-1-0")
-		c.Start("host-1-0", answerOnlyPings)
-		time.Sleep(500 * time.Millisecond) // for the gateway to connect again
-		ended := make(chan txpool.Result, 1)
-		p.Receive(ctx, call(app, nil), func(result txpool.Result, _ error) { ended <- result })
-		time.Sleep(100 * time.Millisecond)
-		status, _ := p.Status()
-		if _, err := p.Send(ctx, call(counter, nil)); err != nil {
-			t.Fatalf("a transaction that needs only group 0: %v", err)
-		}
-		if status.InState["ordered"] == 1 && (<-ended).Place.Groups[0] == 1 {
-			return
-		}
-		t.Logf("that missed the moment: %+v", status)
-		c.Stop("host-1-0")
+	c.Start("host-1-0", host.Run)
+	if _, err := p.Send(ctx, call(app, nil)); err != nil {
+		t.Fatal(err)
 	}
+	c.Stop("host-1-0")
+	c.Start("host-1-0", answerOnlyPings)
+	time.Sleep(500 * time.Millisecond) // for the gateway to connect again
+	ended := make(chan txpool.Result, 1)
+	p.Receive(ctx, call(app, nil), func(result txpool.Result, _ error) { ended <- result })
+	time.Sleep(100 * time.Millisecond)
+	status, _ := p.Status()
+	if _, err := p.Send(ctx, call(counter, nil)); err != nil {
+		t.Fatalf("a transaction that needs only group 0: %v", err)
+	}
+	if status.InState["ordered"] == 1 && (<-ended).Place.Groups[0] == 1 {
+		return true
+	}
+	t.Logf("that missed the moment: %+v", status)
+	return false
 }
 
 func TestNothingOversizedIsKept(t *testing.T) {

@@ -272,7 +272,7 @@ func (p *Pool) learn(c *cell, w entry.Witness, isWitness bool) {
 // remember is learn for a value that the overlay expects. It reports whether the cell's has changed.
 func (p *Pool) remember(c *cell, w entry.Witness, isWitness bool) (changed bool) {
 	// An exact attempt must be predicted on the very values that it carries.
-	if w.AsOf >= c.valueAt && (isWitness || w.AsOf > c.witness.AsOf) {
+	if w.AsOf >= c.valueAt && (isWitness || !c.witnessed || w.AsOf > c.witness.AsOf) {
 		changed = c.value != w.Value
 		if c.value, c.valueAt = w.Value, w.AsOf; changed && c.last == nil {
 			c.publish()

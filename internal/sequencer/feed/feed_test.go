@@ -81,8 +81,8 @@ func left(k entry.Key, p entry.Position, value common.Hash) entry.Update {
 	return entry.Update{Tag: k.Tag(seed), Position: p, Settled: true, Value: value}
 }
 
-func hasSent(sender byte, p entry.Position, unsettled bool) entry.Update {
-	return left(protocol.SenderKey(common.Address{sender}), p, protocol.NonceValue(1, unsettled))
+func hasSent(sender byte, p entry.Position) entry.Update {
+	return left(protocol.SenderKey(common.Address{sender}), p, protocol.NonceValue(1, false))
 }
 
 func TestAGatewayHearsOfAllEntriesButItsOwn(t *testing.T) {
@@ -90,8 +90,8 @@ func TestAGatewayHearsOfAllEntriesButItsOwn(t *testing.T) {
 	a, b, c := l.follow("a"), l.follow("b"), l.follow("c")
 	// c repeats a's transaction, and so makes no entry.
 	l.apply(attempt("a", 1, slot(1)), attempt("c", 1, slot(1)), attempt("b", 2, slot(2), slot(3)))
-	ofA := []entry.Update{claimed(slot(1), 1), hasSent(1, 1, true)}
-	ofB := []entry.Update{claimed(slot(2), 2), claimed(slot(3), 2), hasSent(2, 2, true)}
+	ofA := []entry.Update{claimed(slot(1), 1), hasSent(1, 1)}
+	ofB := []entry.Update{claimed(slot(2), 2), claimed(slot(3), 2), hasSent(2, 2)}
 	l.expect(a(), ofB...)
 	l.expect(b(), ofA...)
 	l.expect(c(), slices.Concat(ofA, ofB)...)
@@ -106,7 +106,7 @@ func TestValuesFollowClaims(t *testing.T) {
 
 	committed := settlement("a", entries[0], entry.Committed, read, five, common.Hash{})
 	l.apply(committed)
-	l.expect(b(), left(slot(1), 1, five), left(slot(2), 1, common.Hash{}), hasSent(1, 1, false))
+	l.expect(b(), left(slot(1), 1, five), left(slot(2), 1, common.Hash{}), hasSent(1, 1))
 	l.apply(committed)
 	l.expect(b())
 
@@ -116,6 +116,29 @@ func TestValuesFollowClaims(t *testing.T) {
 	if l.expect(a()); len(l.feed.unsettled) > 0 {
 		t.Errorf("it still keeps the claims of %d entries", len(l.feed.unsettled))
 	}
+}
+
+func TestANonceSaysWhetherItsAttemptWaitsForAnother(t *testing.T) {
+	l := newLeader(t)
+	b := l.follow("b")
+	expectNonce := func(p entry.Position, next uint64, waits bool) {
+		t.Helper()
+		updates := slices.Collect(entry.Updates(b().Updates))
+		if got, want := updates[len(updates)-1], left(protocol.SenderKey(common.Address{2}), p, protocol.NonceValue(next, waits)); got != want {
+			t.Fatalf("got %+v\nwant %+v", got, want)
+		}
+	}
+	l.apply(attempt("a", 1, slot(1)))
+	first := l.apply(attempt("a", 2, slot(1))).Entries[0]
+	expectNonce(2, 1, true)
+
+	second := attempt("a", 2, slot(2))
+	second.Submissions[0].Attempt.Nonce, second.Submissions[0].Attempt.Hash = 1, common.Hash{2, 1}
+	l.apply(second)
+	expectNonce(3, 2, true)
+
+	l.apply(settlement("a", first, entry.Committed, common.Hash{}, common.Hash{}))
+	expectNonce(3, 2, false)
 }
 
 func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
@@ -129,7 +152,7 @@ func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
 			writes = append(writes, slot(int(p)*keys+i))
 			all = append(all, claimed(writes[i], p))
 		}
-		all = append(all, hasSent(byte(p), p, true))
+		all = append(all, hasSent(byte(p), p))
 		l.apply(attempt("a", byte(p), writes...))
 		l.expect(quick(), all[len(all)-keys-1:]...)
 	}
@@ -154,7 +177,7 @@ func TestAGatewayHearsAllThatANewLeaderHas(t *testing.T) {
 			// b's cursor is beyond all that this one has.
 			change(l, own)
 			l.apply(settlement("a", old, entry.Committed, make([]common.Hash, 4)...), attempt("a", 3, slot(5)))
-			l.expect(b(), claimed(slot(5), 3), hasSent(3, 3, true))
+			l.expect(b(), claimed(slot(5), 3), hasSent(3, 3))
 			l.expect(b())
 		})
 	}
