@@ -35,6 +35,7 @@ are still of use, but not as a guide to the code.
 - [Who steps the pool](pool-loop.md): a mutex, a spin lock, or one goroutine.
 - [Admission by age](admission.md)
 - [Four ways to starve others](fair-shares.md): claims of gas, equal shares of the overlay, keys in bytes, and bursts.
+- [Switching off each rule of admission](switching-off.md): each was missed, and half had no test.
 - [Keys that steer nobody](loose-keys.md): where the second core is slower than the first, and a cure that failed.
 - [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.

@@ -23,4 +23,4 @@ Tests and reviews by others found each of these. [Testing the pool](testing-the-
 `two-markets` carried 10,000 when offered that, and 8,200 when offered 13,000. Runs a transaction rise from 2.5 to over 4. A backlog's predictions go stale and are made again,
 and a sender's new transactions wait for its old ones, which are the ones that give way. Serving a sender's oldest transaction at the rank of its newest is the next thing to try.
 
-We have not switched each mechanism off under load to see whether it is missed. The pool's scripted tests do fail without any one of twelve.
+We later [switched off each mechanism](switching-off.md) on the scripted network, but not under real load.

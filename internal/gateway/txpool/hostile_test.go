@@ -93,6 +93,9 @@ func fillOverlay(t *testing.T, clients, keys int) {
 	if len(n.log) < min(4096, keys*txpool.MaxKeyAttempts) {
 		t.Fatalf("only %d attempts are unfinished", len(n.log))
 	}
+	if clients == 1 {
+		atMost(n, "unfinished attempts", len(n.log), 4500) // the bound keeps jobs from cores, and all the first wave has had one
+	}
 	g.take(n.newAccount().into(1, 0)).runs(promptly)
 
 	// This one waits for its nonce until it is part of the backlog.
@@ -201,8 +204,11 @@ func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
 	t.Run("each slot is set at the last moment", func(t *testing.T) { voidOnPurpose(t, true) })
 }
 
-func voidOnPurpose(t *testing.T, unheard bool) {
-	nft, trap := addressIn(0, "nft"), addressIn(0, "trap")
+var trap = addressIn(0, "trap")
+
+// startTrap returns two gateways with a stream of mints, whose lease the first holds.
+func startTrap(t *testing.T, unheard bool) (_ *network, stop func() (median, longest time.Duration)) {
+	nft := addressIn(0, "nft")
 	// The first word names a slot. With a second it is set, with a third only read.
 	code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP1, vm.SLOAD, vm.SLOAD, vm.POP)
 	code.Op(vm.CALLDATASIZE).Push(32).Op(vm.EQ).Push(25).Op(vm.JUMPI, vm.CALLDATASIZE).Push(64).Op(vm.EQ, vm.CALLER, vm.MUL, vm.SWAP1, vm.SSTORE)
@@ -212,12 +218,17 @@ func voidOnPurpose(t *testing.T, unheard bool) {
 	code.Op(vm.JUMPDEST).Call(nil, nft, 0, 0, 0, 0, 0)
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, trap: {Code: code.Bytes()}}})
 	n.hostsTake = 5 * ms
-	holder, other := n.gateways[0], n.gateways[1]
+	holder := n.gateways[0]
 	holder.takeLease(entry.Key{Address: nft})
-	stop := n.stream(2*ms, nft, nil)
+	stop = n.stream(2*ms, nft, nil)
 	n.pass(300 * ms)
 	holder.holdAnswers[updates] = unheard
+	return n, stop
+}
 
+func voidOnPurpose(t *testing.T, unheard bool) {
+	n, stop := startTrap(t, unheard)
+	holder, other := n.gateways[0], n.gateways[1]
 	const rounds = 200
 	send := func(g *gateway, slot, words int) *submission {
 		return g.takeFrom("flood", n.newAccount().call(0, trap, append(word(1000+slot).Bytes(), make([]byte, 32*(words-1))...)))
@@ -229,17 +240,14 @@ func voidOnPurpose(t *testing.T, unheard bool) {
 		traps = append(traps, send(holder, i, 1))
 		n.pass(10 * ms)
 	}
-	stop()
-	own, all := 0, 0
+	_, longest := stop()
+	atMost(n, "a mint's wait", longest, 2*promptly)
+	own := 0
 	for _, s := range traps {
 		s.runs(10 * time.Second)
 		own += len(s.attempts()) - 1
 	}
-	for _, e := range n.log {
-		if e.outcome.Verdict == entry.Void {
-			all++
-		}
-	}
+	all := n.voids()
 	t.Log(own, all)
 	if unheard && own < rounds/8 || all-own > rounds {
 		t.Errorf("%d voids of its own made %d of others'", own, all-own)

@@ -55,6 +55,9 @@ type network struct {
 	hostsTake time.Duration   // for an outcome, give or take a half, however many they are asked for
 	perGas    time.Duration   // what a run takes
 	slowFor   *common.Address // hosts give no outcome of an entry that claims a key of it
+
+	hostsNeed   time.Duration // for each entry, one after the other
+	hostsFreeAt time.Duration
 }
 
 type logged struct {
@@ -62,6 +65,7 @@ type logged struct {
 	seq     uint64
 	work    entry.Work
 	outcome *entry.Outcome
+	doneAt  time.Duration
 }
 
 // A message is delivered once it is due and nothing holds it.
@@ -202,7 +206,8 @@ func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitR
 			work.Inputs = append(work.Inputs, c.Value)
 		}
 		outcome := n.execute(work)
-		n.log = append(n.log, logged{e, batch.Seq, work, outcome})
+		n.hostsFreeAt = max(n.hostsFreeAt, n.now) + n.hostsNeed
+		n.log = append(n.log, logged{e, batch.Seq, work, outcome, n.hostsFreeAt})
 		n.store(outcome)
 	}
 	return replies
@@ -387,7 +392,7 @@ func (g *gateway) Balance(address common.Address, done func(common.Hash, error))
 
 func (g *gateway) Outcome(place *entry.Place, assumed entry.Assumptions, done func(*entry.Outcome, error)) {
 	e := g.n.log[place.Position-1]
-	due := g.n.now + g.n.hostsTake*time.Duration(50+place.Position*37%100)/100
+	due := max(e.doneAt, g.n.now+g.n.hostsTake*time.Duration(50+place.Position*37%100)/100)
 	slow := g.n.slowFor != nil && slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Address == *g.n.slowFor })
 	g.ask(outcomes, func() bool { return g.n.now < due || slow && g.n.slowFor != nil }, func() func() {
 		if assumed.Any() {

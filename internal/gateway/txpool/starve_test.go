@@ -167,22 +167,27 @@ func TestMintsThroughNewCodeSpoilNoOthers(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// Each call mints, and then follows a list from where the counter points. So it must keep its locks for each link's fetch.
-func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
+// startWalker has a walker that mints, and then follows a list from where the counter points. So it must keep its locks for each link's fetch.
+func startWalker(t *testing.T, links int) (_ *network, nft, walker common.Address) {
 	const slots = 50_000
 	list := map[common.Hash]common.Hash{}
 	for i := range slots {
 		list[word(i)] = common.BytesToHash(crypto.Keccak256(word(i).Bytes())[:3])
 	}
+	nft, walker = addressIn(0, "nft"), addressIn(1, "walker")
+	code := program.New().Call(nil, nft, 0, 0, 0, 0, 32).Op(vm.PUSH0, vm.MLOAD)
+	for range links {
+		code.Op(vm.CALLER, vm.ADD).Push(slots).Op(vm.SWAP1, vm.MOD, vm.SLOAD)
+	}
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: mint().Return(0, 32).Bytes()}, walker: {Code: code.Bytes(), Storage: list}}})
+	n.perGas, n.noPages = time.Nanosecond, true
+	return n, nft, walker
+}
+
+func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
 	for _, links := range []int{4, 8} {
 		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
-			nft, walker := addressIn(0, "nft"), addressIn(1, "walker")
-			code := program.New().Call(nil, nft, 0, 0, 0, 0, 32).Op(vm.PUSH0, vm.MLOAD)
-			for range links {
-				code.Op(vm.CALLER, vm.ADD).Push(slots).Op(vm.SWAP1, vm.MOD, vm.SLOAD)
-			}
-			n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: mint().Return(0, 32).Bytes()}, walker: {Code: code.Bytes(), Storage: list}}})
-			n.perGas, n.noPages = time.Nanosecond, true
+			n, nft, walker := startWalker(t, links)
 			stop := n.stream(3*step, nft, nil)
 			n.pass(promptly)
 			var flood []*submission
@@ -199,6 +204,7 @@ func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
 			for _, s := range flood {
 				s.runs(10 * time.Second)
 			}
+			atMost(n, "runs", int(n.gateways[0].Counts.Runs), 4500+500*links)
 			n.isLeftEmpty()
 		})
 	}
