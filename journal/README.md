@@ -32,11 +32,13 @@ are still of use, but not as a guide to the code.
 
 - [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys.
 - [Which gateway predicts what](leases.md): leases, and why they merged too much.
+- [Telling gateways what the others write](updates.md): a feed of updates, in place of three rules that guessed.
+- [Doing less at the lease holder](holder.md), and why a backlog drains slowly.
 - [Who steps the pool](pool-loop.md): a mutex, a spin lock, or one goroutine.
 - [Admission by age](admission.md)
 - [Four ways to starve others](fair-shares.md): claims of gas, equal shares of the overlay, keys in bytes, and bursts.
 - [Switching off each rule of admission](switching-off.md): each was missed, and half had no test.
-- [Keys that steer nobody](loose-keys.md): where the second core is slower than the first, and a cure that failed.
+- [Keys that steer nobody](loose-keys.md): where the second core was slower than the first, and a cure that failed twice.
 - [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): the first admission control. † All three.

@@ -52,3 +52,25 @@ A holder also used to give away its only set. Found over two seconds, sets still
 So after each try a holder watches its sets for four times as long.
 
 Before those changes, `two-markets` at 10,000 tx/s needed ten seconds to recover and then relapsed once; at 13,000 it never did. `one-market` carries 9,000. So the aim of twice the rate is **missed**.
+
+## Gathering, and ranks
+
+Two later changes replaced the restless leases and the rule on gateways with enough to do.
+
+**New leases gather at one gateway,** the busiest that has room. Before, each went to whoever asked, so a cold start began with dozens of leases at all gateways, which then merged one by one while their transactions waited.
+Nobody knows at first which belong together, and to split a holder's later is cheaper. The first second of `order-books` fell from between 670 and 940 ms to between 180 and 320. The price is that one gateway is overloaded for the first seconds of `market` at full rate.
+
+**Strong leases merge by rank.** A lease ranks by its age, a gift outranks all, and the loser of a merge takes the winner's rank. As in a leader election, that can only end with all of them at one gateway, and what a gift left behind follows it.
+A sender's lease is always strong, since it could not get hot while it moved. A holder now gives sets away at 0.6 of a core, not 0.45.
+
+Single cold starts of 15 s on separate machines, with each second's p99 in ms:
+
+| | By heat | By rank |
+|---|---|---|
+| `one-market`, 6,000 tx/s | 912, 269, then 60 to 376 | 717, then 74 to 181 |
+| `two-markets`, 10,000 | 2,365, 2,336, 1,153, then 64 to 549 | 1,982, 1,044, then 70 to 156 |
+| `market`, 15,000 | 285, then 38 to 90 | 318, then 40 to 99 |
+| `market`, 25,000 | 3,036 at first, and under 125 from the eleventh second | 1,364 at first, and under 155 from the fifth |
+
+Ranks recover sooner and relapse less, and are simpler. They are no better on `market` at 15,000. With ranks and gifts at 0.45, `market` at 25,000 never recovered in one run, on machines where 0.6 took 15 s.
+A reviewer who placed senders' leases by hand could still drag a key to and fro: 200 such calls a second made its other users wait for up to 313 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`hot-pool` at 25,000 tx/s was the first core's best result, and **the new core does not hold it**. On 37 machines with 400 groups it carried 14,500 and 14,800 tx/s in two runs.
+`hot-pool` at 25,000 tx/s was the first core's best result, and **the new core at first did not hold it**. On 37 machines with 400 groups it carried 14,500 and 14,800 tx/s in two runs.
 
 A Uniswap V2 swap uses the same keys whatever the reserves are. So the first core let any gateway predict it on old values, and one group of hosts computed the chain, at up to 27,000 swaps a second.
 The new core leases every key that gateways race for. Here the pools share fee counters, so all swaps, 14,000 a second, go through [one gateway's loop](pool-loop.md). That loop was 75 to 85% busy.
@@ -36,7 +36,11 @@ It won nothing, so it is not in the product. But it did not get a fair trial: ou
 With the change above they still took 200 ms. A chain of loose keys crosses between groups, at a round trip each time, and the first core's sequencer [put off attempts that would do that too often](hot-chain.md).
 Nor does anything bound how far loose attempts run ahead of the hosts, which the first core's gate did.
 
-## Next
+## A second trial
 
-Try the patch again with a window for each loose key, and with something in place of the sequencer's spacing.
-It would also keep a shared fee counter from tying two markets to one gateway.
+We built it again on top of [the feed of updates](updates.md), which keeps a loose key's value a few milliseconds old, and with a window for each key. It is at `95e2bef`.
+
+On one machine it held 12,000 tx/s of `hot-pool`, with a p99 of about 50 ms. On separate machines, with 128 groups, it carried only 6,500 to 7,000, with 2.6 to 16% void. We saw three causes.
+A gateway could have a pool's reserves from one position and its balances from another, so the prediction reverted, and claimed too few keys. Hosts fell behind on the real chain. And keys went to and fro between loose and leased.
+
+So it was taken out again, and the effort went into [doing less at the holder](holder.md). That brought the second core level with the first on the same machines: see [the results](../docs/results.md).

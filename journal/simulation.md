@@ -226,11 +226,14 @@ Over 800 seeds, 11,663 entries were recomputed in place of 11,348, and the deepe
 Such a settlement still has a verdict, which says all that the previous attempt's would. Hosts now use that, and anchors are deleted.
 The transcript `busy_sender` tests it. The check of depth can still fail, though rarely: when recomputation ignores settlements, 2 of 1,000 seeds do, at depths of 78 and 909.
 
-## A seed that still fails
+## A seed that was too slow
 
 Of seeds 1,001 to 3,000, at the commit that closed [four attacks](fair-shares.md), seed 2718 made no progress in time. It is slow, not stuck: the bot had about 1,050 of its 1,124 nonces through after 20 s.
 It fails in the same way on the pool from before those changes, given the same traffic, and none of its voids is for gas.
 
 A fifth of its predictions are wrong and its hosts lag, so each void costs the bot's chain about 45 ms. Another 5 s go to the client's pauses after refusals for its quota. Some retries are void again,
 because they are predicted on later attempts of the chain that are doomed but not yet final. Passing a void down the chain in one step, without repairs, did not cure it, and made 3,644 voids in 200 seeds in place of 3,131.
-That was taken out again. Keeping a retry from building on doomed attempts is the next thing to try.
+That was taken out again. Later the gateway came to end the attempts that are chained to a void one without asking their hosts, so that all can be tried again at once.
+The seed then passed, but with only 2.5 s to spare. Every change to a core gives a seed another run, so that shows little.
+
+Gifts of leases were reached in only two seeds of 1,024, and in none after their threshold rose. One seed in twelve now has two busy markets, and 400 seeds have about 40 gifts.

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -34,5 +36,22 @@ func TestGuessesOutliveTheGrowthOfTheirTable(t *testing.T) {
 	}
 	if kept := keptOf(len(tags) - 1000); kept < 990 {
 		t.Errorf("a full table has kept %d of the last 1000", kept)
+	}
+}
+
+func TestAnUpdateDoesNotOverrideAWitnessForTheSamePosition(t *testing.T) {
+	var p Pool
+	var c cell
+	right, wrong := entry.Witness{Value: common.Hash{1}, AsOf: 5}, entry.Witness{Value: common.Hash{2}, AsOf: 5}
+	if p.learn(&c, entry.Witness{Value: wrong.Value}, false); c.current() != wrong.Value {
+		t.Error("a key without a witness did not take a guess")
+	}
+	p.learn(&c, right, true)
+	if p.learn(&c, wrong, false); c.current() != right.Value {
+		t.Error("the update has replaced the witness's value")
+	}
+	wrong.AsOf++
+	if p.learn(&c, wrong, false); c.current() != wrong.Value || c.witness != right {
+		t.Errorf("after a later update the value is %v, and the witness %v", c.current(), c.witness)
 	}
 }
