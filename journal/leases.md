@@ -63,7 +63,7 @@ Nobody knows at first which belong together, and to split a holder's later is ch
 **Strong leases merge by rank.** A lease ranks by its age, a gift outranks all, and the loser of a merge takes the winner's rank. As in a leader election, that can only end with all of them at one gateway, and what a gift left behind follows it.
 A sender's lease is always strong, since it could not get hot while it moved. A holder now gives sets away at 0.6 of a core, not 0.45.
 
-Single cold starts of 15 s on separate machines, with each second's p99 in ms:
+Single cold starts of 15 s on separate machines, with each second's p99 in ms. The last row leaves out [a stall](updates.md#two-bugs-that-came-of-it) that both had.
 
 | | By heat | By rank |
 |---|---|---|

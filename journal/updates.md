@@ -35,6 +35,6 @@ that is a nonce early. Or it could announce a nonce when it proposes it, which w
 
 **Every gateway stalled for seconds, 13 s into a run.** `market` at 25,000 tx/s on separate machines went from a p99 of 70 ms to between 1.6 and 2.4 s, in three runs of three. Our first guess was a lease that was given away.
 The profile showed a seventh of the gateways' time in the table of guesses. Each of its 256 shards grew fourfold when half full. With the feed, all shards of all gateways fill at the same pace, so all took 224 MiB of page faults at once,
-under locks that the pool needs. The table now grows by one bucket at a time. The stall was gone in the next three runs.
+under locks that the pool needs. The table now grows by one bucket at a time. In the next run that had recovered from its cold start by then, that second's p99 was 84 ms.
 
 **An exact attempt was void,** in one seed of the simulation. A spoiled update had replaced the value of a witness for the same position, so the attempt was predicted on one value and carried another. Outside the simulation that takes a collision of tags.
