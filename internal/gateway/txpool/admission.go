@@ -64,7 +64,7 @@ type admission struct {
 	paused                    []*client // since the last tick; see pauseFull
 }
 
-// A client is an API key, or else an IP address. It is forgotten with its last job, unless it has voids to pay for.
+// A client is a team, or else an IP address. It is forgotten with its last job, unless it has voids to pay for.
 type client struct {
 	name                string
 	id                  uint64
