@@ -134,11 +134,19 @@ func TestANonceSaysWhetherItsAttemptWaitsForAnother(t *testing.T) {
 
 	second := attempt("a", 2, slot(2))
 	second.Submissions[0].Attempt.Nonce, second.Submissions[0].Attempt.Hash = 1, common.Hash{2, 1}
-	l.apply(second)
+	middle := l.apply(second).Entries[0]
 	expectNonce(3, 2, true)
 
 	l.apply(settlement("a", first, entry.Committed, common.Hash{}, common.Hash{}))
 	expectNonce(3, 2, false)
+
+	// The next waits for another sender's too, so the end of its predecessor does not free it.
+	third := attempt("a", 2, slot(3))
+	third.Submissions[0].Attempt.Nonce, third.Submissions[0].Attempt.Hash = 2, common.Hash{2, 2}
+	l.apply(attempt("a", 3, slot(3)), third)
+	expectNonce(5, 3, true)
+	l.apply(settlement("a", middle, entry.Committed, common.Hash{}, common.Hash{7}))
+	l.expect(b(), left(slot(2), 3, common.Hash{7}))
 }
 
 func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
