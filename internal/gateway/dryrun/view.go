@@ -2,12 +2,14 @@ package dryrun
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -66,7 +68,17 @@ func (v *View) Code(ctx context.Context, address common.Address) ([]byte, error)
 	if err != nil || hash == (common.Hash{}) {
 		return nil, err
 	}
-	return v.runner.Code(ctx, address, hash)
+	return v.awaitCode(ctx, address, hash)
+}
+
+// awaitCode waits for code as a read waits for a key. A group that is suspected may only be slow, and one that is down may return.
+func (v *View) awaitCode(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
+	for {
+		code, err := v.runner.Code(ctx, address, hash)
+		if _, blocked := errors.AsType[Blocked](err); !blocked || !wait.For(ctx, stragglers) {
+			return code, err
+		}
+	}
 }
 
 func (v *View) startRound(round int) {
@@ -153,7 +165,7 @@ func (v *View) confirm(ctx context.Context) (guessedWell bool, err error) {
 	}
 	for _, ref := range v.wantCode {
 		v.runner.guide.Load(identity.Of(ctx), ref.address)
-		if _, err := v.runner.Code(ctx, ref.address, ref.hash); err != nil {
+		if _, err := v.awaitCode(ctx, ref.address, ref.hash); err != nil {
 			return false, err
 		}
 	}
