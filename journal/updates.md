@@ -38,3 +38,9 @@ The profile showed a seventh of the gateways' time in the table of guesses. Each
 under locks that the pool needs. The table now grows by one bucket at a time. In the next run that had recovered from its cold start by then, that second's p99 was 84 ms.
 
 **An exact attempt was void,** in one seed of the simulation. A spoiled update had replaced the value of a witness for the same position, so the attempt was predicted on one value and carried another. Outside the simulation that takes a collision of tags.
+
+## What it costs
+
+Where nothing needed it, the feed made the tail longer. On one machine with no added round trip, `steady` at 8,000 tx/s had a p99 of 18 or 19 ms before, and 32 to 37 after, in runs of 10 s.
+In traces of two such runs most seconds had 18 to 25 ms, and the first had 57. Half the slow transactions that we sampled had waited about 30 ms for an update, which is as long as a job waits before it asks the host.
+We have not found why those updates were late. A job that nobody builds on need not wait for one at all, and letting all such jobs go ahead is the next thing to try.
