@@ -39,3 +39,6 @@ It loses under overload what it gains afterwards, because the holder's cores are
 
 The cause lies further up. **Gateways forward without limit,** so the holder pays for taking in, storing and ageing the whole excess: 130,000 jobs in these runs, while the other gateways idled.
 A window of forwards for each leased key would keep the excess where it arrived, and have it come prepared. The hard part is a window that is full of jobs whose earlier nonces are still outside it. That is the next thing to try.
+
+`market` showed the same at 400 groups, on slow machines. It held 15,000 tx/s, and carried 20,000. Offered 25,000, it carried about 21,000, and then less. Two of six gateways held most leases,
+and had 18,000 and 32,000 jobs waiting for a core, while the others had at most 4,300. A holder gives sets away by the work that it has *finished* on them, which we suspect falls when it is overloaded.
