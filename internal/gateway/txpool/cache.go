@@ -50,7 +50,7 @@ type cell struct {
 	witness   entry.Witness
 	witnessed bool
 	writer    entry.Position // the last finished attempt of this gateway that wrote it
-	foreign   entry.Position // the last other writer that is known of; if it is beyond valueAt, the value is out of date
+	foreign   entry.Position // the last other writer that is known of
 	writtenAt time.Duration  // when this gateway last predicted a write
 
 	overlaps  int32
@@ -72,6 +72,9 @@ func (c *cell) current() common.Hash {
 	}
 	return c.value
 }
+
+// isOutOfDate reports whether the key has a later writer than its value is from.
+func (c *cell) isOutOfDate() bool { return c.valueAt < c.foreign }
 
 // publish shows the current value to runs.
 func (c *cell) publish() { c.visible.store(c.current()) }

@@ -133,7 +133,7 @@ func (p *Pool) mustReach(j *job, c *cell) entry.Position {
 	switch {
 	case j.exact:
 		return max(c.foreign, c.writer)
-	case c.valueAt < c.foreign && !p.isOutrun(j, c):
+	case c.isOutOfDate() && !p.isOutrun(j, c):
 		return c.foreign
 	}
 	return 0
@@ -197,7 +197,7 @@ func (p *Pool) review(j *job) review {
 		if p.isKnown(j, c) {
 			continue
 		}
-		if c.valueAt < c.foreign && c.last == nil && !j.exact {
+		if c.isOutOfDate() && c.last == nil && !j.exact {
 			if c.overlaps >= overlapsToLease && c.holder == nil {
 				p.takeLease(c)
 			}
@@ -213,7 +213,7 @@ func (p *Pool) review(j *job) review {
 		v.missing, v.overdue = append(v.missing, c), v.overdue || c.overdue || c.group.overdue > 0
 		switch {
 		case c.last != nil:
-		case c.valueAt < c.foreign:
+		case c.isOutOfDate():
 			v.odds = 0
 		case !c.witnessed:
 			v.odds = min(v.odds, p.cache.oddsOf(c))

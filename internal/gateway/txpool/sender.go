@@ -72,11 +72,12 @@ func (p *Pool) joinSender(j *job) {
 	if len(s.jobs) == 0 {
 		s.movedAt = p.now
 	}
-	switch ahead, at := int64(j.tx.Nonce-s.markedNonce), j.timeline.Arrived; {
+	ahead, at := int64(j.tx.Nonce-s.markedNonce), j.timeline.Arrived
+	switch risen, atPace := max(ahead, -ahead), int64((at-s.markedAt).Abs()/nonceEvery); {
 	case !j.own:
-	case s.markedAt == 0 || max(ahead, -ahead) <= int64((at-s.markedAt).Abs()/nonceEvery):
+	case s.markedAt == 0 || risen <= atPace:
 		s.markedNonce, s.markedAt = j.tx.Nonce, at
-	case max(ahead, -ahead) >= fastNonces+int64((at-s.markedAt).Abs()/nonceEvery):
+	case risen >= atPace+fastNonces:
 		s.fastUntil = p.now + leasePeriod
 	}
 	j.sender, c.usedAt = s, p.now

@@ -80,7 +80,7 @@ func (p *Pool) Hear(h *Heard) {
 			continue
 		}
 		p.learn(c, entry.Witness{Value: u.Value, AsOf: u.Position}, false)
-		if c.valueAt >= c.foreign {
+		if !c.isOutOfDate() {
 			for _, ref := range c.listeners {
 				p.runnable.push(ref)
 			}
@@ -103,7 +103,7 @@ func (p *Pool) overwritten(c *cell, position entry.Position) {
 	if position <= c.foreign {
 		return
 	}
-	if c.overlaps++; c.valueAt >= c.foreign {
+	if c.overlaps++; !c.isOutOfDate() {
 		c.overlaps = 0
 	}
 	c.foreign = position
@@ -123,8 +123,8 @@ func (p *Pool) awaitUpdate(j *job, c *cell) {
 	p.Counts.RoundTrips++
 	p.wait(j, fetching)
 	j.listens++
-	c.listeners = append(c.listeners, j.ref())
 	ref := j.ref()
+	c.listeners = append(c.listeners, ref)
 	p.after(overdueAfter+4*p.log.roundTrip, func() {
 		if ref.job() != nil {
 			j.listens, c.listeners = maxListens, slices.DeleteFunc(c.listeners, func(other jobRef) bool { return other == ref })
@@ -136,7 +136,7 @@ func (p *Pool) awaitUpdate(j *job, c *cell) {
 // chase counts a fetch if it is of keys that others are writing. A job that must be exact can't make
 // do with old values. So it leases those keys, and after maxChases it keeps its locks while it fetches.
 func (p *Pool) chase(j *job, missing []*cell) {
-	if slices.ContainsFunc(missing, func(c *cell) bool { return c.witnessed && (j.exact || c.valueAt < c.foreign) }) {
+	if slices.ContainsFunc(missing, func(c *cell) bool { return c.witnessed && (j.exact || c.isOutOfDate()) }) {
 		j.chases++
 	}
 	for _, c := range missing {
