@@ -165,7 +165,7 @@ func (c codes) Add(hash common.Hash, code []byte) (evicted bool) {
 }
 
 // admit stands for a team's quota.
-func (g *gateway) admit(string, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+func (g *gateway) admit(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
 	if g.w.chance(0.03) {
 		return nil, &protocol.Refusal{Message: overQuota, Retry: true}
 	}

@@ -11,7 +11,7 @@
 //  1. Call Admit before the first submission, with the use that is expected.
 //  2. If that fails, refuse the transaction, unless the log has it: a duplicate
 //     gets the original's answer, and what is saved must run.
-//  3. Otherwise call Charge once the outcome is known. If it never is, the estimate stands.
+//  3. Otherwise call the function that Admit returned, once the outcome is known. If it never is, the estimate stands.
 package quota
 
 import (
@@ -23,8 +23,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -32,7 +34,7 @@ import (
 // time between two reports, which reach the accounts in lumps.
 const burstSeconds = 2
 
-// A Meter is safe for concurrent use. Admit and Charge never wait for the network.
+// A Meter is safe for concurrent use. Admit never waits for the network.
 type Meter struct {
 	now    func() time.Time
 	loaded chan struct{} // closed once the teams are known
@@ -69,10 +71,18 @@ func NewMeter(anonymous cluster.Quota) *Meter {
 	return m
 }
 
-// Admit charges a client, named as by package identity, for a transaction that is
-// about to be submitted. Or else it charges nothing, and returns a *protocol.Refusal.
-// The empty client is never refused or charged.
-func (m *Meter) Admit(client string, expected Use) error {
+// Admit charges a client, named as by package identity, for a transaction that is about to be submitted.
+// Or else it charges nothing, and returns a refusal. The empty client is never refused or charged.
+// The function that it returns replaces that charge by what really ran, which is nil if nothing did.
+func (m *Meter) Admit(client string, _ *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), _ *protocol.Refusal) {
+	expected := Expect(predicted)
+	if refusal := m.admit(client, expected); refusal != nil {
+		return nil, refusal.(*protocol.Refusal)
+	}
+	return func(o *entry.Outcome) { m.charge(client, expected, UseOf(o)) }, nil
+}
+
+func (m *Meter) admit(client string, expected Use) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.teamOf(client)
@@ -87,8 +97,7 @@ func (m *Meter) Admit(client string, expected Use) error {
 	return nil
 }
 
-// Charge replaces what Admit charged by what really ran: the zero Use if nothing did.
-func (m *Meter) Charge(client string, expected, actual Use) {
+func (m *Meter) charge(client string, expected, actual Use) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if t := m.teamOf(client); t != nil {

@@ -57,8 +57,8 @@ func TestGasIsHeldToTheQuotaOverAllGateways(t *testing.T) {
 		n, taken := newNetwork(c.gateways, cluster.Quota{GasPerSecond: quota, StateBytes: cluster.Unlimited}), uint64(0)
 		for ; n.ms < seconds*1000; n.ms++ {
 			m, actual := n.meters[n.ms%int64(c.gateways)], Use{Gas: c.offered / 1000}
-			if expected := (Use{Gas: actual.Gas / 2}); m.Admit(stranger, expected) == nil {
-				m.Charge(stranger, expected, actual)
+			if expected := (Use{Gas: actual.Gas / 2}); m.admit(stranger, expected) == nil {
+				m.charge(stranger, expected, actual)
 				taken += actual.Gas
 			}
 			for i, m := range n.meters {
@@ -91,16 +91,16 @@ func TestStateAndDeployments(t *testing.T) {
 	} {
 		m := n.meters[i%2]
 		n.sync(m)
-		err := m.Admit(stranger, step.expected)
+		err := m.admit(stranger, step.expected)
 		if err == nil {
-			m.Charge(stranger, step.expected, step.actual)
+			m.charge(stranger, step.expected, step.actual)
 		}
 		if (err == nil) != (step.refusal == "") || err != nil && !strings.Contains(err.Error(), step.refusal) {
 			t.Fatalf("step %d: got %v, want %q", i, err, step.refusal)
 		}
 		n.sync(m)
 	}
-	if err := n.meters[0].Admit("", Use{Deploys: true}); err != nil {
+	if err := n.meters[0].admit("", Use{Deploys: true}); err != nil {
 		t.Errorf("work that no client asked for: %v", err)
 	}
 }

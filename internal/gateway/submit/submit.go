@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 )
@@ -48,7 +47,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Codes: runner.Codes(), Hung: env.Network.Suspect, Ended: p.stats.ended,
 	}
 	if meter != nil {
-		config.Admit = admitBy(meter)
+		config.Admit = meter.Admit
 	}
 	p.init(txpool.New(config, &world{Pipeline: p, fetchingCode: make(chan struct{}, codeAtOnce)}), cores, env.Cluster.ChainID)
 	go p.run(ctx)
@@ -62,16 +61,6 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	go p.followUpdates(config.Seed)
 	go env.Network.KeepWarm(ctx)
 	return p
-}
-
-func admitBy(meter *quota.Meter) func(string, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
-	return func(client string, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
-		expected := quota.Expect(predicted)
-		if refusal := meter.Admit(client, expected); refusal != nil {
-			return nil, refusal.(*protocol.Refusal)
-		}
-		return func(o *entry.Outcome) { meter.Charge(client, expected, quota.UseOf(o)) }, nil
-	}
 }
 
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,

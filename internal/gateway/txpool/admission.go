@@ -326,7 +326,7 @@ func (p *Pool) mayRun(j *job) bool {
 		return false
 	case j.charge == nil && p.config.Admit != nil:
 		var refusal *protocol.Refusal
-		if j.charge, refusal = p.config.Admit(j.client.name, result); refusal != nil {
+		if j.charge, refusal = p.config.Admit(j.client.name, j.tx, result); refusal != nil {
 			p.refuse(j, refusal)
 			return false
 		}

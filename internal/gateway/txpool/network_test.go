@@ -128,7 +128,7 @@ func startAlone(t *testing.T, s setup) *network {
 		g := &gateway{n: n, name: fmt.Sprint("gateway-", i), worker: txpool.NewWorker(file.ChainID), codes: lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 30)}
 		g.Pool = txpool.New(txpool.Config{
 			Name: g.name, ChainID: file.ChainID, Seed: uint64(i+1) << 40, Cores: cores, Waiting: cmp.Or(s.waiting, 100_000), Codes: g.codes,
-			Admit: func(string, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) { return nil, g.quota },
+			Admit: func(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) { return nil, g.quota },
 		}, g)
 		n.gateways = append(n.gateways, g)
 		g.follow(&protocol.UpdatesRequest{Gateway: g.name, Seed: uint64(i+1) << 40})

@@ -80,7 +80,7 @@ type Config struct {
 	Codes   Codes
 	// Admit, if set, is asked once before a new transaction is submitted. charge
 	// is told the outcome, or nil if this gateway does not submit it after all.
-	Admit func(client string, predicted *evm.Result) (charge func(*entry.Outcome), refusal *protocol.Refusal)
+	Admit func(client string, tx *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), refusal *protocol.Refusal)
 	// Hung, if set, is told again and again of a group that has long given no witness. It may still answer pings.
 	Hung func(entry.Group)
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
