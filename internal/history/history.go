@@ -39,8 +39,6 @@ const (
 	OwnStore = "history"
 	// usedStore is the file in a node's folder that names the store which it has used.
 	usedStore = "store-in-use"
-	// labels is the store's directory for one empty object, whose name says which log it holds.
-	labels = "network"
 
 	longestRound = 2 * time.Second
 	checkTimeout = 5 * time.Second
@@ -149,21 +147,21 @@ func (h *historian) checkStore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	roster, _ := h.env.Roster()
-	label, note := fmt.Sprintf("%s/%016x", labels, roster.Log), h.env.FS.PathJoin(h.env.Dir, usedStore)
+	note := h.env.FS.PathJoin(h.env.Dir, usedStore)
 	used := h.hasUsed(note)
-	found, err := h.store.List(ctx, labels, "")
+	found, err := Labels(ctx, h.store)
 	switch {
 	case !used: // a copy of a folder may lack its empty directories
 		if err = h.store.Create(ctx); err == nil {
-			found, err = h.store.List(ctx, labels, "") // the first listing may have failed for another reason
+			found, err = Labels(ctx, h.store) // the first listing may have failed for another reason
 		}
 		if err == nil && len(found) == 0 {
-			err = h.store.Put(ctx, label, strings.NewReader(""), 0)
+			err = AddLabel(ctx, h.store, roster.Log)
 		}
 	case len(found) == 0:
 		err = fmt.Errorf("%w; if it is lost for good, delete %s to start a new one", cmp.Or(err, errors.New("it is empty, but was in use")), note)
 	}
-	if err == nil && slices.ContainsFunc(found, func(o objects.Object) bool { return o.Name != label }) {
+	if err == nil && slices.ContainsFunc(found, func(log uint64) bool { return log != roster.Log }) {
 		err = errors.New("it holds the history of another network")
 	}
 	if err == nil && !used {

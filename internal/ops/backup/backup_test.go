@@ -13,14 +13,19 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
@@ -244,11 +249,112 @@ func TestRestoreRefusesToDoHarm(t *testing.T) {
 	refused(b, 0, "stop the host")
 	r.Stop(replicas[0])
 	refused(b, 0, "already has position")
-	refused(b, 1, "no snapshot of group 1")
+	refused(b, 1, "holds group 0")
+	if _, err := b.Restore(t.Context(), 1, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "no snapshot of group 1") {
+		t.Errorf("without a snapshot: %v", err)
+	}
 	foreign, file := *b, *r.File
 	file.ChainID++
 	foreign.Cluster = &file
 	refused(&foreign, 0, "another network")
 	r.StartHost(replicas[0])
 	r.Check()
+}
+
+// sealedBeyond runs the backup until its copy of history has a position.
+func sealedBeyond(t *testing.T, r *hosttest.Rig, b *backup.Backup, p entry.Position) {
+	t.Helper()
+	r.Until("history has the position", func() bool {
+		sealed, err := protocol.Sealed.Call(t.Context(), r.Operator.History()[0].Peer, &protocol.None{})
+		return err == nil && sealed.Position >= p
+	})
+	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{1}}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRestoreFailsAcrossAGapEvenIfThatWasDropped(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
+		t.Fatal(err)
+	}
+	// So that the segment with this position is neither the first after the snapshot, nor the last.
+	sealedBeyond(t, r, b, r.Last()+100)
+	lost := r.Last() + 100
+	sealedBeyond(t, r, b, lost)
+	sealedBeyond(t, r, b, r.Last()+100)
+
+	file := *r.File
+	b.Cluster = &file
+	names, _ := b.FS.List("/backup/history/segments")
+	for _, name := range names {
+		if ref, _ := segment.ParseRef("segments/"+name, 0); ref.First <= lost && lost <= ref.Last {
+			file.History.DroppedBeforeBlock = ref.LastBlock + 1
+			if err := b.FS.Remove("/backup/history/" + ref.Name()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	disk := vfs.NewMem()
+	if position, err := b.Restore(t.Context(), 0, disk, nodetest.Dir); err == nil || !strings.Contains(err.Error(), "history lacks positions") {
+		t.Errorf("without position %d, a restore named position %d, and gave %v", lost, position, err)
+	}
+	if _, err := disk.Stat(nodetest.Dir + "/" + host.StateFolder); err == nil {
+		t.Error("the failed restore left a state behind")
+	}
+}
+
+func TestABackupBelongsToOneLog(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b := newBackup(t, r)
+	r.Run(100)
+	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
+		t.Fatal(err)
+	}
+	r.Check()
+
+	// Every disk is lost, and the sequencer begins another log with the same cluster file.
+	for _, n := range r.File.Nodes {
+		r.Stop(n.Name)
+		r.SetFS(n.Name, vfs.NewCrashableMem())
+	}
+	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[0]), nodetest.Dir); err != nil {
+		t.Fatal(err)
+	}
+	envs := map[string]*node.Env{}
+	for _, name := range []string{"sequencer-0", "history-0", replicas[0], replicas[1]} {
+		envs[name] = r.Start(name, roles.Run)
+	}
+	r.Until("the restored host refuses the new log", func() bool { return envs[replicas[0]].NotReady() == node.ErrOtherLog.Error() })
+
+	r.Until("an empty host follows the new log", func() bool { return envs[replicas[1]].NotReady() == "" })
+	r.Stop(replicas[1])
+	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[1]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "another log") {
+		t.Errorf("restoring a host of the new log gave %v", err)
+	}
+	if err := b.Keep(t.Context(), r.Dial(certs.Operator), once); err == nil || !strings.Contains(err.Error(), "is the backup of log") {
+		t.Errorf("adding the new log to the backup gave %v", err)
+	}
+}
+
+func TestRestoreRefusesTheBucketOfAnotherLog(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
+	b := newBackup(t, r)
+	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
+		t.Fatal(err)
+	}
+	file := *r.File
+	file.History.Store, b.Cluster = objectstest.Bucket(t), &file
+	other, err := objects.Open(file.History.Store)
+	if err == nil {
+		err = errors.Join(other.Create(t.Context()), history.AddLabel(t.Context(), other, 2))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "does not hold log") {
+		t.Errorf("got %v", err)
+	}
 }

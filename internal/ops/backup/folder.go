@@ -1,6 +1,7 @@
 // Package backup keeps what brings a group back after all its disks are lost: a snapshot of its
 // state, and history's segments, which have the entries since then with all their inputs.
 //
+//	network         which log the backup is of
 //	group-7-81234   group 7's store as of position 81234
 //	history         a copy of the segments, unless the network keeps them in S3
 //	work            whatever is still changing
@@ -11,6 +12,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -40,6 +42,27 @@ func (f folder) exists() bool {
 }
 
 func (f folder) remove() error { return f.fs.RemoveAll(f.path) }
+
+// read passes the file at the path to a function.
+func (f folder) read(decode func(io.Reader) error) error {
+	file, err := f.fs.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := decode(file); err != nil {
+		return fmt.Errorf("reading %s: %w", f.path, err)
+	}
+	return nil
+}
+
+// write replaces the file at the path, whole and durably.
+func (f folder) write(encode func(io.Writer) error) error {
+	if err := snapshot.WriteFile(f.fs, f.path, encode); err != nil {
+		return err
+	}
+	return snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path))
+}
 
 func (f folder) make() error {
 	return errors.Join(f.fs.MkdirAll(f.path, 0o755), snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path)))

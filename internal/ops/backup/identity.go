@@ -2,48 +2,116 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
+	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/format"
-	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/peers"
 )
 
-// checkNetwork refuses a folder that was made with another chain id, number of
-// groups or genesis, or in a format that this binary does not know. With claim, it marks a new folder as this network's.
-func (b *Backup) checkNetwork(claim bool) error {
-	facts, err := json.Marshal([]any{b.Cluster.ChainID, b.Cluster.Groups, b.Cluster.Genesis})
-	if err != nil {
-		return err
+const identityFile = "network"
+
+// An identity says what a backup is of. Two networks may have the same cluster file, as when all the
+// sequencers lose their disks and begin anew. Only the log's name tells their positions apart.
+type identity struct {
+	Settings common.Hash // of the chain ID, the number of groups and the genesis
+	Log      uint64
+}
+
+func (b *Backup) settings() common.Hash {
+	facts, _ := json.Marshal([]any{b.Cluster.ChainID, b.Cluster.Groups, b.Cluster.Genesis}) // they came from JSON
+	return crypto.Keccak256Hash(facts)
+}
+
+// identity refuses a folder that was made with other settings, or in a format that this binary does not know.
+// If the folder is no backup yet, the error is fs.ErrNotExist.
+func (b *Backup) identity() (id identity, _ error) {
+	stored := b.root().in(identityFile)
+	if _, err := b.FS.Stat(stored.path); err != nil {
+		return id, fmt.Errorf("%s is no backup: %w", b.Dir, err)
 	}
-	want, path := crypto.Keccak256Hash(facts).Hex()+"\n", b.FS.PathJoin(b.Dir, "network")
-	file, err := b.FS.Open(path)
-	if errors.Is(err, fs.ErrNotExist) && claim {
-		if err := format.Claim(b.FS, b.Dir, compat.Backup); err != nil {
-			return err
-		}
-		return snapshot.WriteFile(b.FS, path, func(w io.Writer) error {
-			_, err := io.WriteString(w, want)
-			return err
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("%s is no backup: %w", b.Dir, err)
-	}
-	defer file.Close()
 	version, err := format.Of(b.FS, b.Dir)
 	if err := cmp.Or(err, compat.Backup.Check(version)); err != nil {
-		return fmt.Errorf("%s: %w", b.Dir, err)
+		return id, fmt.Errorf("%s: %w", b.Dir, err)
 	}
-	got, err := io.ReadAll(file)
-	if err == nil && string(got) != want {
-		err = fmt.Errorf("%s is the backup of another network", b.Dir)
+	if err := stored.read(func(r io.Reader) error { return json.NewDecoder(r).Decode(&id) }); err != nil {
+		return id, err
 	}
-	return err
+	if id.Settings != b.settings() {
+		return id, fmt.Errorf("%s is the backup of another network", b.Dir)
+	}
+	return id, nil
+}
+
+func (b *Backup) saveIdentity(id identity) error {
+	return b.root().in(identityFile).write(func(w io.Writer) error { return json.NewEncoder(w).Encode(id) })
+}
+
+// claim ties a new folder to the log that the network follows, or makes sure that an old one is of that log.
+// From then on, any node that follows another log refuses the backup's calls.
+func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error) {
+	id, err := b.identity()
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isNew {
+		return id, err
+	}
+	log, err := logOf(ctx, net)
+	switch {
+	case err != nil:
+		return id, err
+	case isNew:
+		id = identity{Settings: b.settings(), Log: log}
+		if err := format.Claim(b.FS, b.Dir, compat.Backup); err != nil {
+			return id, err
+		}
+		if err := b.saveIdentity(id); err != nil {
+			return id, err
+		}
+	case id.Log != log:
+		return id, fmt.Errorf("%s is the backup of log %016x, but the network follows log %016x: "+
+			"it is another network, or its sequencers lost their disks and began anew. The backup was left as it is", b.Dir, id.Log, log)
+	}
+	net.SetLog(id.Log)
+	return id, nil
+}
+
+// logOf asks which log a network follows. History nodes can tell while the sequencers are down.
+func logOf(ctx context.Context, net *peers.Network) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	question := &protocol.Roster{Version: math.MaxUint64} // it wants no list of nodes
+	for {
+		roster, err := peers.Ask(ctx, slices.Concat(net.Relays(), net.History()), protocol.WatchRoster, question, peers.Patience)
+		if err != nil {
+			return 0, fmt.Errorf("asking which log the network follows: %w", err)
+		}
+		if roster.Log != 0 {
+			return roster.Log, nil
+		}
+	}
+}
+
+// checkLabel makes sure that a store of segments holds the backup's log.
+func (id identity) checkLabel(ctx context.Context, store objects.Store) error {
+	logs, err := history.Labels(ctx, store)
+	if err != nil {
+		return fmt.Errorf("history's store, %v: %w", store, err)
+	}
+	if !slices.Contains(logs, id.Log) {
+		return fmt.Errorf("history's store, %v, does not hold log %016x, which the backup is of", store, id.Log)
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
@@ -37,6 +38,8 @@ type Backup struct {
 	Network *peers.Network
 }
 
+func (b *Backup) root() folder { return folder{b.FS, b.Dir} }
+
 // beganEmpty reports whether a group was added after the genesis. Until its first snapshot, history alone restores it.
 func (b *Backup) beganEmpty(g entry.Group) bool { return int(g) >= b.Cluster.Groups }
 
@@ -61,9 +64,9 @@ type Schedule struct {
 type keeper struct {
 	*Backup
 	Schedule
-	net        *peers.Network
-	root, work folder
-	results    map[entry.Group]uint64 // how many each snapshot of this run has
+	net     *peers.Network
+	work    folder
+	results map[entry.Group]uint64 // how many each snapshot of this run has
 }
 
 // Keep takes snapshots and copies history. It goes on from what the folder has, however old that is.
@@ -71,7 +74,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if len(net.History()) == 0 {
 		return errors.New("a backup needs the network's history, and it has no history node")
 	}
-	root := folder{b.FS, b.Dir}
+	root := b.root()
 	if err := root.make(); err != nil {
 		return err
 	}
@@ -80,8 +83,9 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		return fmt.Errorf("is another backup using %s? %w", b.Dir, err)
 	}
 	defer lock.Close()
-	k := &keeper{Backup: b, Schedule: schedule, net: net, root: root, work: root.in("work"), results: map[entry.Group]uint64{}}
-	if err := b.checkNetwork(true); err != nil {
+	k := &keeper{Backup: b, Schedule: schedule, net: net, work: root.in("work"), results: map[entry.Group]uint64{}}
+	id, err := b.claim(ctx, net)
+	if err != nil {
 		return err
 	}
 	if err := k.work.make(); err != nil {
@@ -92,7 +96,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	}
 	store, _ := b.segments() // a folder always opens
 	copied := catalog.New(store, b.Cluster)
-	if err := errors.Join(store.Create(ctx), copied.Refresh(ctx, true)); err != nil {
+	if err := errors.Join(store.Create(ctx), history.AddLabel(ctx, store, id.Log), copied.Refresh(ctx, true)); err != nil {
 		return err
 	}
 	if k.Every == 0 {

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -23,27 +24,33 @@ import (
 
 // Restore gives the folder of a stopped host its group's state as of the end of
 // the history that the backup has, which it returns. The host takes it from there, and the other
-// replicas copy it. The backup is only read.
+// replicas copy it. It will follow no other log than the backup's. The backup is only read.
 func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir string) (entry.Position, error) {
-	if err := b.checkNetwork(false); err != nil {
+	id, err := b.identity()
+	if err != nil {
 		return 0, err
+	}
+	self := cluster.Node{Role: cluster.Host, Group: g}
+	own, err := node.OpenFolder(node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}, id.Log)
+	if err != nil {
+		return 0, err
+	}
+	defer own.Close()
+	sealed, err := b.history(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	if b.Network != nil {
+		b.Network.SetLog(id.Log)
 	}
 	target := folder{disk, dir}
-	if err := target.make(); err != nil {
-		return 0, err
-	}
-	lock, err := disk.Lock(target.in(node.LockName).path)
-	if err != nil {
-		return 0, fmt.Errorf("stop the host that uses %s first: %w", dir, err)
-	}
-	defer lock.Close()
 	work := target.in("restoring")
 	defer work.remove()
 	state := work.in("state")
 	if err := errors.Join(work.make(), b.takeOut(g, state)); err != nil {
 		return 0, err
 	}
-	position, err := b.replay(ctx, g, state)
+	position, err := b.replay(ctx, sealed, g, state)
 	if err != nil {
 		return 0, err
 	}
@@ -62,12 +69,40 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 			return 0, err
 		}
 	}
+	if err := own.Bind(); err != nil {
+		return 0, err
+	}
 	return position, state.moveTo(present)
+}
+
+// history returns the segments of the backup's log.
+func (b *Backup) history(ctx context.Context, id identity) (*catalog.Catalog, error) {
+	store, err := b.segments()
+	if err != nil {
+		return nil, err
+	}
+	if err := id.checkLabel(ctx, store); err != nil {
+		return nil, err
+	}
+	sealed := catalog.New(store, b.Cluster)
+	return sealed, sealed.Refresh(ctx, true)
+}
+
+// checkWhole makes sure that history has every position after one, up to its end.
+// It goes by the segments alone, so it makes no difference whether a gap was lost or dropped on purpose.
+func checkWhole(sealed *catalog.Catalog, after entry.Position) error {
+	for _, ref := range sealed.Segments(0) {
+		if ref.First > after+1 {
+			return fmt.Errorf("history lacks positions %d to %d, which came before block %d: put their segments back", after+1, ref.First-1, ref.FirstBlock)
+		}
+		after = max(after, ref.Last)
+	}
+	return nil
 }
 
 // takeOut copies the group's newest snapshot.
 func (b *Backup) takeOut(g entry.Group, state folder) error {
-	root := folder{b.FS, b.Dir}
+	root := b.root()
 	position, had, err := root.newest(groupPrefix(g))
 	switch {
 	case err != nil:
@@ -90,17 +125,12 @@ func (b *Backup) takeOut(g entry.Group, state folder) error {
 }
 
 // replay brings a store to the end of history, and returns its position.
-func (b *Backup) replay(ctx context.Context, g entry.Group, state folder) (position entry.Position, err error) {
+func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Group, state folder) (position entry.Position, err error) {
 	if position, _, err = inspect(ctx, state); err != nil {
 		return 0, err
 	}
-	objects, err := b.segments()
-	if err != nil {
-		return 0, err
-	}
-	sealed := catalog.New(objects, b.Cluster)
-	if err := sealed.Refresh(ctx, true); err != nil {
-		return 0, err
+	if err := checkWhole(sealed, position); err != nil {
+		return 0, fmt.Errorf("group %d can't be restored from its snapshot at position %d: %w", g, position, err)
 	}
 	s, err := store.Open(state.fs, state.path, store.Options{Log: b.Log, Group: g})
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 
 // snapshot replaces a group's snapshot, but only with one that is newer and whole.
 func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
-	old, had, err := k.root.newest(groupPrefix(g))
+	old, had, err := k.root().newest(groupPrefix(g))
 	if err != nil {
 		return err
 	}
@@ -47,12 +47,12 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		k.results[g] = results
 		return fetched.remove()
 	}
-	if err := fetched.moveTo(k.root.numbered(groupPrefix(g), uint64(position))); err != nil {
+	if err := fetched.moveTo(k.root().numbered(groupPrefix(g), uint64(position))); err != nil {
 		return err
 	}
 	k.results[g] = results
 	k.Log.Info("took a snapshot", "group", g, "position", position)
-	return k.root.keepNewest(groupPrefix(g), 1)
+	return k.root().keepNewest(groupPrefix(g), 1)
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.

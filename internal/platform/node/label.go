@@ -57,6 +57,42 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	return roster, nil
 }
 
+// A Folder is that of a stopped node, for a tool that puts data into it.
+type Folder struct {
+	env  *Env
+	lock io.Closer
+}
+
+// OpenFolder makes a node's folder if need be, and keeps the node from starting until Close.
+// It refuses a folder that belongs to another node or to another log. The config needs no certificates.
+func OpenFolder(c Config, log uint64) (*Folder, error) {
+	if err := makeFolder(c.FS, c.Dir); err != nil {
+		return nil, err
+	}
+	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("stop the %s that uses %s first: %w", c.Self.Role, c.Dir, err)
+	}
+	env := &Env{Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log}
+	roster, err := env.openLabel()
+	if err == nil && roster.Log != 0 && roster.Log != log {
+		err = fmt.Errorf("%s belongs to log %016x, and the backup to another log, %016x: nothing was changed", c.Dir, roster.Log, log)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	roster.Log = log
+	env.roster.current = roster
+	return &Folder{env, lock}, nil
+}
+
+// Bind labels the folder with the log that it was opened for, so that its node will follow no other.
+// Call it before the first of that log's data is in place.
+func (f *Folder) Bind() error { return f.env.saveLabel(f.env.roster.current) }
+
+// Close lets the node start.
+func (f *Folder) Close() error { return f.lock.Close() }
+
 func (e *Env) readLabel() (*label, error) {
 	f, err := e.FS.Open(e.FS.PathJoin(e.Dir, labelFile))
 	if errors.Is(err, fs.ErrNotExist) {

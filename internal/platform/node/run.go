@@ -23,8 +23,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// LockName is the file in a node's folder that its user locks.
-const LockName = "node.lock"
+// lockName is the file in a node's folder that its user locks.
+const lockName = "node.lock"
 
 // A Role is the work of one kind of node. See Env.
 type Role func(context.Context, *Env) error
@@ -80,7 +80,7 @@ func Serve(ctx context.Context, c Config, role Role) error {
 	if err := makeFolder(c.FS, c.Dir); err != nil {
 		return err
 	}
-	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, LockName))
+	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, lockName))
 	if err != nil {
 		return fmt.Errorf("is another node using %s? %w", c.Dir, err)
 	}

@@ -1,0 +1,34 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"weft.dev/weft/internal/history/objects"
+)
+
+// labels is a store's directory for one empty object, whose name says which log the store holds.
+const labels = "network"
+
+func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", labels, log) }
+
+// AddLabel marks a store as holding a log. History nodes use only a store whose one label names their own log.
+func AddLabel(ctx context.Context, store objects.Store, log uint64) error {
+	return store.Put(ctx, labelOf(log), strings.NewReader(""), 0)
+}
+
+// Labels returns the logs that a store is marked with.
+func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
+	found, err := store.List(ctx, labels, "")
+	if err != nil {
+		return nil, err
+	}
+	logs := make([]uint64, len(found))
+	for i, object := range found {
+		if _, err := fmt.Sscanf(object.Name, labels+"/%x", &logs[i]); err != nil {
+			return nil, fmt.Errorf("%s names no log", object.Name)
+		}
+	}
+	return logs, nil
+}
