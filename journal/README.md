@@ -47,6 +47,7 @@ are still of use, but not as a guide to the code.
 - [Teams and quotas](teams.md); also the largest contracts, full disks, and the release.
 - [Serving JSON-RPC](json-rpc.md)
 - [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
+- [Filters behind a load balancer](filters.md); also why a header's bloom stays zero.
 - [A design for EIP-7702](eip-7702.md), which is not built.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)

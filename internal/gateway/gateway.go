@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/gateway/console"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/ethapi"
+	"weft.dev/weft/internal/gateway/filters"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/submit"
@@ -31,7 +32,9 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 	meter := quota.NewMeter(env.Cluster.AnonymousQuota())
 	runner := dryrun.New(env.Network, env.Cluster.ChainID)
-	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner, meter))
+	installed := filters.New(env.Self.Name, env.Network, env.Cluster.Limits.WithDefaults().Subscriptions)
+	installed.Serve(env.Server)
+	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner, meter), installed)
 	if err != nil {
 		return err
 	}
@@ -41,15 +44,17 @@ func Run(ctx context.Context, env *node.Env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	metering.Go(func() { meter.Run(ctx, env) })
-	go readyOnceLed(ctx, env, meter)
+	go readyOnceLed(ctx, env, meter, installed)
 	return jsonrpc.NewServer(api, env.Cluster.Limits, env.Log, env.Metrics).Serve(ctx, listener)
 }
 
 // readyOnceLed waits for the sequencers, without which a gateway can answer next to nothing.
-func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter) {
+func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, installed *filters.Registry) {
 	env.SetNotReady("waiting for a leading sequencer")
 	for ctx.Err() == nil {
 		if _, err := env.Network.Latest(ctx); err == nil && meter.Loaded() {
+			env.SetNotReady("copying filters from the other gateways")
+			installed.Restore(ctx)
 			env.SetReady()
 			return
 		}

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/filters"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -39,7 +40,7 @@ type backend struct {
 	chain    *chain.Chain
 	runner   *dryrun.Runner
 	pipeline Pipeline
-	filters  *filters
+	filters  *filters.Registry
 	large    *share.Turns
 	fresh    freshReceipts
 }
@@ -62,7 +63,7 @@ type (
 )
 
 // New returns the methods, for a jsonrpc.Server.
-func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline) (jsonrpc.API, error) {
+func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry) (jsonrpc.API, error) {
 	limits := file.Limits.WithDefaults()
 	b := &backend{
 		chainID:  file.ChainID,
@@ -71,7 +72,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		chain:    chain.New(n),
 		runner:   runner,
 		pipeline: pipeline,
-		filters:  newFilters(limits.Subscriptions),
+		filters:  installed,
 		large:    share.NewTurns(largeAtOnce),
 	}
 	reads := rpc.NewServer()

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/filters"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -18,156 +18,103 @@ import (
 )
 
 const (
-	// filterLife is how long a filter outlives its last use.
-	filterLife = 5 * time.Minute
 	// maxBlockChanges is more blocks than a filter's life has.
 	maxBlockChanges = 1 << 12
 	// A filter moves only once its whole reply has room, or its client would miss what was in it.
 	envelopeBytes = 256
 	hashBytes     = len(`"0x",`) + 2*common.HashLength
+	// maxIDBytes is longer than any ID that a gateway gives out.
+	maxIDBytes = 66
 )
 
-var errNoFilter = errors.New("filter not found")
-
-// A filter is only a cursor: the hosts keep its events. It moves once they have been read.
-type filter struct {
-	client   string
-	criteria *criteria // nil for blocks
-	used     time.Time // under the table's lock
-
-	polling  sync.Mutex
-	position entry.Position
-	block    uint64
-}
-
-type filters struct {
-	room *share.Pool
-	mu   sync.Mutex
-	byID map[string]*filter
-}
-
-func newFilters(limit int) *filters {
-	return &filters{room: share.NewPool(limit), byID: map[string]*filter{}}
-}
-
-func (fs *filters) add(f *filter) (string, error) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if !fs.room.Take(f.client, 1) {
-		for id, old := range fs.byID {
-			if time.Since(old.used) > filterLife {
-				fs.drop(id)
-			}
-		}
-		if !fs.room.Take(f.client, 1) {
-			return "", jsonrpc.Errorf(jsonrpc.LimitExceeded, "filter limit exceeded: uninstall one first")
-		}
+// NewFilter installs a filter for the events that are saved from now on.
+func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) {
+	head, err := e.chain.Head(ctx)
+	if err == nil {
+		err = e.resolveRange(ctx, head, &c)
 	}
-	id := jsonrpc.NewID()
-	fs.byID[id], f.used = f, time.Now()
-	return id, nil
-}
-
-func (fs *filters) get(id string) *filter {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	f := fs.byID[id]
-	if f != nil {
-		f.used = time.Now()
-	}
-	return f
-}
-
-func (fs *filters) remove(id string) bool {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.drop(id)
-}
-
-func (fs *filters) drop(id string) bool {
-	f, found := fs.byID[id]
-	if found {
-		delete(fs.byID, id)
-		fs.room.Return(f.client, 1)
-	}
-	return found
-}
-
-// newFilter returns a filter for what is saved from now on.
-func (b *backend) newFilter(ctx context.Context, c *criteria) (*filter, error) {
-	head, err := b.chain.Head(ctx)
-	if err == nil && c != nil {
-		err = b.resolveRange(ctx, head, c)
-	}
-	return &filter{client: identity.Of(ctx), criteria: c, position: head.Position, block: head.Number()}, err
-}
-
-func (b *backend) install(ctx context.Context, c *criteria) (string, error) {
-	f, err := b.newFilter(ctx, c)
 	if err != nil {
 		return "", err
 	}
-	return b.filters.add(f)
+	return e.install(ctx, c.query(), uint64(head.Position))
 }
 
-func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) { return e.install(ctx, &c) }
-
-func (e eth) NewBlockFilter(ctx context.Context) (string, error) { return e.install(ctx, nil) }
-
-func (e eth) UninstallFilter(id string) bool { return e.filters.remove(id) }
-
-func (e eth) GetFilterLogs(ctx context.Context, id string) (events, error) {
-	f := e.filters.get(id)
-	if f == nil || f.criteria == nil {
-		return nil, errNoFilter
+func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
+	head, err := e.chain.Head(ctx)
+	if err != nil {
+		return "", err
 	}
-	return e.GetLogs(ctx, *f.criteria)
+	return e.install(ctx, nil, head.Number())
+}
+
+func (b *backend) install(ctx context.Context, logs *protocol.LogQuery, cursor uint64) (string, error) {
+	f := &protocol.InstalledFilter{ID: jsonrpc.NewID(), Client: identity.Of(ctx), Logs: logs, Cursor: cursor}
+	return f.ID, filterError(b.filters.Install(f))
+}
+
+func (e eth) UninstallFilter(id filterID) (bool, error) {
+	err := e.filters.Remove(string(id))
+	if errors.Is(err, filters.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, filterError(err)
+}
+
+func (e eth) GetFilterLogs(ctx context.Context, id filterID) (events, error) {
+	f, err := e.filters.Find(string(id))
+	if err != nil {
+		return nil, filterError(err)
+	}
+	if f.Logs == nil {
+		return nil, filters.ErrNotFound
+	}
+	return e.GetLogs(ctx, criteriaOf(f.Logs))
 }
 
 // GetFilterChanges gives logs or block hashes.
-func (e eth) GetFilterChanges(ctx context.Context, id string) (any, error) {
-	f := e.filters.get(id)
-	if f == nil {
-		return nil, errNoFilter
-	}
-	f.polling.Lock()
-	defer f.polling.Unlock()
-	if f.criteria != nil {
-		return e.nextEvents(ctx, f)
-	}
-	return e.nextBlocks(ctx, f)
+func (e eth) GetFilterChanges(ctx context.Context, id filterID) (any, error) {
+	changes, err := e.poll(ctx, string(id))
+	return changes, filterError(err)
 }
 
-// nextBlocks moves a filter on, unless it fails.
-func (b *backend) nextBlocks(ctx context.Context, f *filter) ([]common.Hash, error) {
+func (b *backend) poll(ctx context.Context, id string) (any, error) {
+	f, err := b.filters.Find(id)
+	if err != nil {
+		return nil, err
+	}
 	head, err := b.chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
-	hashes := []common.Hash{}
-	wanted := int(min(max(head.Number(), f.block)-f.block, maxBlockChanges))
-	if err := share.Reserve(ctx, envelopeBytes+wanted*hashBytes); err != nil {
+	if f.Logs != nil {
+		return b.nextEvents(ctx, f, head)
+	}
+	return b.nextBlocks(ctx, f, head)
+}
+
+// nextBlocks moves a filter on, unless it fails.
+func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) ([]common.Hash, error) {
+	wanted := min(max(head.Number(), f.Cursor)-f.Cursor, maxBlockChanges)
+	if err := share.Reserve(ctx, envelopeBytes+int(wanted)*hashBytes); err != nil {
 		return nil, err
 	}
-	for len(hashes) < wanted {
-		more, err := b.chain.Hashes(ctx, head, f.block+1+uint64(len(hashes)))
+	hashes := []common.Hash{}
+	for uint64(len(hashes)) < wanted {
+		more, err := b.chain.Hashes(ctx, head, f.Cursor+1+uint64(len(hashes)))
 		if err != nil {
 			return nil, err
 		}
 		hashes = append(hashes, more...)
 	}
-	f.block += uint64(wanted)
-	return hashes[:wanted], nil
+	takenByOthers := b.filters.Advance(f, f.Cursor+wanted) - f.Cursor
+	return hashes[min(takenByOthers, wanted):wanted], nil
 }
 
 // nextEvents moves a filter on, unless it fails.
-func (b *backend) nextEvents(ctx context.Context, f *filter) (events, error) {
-	head, err := b.chain.Head(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
+	c := criteriaOf(f.Logs)
 	// The events' JSON is up to twice their size, and must fit in a reply with room to spare.
-	found, through, err := b.chain.EventsAfter(ctx, f.criteria.filter, f.position, head.Position, min(limits.EventBytes, b.limits.ReplyBytes*3/8))
+	found, through, err := b.chain.EventsAfter(ctx, c.filter, entry.Position(f.Cursor), head.Position, min(limits.EventBytes, b.limits.ReplyBytes*3/8))
 	if err == nil {
 		err = share.Reserve(ctx, envelopeBytes)
 	}
@@ -177,8 +124,41 @@ func (b *backend) nextEvents(ctx context.Context, f *filter) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.position = through
+	from := entry.Position(b.filters.Advance(f, uint64(through)))
 	return slices.DeleteFunc(found, func(e protocol.Event) bool {
-		return f.criteria.from.compare(&e.Record) > 0 || f.criteria.to.compare(&e.Record) < 0
+		return e.Record.Position <= from || !c.covers(&e.Record)
 	}), nil
+}
+
+// filterError gives an error its code. viem takes the default code to mean that its filter is gone. It then
+// installs a new one, and misses the events in between. So no failure that may pass has that code.
+func filterError(err error) error {
+	_, noRoomForReply := errors.AsType[share.LimitError](err)
+	switch {
+	case err == nil || errors.Is(err, filters.ErrNotFound):
+		return err
+	case noRoomForReply || errors.Is(err, filters.ErrNoRoom):
+		return jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", err)
+	}
+	return jsonrpc.Errorf(jsonrpc.Internal, "%v", err)
+}
+
+// A filterID is cut short, since it is passed on to other gateways.
+type filterID string
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *filterID) UnmarshalText(text []byte) error {
+	*id = filterID(text[:min(len(text), maxIDBytes)])
+	return nil
+}
+
+// query returns criteria in the form that gateways exchange. Their hashes must have been resolved.
+func (c *criteria) query() *protocol.LogQuery {
+	end := func(r blockRef) protocol.RangeEnd { return protocol.RangeEnd{Kind: uint8(r.kind), Value: r.value} }
+	return &protocol.LogQuery{Filter: c.filter, From: end(c.from), To: end(c.to)}
+}
+
+func criteriaOf(q *protocol.LogQuery) criteria {
+	ref := func(end protocol.RangeEnd) blockRef { return blockRef{kind: refKind(end.Kind), value: end.Value} }
+	return criteria{filter: q.Filter, from: ref(q.From), to: ref(q.To)}
 }

@@ -55,6 +55,11 @@ func (c *criteria) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
+// covers reports whether a transaction is within the range.
+func (c *criteria) covers(record *protocol.Record) bool {
+	return c.from.compare(record) <= 0 && c.to.compare(record) >= 0
+}
+
 // choices is one value or a list of them. An empty list matches anything, and so does a null in it.
 type choices[T any] []T
 

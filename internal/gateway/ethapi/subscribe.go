@@ -10,6 +10,9 @@ import (
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -17,7 +20,14 @@ import (
 // pollInterval is how often a subscription looks for news.
 const pollInterval = 50 * time.Millisecond
 
-// subscribe is eth_subscribe. A subscription is a filter that the gateway polls.
+// A cursor is how far a subscription has got.
+type cursor struct {
+	criteria *criteria // nil for blocks
+	position entry.Position
+	block    uint64
+}
+
+// subscribe is eth_subscribe. The gateway polls for each subscription.
 func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc.Feed, error) {
 	var c *criteria
 	poll := b.emitHeads
@@ -33,10 +43,14 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc
 	default:
 		return nil, jsonrpc.Errorf(jsonrpc.NoSuchMethod, "no %.40q subscription: there are logs and newHeads", kind)
 	}
-	f, err := b.newFilter(ctx, c)
+	head, err := b.chain.Head(ctx)
+	if err == nil && c != nil {
+		err = b.resolveRange(ctx, head, c)
+	}
 	if err != nil {
 		return nil, err
 	}
+	f := &cursor{criteria: c, position: head.Position, block: head.Number()}
 	return func(ctx context.Context, emit func(any) error) error {
 		for {
 			// Any other failure passes, and the filter has not moved.
@@ -52,16 +66,23 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (jsonrpc
 	}, nil
 }
 
-func (b *backend) emitEvents(ctx context.Context, f *filter, emit func(any) error) error {
+func (b *backend) emitEvents(ctx context.Context, f *cursor, emit func(any) error) error {
 	defer share.Release(ctx)
-	found, err := b.nextEvents(ctx, f)
+	head, err := b.chain.Head(ctx)
+	if err != nil {
+		return err
+	}
+	var found []protocol.Event
+	found, f.position, err = b.chain.EventsAfter(ctx, f.criteria.filter, f.position, head.Position, min(limits.EventBytes, b.limits.ReplyBytes*3/8))
 	for i := 0; i < len(found) && err == nil; i++ {
-		err = emit(json.RawMessage(appendEvent(nil, &found[i])))
+		if f.criteria.covers(&found[i].Record) {
+			err = emit(json.RawMessage(appendEvent(nil, &found[i])))
+		}
 	}
 	return err
 }
 
-func (b *backend) emitHeads(ctx context.Context, f *filter, emit func(any) error) error {
+func (b *backend) emitHeads(ctx context.Context, f *cursor, emit func(any) error) error {
 	head, err := b.chain.Head(ctx)
 	if err != nil {
 		return err

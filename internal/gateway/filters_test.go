@@ -1,0 +1,96 @@
+package gateway_test
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// at returns the user as a client of one gateway, over HTTP. It shares no nonce with u.
+func (u *user) at(gateway int) *user {
+	client, err := rpc.Dial(network().URLs()[gateway])
+	u.equal("dialling", err, nil)
+	u.Cleanup(client.Close)
+	return &user{TB: u.TB, sends: client, reads: client}
+}
+
+func TestAFilterIsPolledAtAnyGateway(t *testing.T) {
+	u := newUser(t)
+	coin, gateways := u.deployToken(), []*user{u.at(0), u.at(1)}
+	logs := gateways[0].call("eth_newFilter", object{"address": coin, "fromBlock": "0x0"}).Str
+	blocks := gateways[1].call("eth_newBlockFilter").Str
+	var sent, polled, hashes []gjson.Result
+	for i := range 20 {
+		sent = append(sent, u.send(coin, transfer(int64(i))).Get("logs.0"))
+		polled = append(polled, gateways[i%2].call("eth_getFilterChanges", logs).Array()...)
+		hashes = append(hashes, gateways[i%2].call("eth_getFilterChanges", blocks).Array()...)
+		u.call("eth_getBlockByNumber", "latest", false) // waits for the block's end
+	}
+	u.equal("the filter's logs", polled, sent)
+	u.equal("all its logs", gateways[1].call("eth_getFilterLogs", logs).Array(), sent)
+	for i, hash := range hashes[1:] {
+		u.equal("parent", u.call("eth_getBlockByHash", hash.Str, false).Get("parentHash"), hashes[i])
+	}
+	u.equal("uninstalling", gateways[1].call("eth_uninstallFilter", logs), true)
+	u.equal("uninstalling again", gateways[0].call("eth_uninstallFilter", logs), false)
+	gateways[0].fails(jsonrpc.Failed, "filter not found", "eth_getFilterChanges", logs)
+}
+
+func TestConcurrentPollsGiveEachEventOnce(t *testing.T) {
+	u := newUser(t)
+	coin, gateways := u.deployToken(), []*user{u.at(0), u.at(1)}
+	filter := u.call("eth_newFilter", object{"address": coin}).Str
+	var sent, polled []gjson.Result
+	var mu sync.Mutex
+	var polls sync.WaitGroup
+	for i := range int64(20) {
+		sent = append(sent, u.send(coin, transfer(i)).Get("logs.0"))
+		for _, gateway := range slices.Repeat(gateways, 2) {
+			polls.Go(func() {
+				changes, err := gateway.try("eth_getFilterChanges", filter)
+				if err != nil {
+					t.Error(err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				polled = append(polled, changes.Array()...)
+			})
+		}
+	}
+	polls.Wait()
+	slices.SortFunc(polled, func(a, b gjson.Result) int { return cmp.Compare(number(a.Get("position")), number(b.Get("position"))) })
+	u.equal("the filter's logs", polled, sent)
+}
+
+func TestAFilterOutlivesEachGateway(t *testing.T) {
+	u := newUser(t)
+	coin := u.deployToken()
+	filter := u.call("eth_newFilter", object{"address": coin}).Str
+	// sendAndPoll expects a poll to give what was sent since the last one.
+	sendAndPoll := func(t *testing.T, gateway int) {
+		client := u.at(gateway)
+		client.TB = t
+		receipt := client.call("eth_sendRawTransactionSync", u.next(coin, transfer(1)))
+		client.equal("the filter's logs", client.call("eth_getFilterChanges", filter), receipt.Get("logs"))
+	}
+	gateways := network().File.WithRole(cluster.Gateway)
+	for i, gateway := range gateways {
+		t.Run("killed", func(t *testing.T) {
+			breakUntilCleanup(t, launch.Kill, launch.Start, gateway.Name)
+			sendAndPoll(t, 1-i)
+		})
+	}
+	t.Run("paused", func(t *testing.T) {
+		breakUntilCleanup(t, launch.Pause, launch.Resume, gateways[0].Name)
+		sendAndPoll(t, 1)
+	})
+	sendAndPoll(t, 0)
+}
