@@ -29,7 +29,7 @@ func teamCommand() *cobra.Command {
 		Long: "Manage the teams, API keys and quotas of a live network, through the log.\n" +
 			"All clients without a key are one team, named " + cluster.Anonymous + ".",
 	}
-	cmd.AddCommand(teamAddCommand(), teamListCommand(), teamSetCommand(), teamRevokeCommand())
+	cmd.AddCommand(teamAddCommand(), teamListCommand(), teamSetCommand(), teamRevokeCommand(), teamSponsorCommand())
 	return cmd
 }
 
@@ -154,13 +154,39 @@ func teamRevokeCommand() *cobra.Command {
 	})
 }
 
+func teamSponsorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sponsor NAME CONTRACT...",
+		Short: "Have a team pay for transactions to these contracts from clients without a key",
+		Long: "Have a team pay for transactions to these contracts from clients without a key, such as wallets.\n" +
+			"A team can do that itself, with weft_sponsor, for contracts that it has just deployed.",
+		Args: cobra.MinimumNArgs(2),
+	}
+	stop := cmd.Flags().Bool("stop", false, "end the sponsorships instead")
+	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
+		var contracts []common.Address
+		for _, text := range args[1:] {
+			if !common.IsHexAddress(text) {
+				return fmt.Errorf("%q is not a contract's address", text)
+			}
+			contracts = append(contracts, common.HexToAddress(text))
+		}
+		change, done := &protocol.TeamChange{Name: args[0], Sponsor: contracts}, "Team %s sponsors %s."
+		if *stop {
+			change, done = &protocol.TeamChange{Name: args[0], Unsponsor: contracts}, "Team %s does not sponsor %s."
+		}
+		return changeTeam(ctx, cmd, n, change, false, fmt.Sprintf(done, args[0], strings.Join(args[1:], ", ")))
+	})
+}
+
 func teamListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list [NAME...]", Short: "List teams with their quotas, their use and their keys' IDs"}
-	asJSON := cmd.Flags().Bool("json", false, "print JSON, with each team's totals")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON, with each team's totals and the contracts that it sponsors")
 	type listing struct {
 		health.Team
-		CallsPerSecond int64    `json:"callsPerSecond"`
-		Keys           []string `json:"keys"`
+		CallsPerSecond int64            `json:"callsPerSecond"`
+		Keys           []string         `json:"keys"`
+		Sponsored      []common.Address `json:"sponsored"`
 	}
 	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, names []string) error {
 		all, err := teamadmin.List(ctx, n)
@@ -174,7 +200,7 @@ func teamListCommand() *cobra.Command {
 		}
 		var teams []listing
 		for i, team := range health.TeamsOf(all) {
-			l := listing{team, all.Teams[i].CallsPerSecond, []string{}}
+			l := listing{team, all.Teams[i].CallsPerSecond, []string{}, append([]common.Address{}, all.Teams[i].Sponsored...)}
 			for _, digest := range all.Teams[i].Keys {
 				l.Keys = append(l.Keys, teamadmin.KeyID(digest))
 			}
@@ -187,13 +213,13 @@ func teamListCommand() *cobra.Command {
 			return printJSON(teams)
 		}
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, health.TeamHeader+"\tCALLS/S\tKEYS")
+		fmt.Fprintln(table, health.TeamHeader+"\tCALLS/S\tSPONSORS\tKEYS")
 		for _, l := range teams {
 			calls := "-"
 			if l.CallsPerSecond != cluster.Unlimited {
 				calls = humanize.Comma(l.CallsPerSecond)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\n", l.Row(), calls, cmp.Or(strings.Join(l.Keys, " "), "none"))
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", l.Row(), calls, len(l.Sponsored), cmp.Or(strings.Join(l.Keys, " "), "none"))
 		}
 		return table.Flush()
 	})

@@ -1,22 +1,53 @@
 package evm
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
 
 // keyBytes is what a storage slot, a balance or a nonce counts for: about what it takes on a host's disk.
 const keyBytes = 100
 
-// StateBytes returns how much state a finished run adds, less what it clears.
-func (r *Result) StateBytes() (bytes int64) {
+// Growth returns how much state a finished run adds, less what it clears.
+func (r *Result) Growth() (growth entry.Growth) {
 	for i := range r.Accesses {
-		switch was, is := r.Accesses[i].Before != (common.Hash{}), r.Accesses[i].After != (common.Hash{}); {
-		case is && !was:
-			bytes += keyBytes
-		case was && !is:
-			bytes -= keyBytes
+		access := &r.Accesses[i]
+		existed, exists := access.Before != (common.Hash{}), access.After != (common.Hash{})
+		if existed == exists {
+			continue
+		}
+		bytes := int64(keyBytes)
+		if existed {
+			bytes = -keyBytes
+		}
+		switch access.Key.Kind {
+		case entry.Storage:
+			growth.Clearable = addBytes(growth.Clearable, access.Key.Address, bytes)
+		case entry.Balance:
+			growth.Clearable = addBytes(growth.Clearable, entry.Pooled, bytes)
+		case entry.Code:
+			growth.Permanent += bytes
+			growth.Created = append(growth.Created, access.Key.Address)
+		default:
+			growth.Permanent += bytes
 		}
 	}
 	for _, code := range r.Code {
-		bytes += int64(len(code))
+		growth.Permanent += int64(len(code))
 	}
-	return bytes
+	return growth
+}
+
+func addBytes(list []entry.ContractBytes, contract common.Address, bytes int64) []entry.ContractBytes {
+	// A contract's accesses mostly come together, so its element is near the end.
+	for i := range slices.Backward(list) {
+		if list[i].Contract == contract {
+			list[i].Bytes += bytes
+			return list
+		}
+	}
+	return append(list, entry.ContractBytes{Contract: contract, Bytes: bytes})
 }

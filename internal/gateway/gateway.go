@@ -38,6 +38,9 @@ func Run(ctx context.Context, env *node.Env) error {
 	if err != nil {
 		return err
 	}
+	if err := ethapi.ServeTeams(api, meter, env.Network); err != nil {
+		return err
+	}
 	api.Pages, api.Keys = console.New(env.Network), meter.Grant
 	var metering sync.WaitGroup
 	defer metering.Wait() // for its last report

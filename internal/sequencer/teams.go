@@ -15,22 +15,27 @@ import (
 
 func (s *sequencer) serveTeams() {
 	serveRead(s, protocol.Teams, (*order.Machine).Teams)
-	protocol.ChangeTeam.HandleInline(s.env.Server, func(_ context.Context, change *protocol.TeamChange, reply func(*protocol.TeamChanged, error)) {
-		s.submit(&protocol.SubmitRequest{Team: change}, func(applied *protocol.SubmitReply, err error) {
-			switch {
-			case err != nil:
-				reply(nil, err)
-			case applied.Team.Refusal != "":
-				reply(nil, rpc.Errorf(rpc.Invalid, "%s", applied.Team.Refusal))
-			default:
-				reply(applied.Team, nil)
-			}
-		})
+	protocol.ChangeTeam.HandleInline(s.env.Server, s.changeTeam)
+	protocol.ChangeSponsorship.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.Sponsorship, reply func(*protocol.TeamChanged, error)) {
+		s.changeTeam(ctx, request.Change(), reply)
 	})
 	protocol.ReportUsage.HandleInline(s.env.Server, func(_ context.Context, report *protocol.UsageReport, reply func(*protocol.None, error)) {
 		s.submit(&protocol.SubmitRequest{Usage: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
 	})
 	s.env.OnScrape(s.collectTeams)
+}
+
+func (s *sequencer) changeTeam(_ context.Context, change *protocol.TeamChange, reply func(*protocol.TeamChanged, error)) {
+	s.submit(&protocol.SubmitRequest{Team: change}, func(applied *protocol.SubmitReply, err error) {
+		switch {
+		case err != nil:
+			reply(nil, err)
+		case applied.Team.Refusal != "":
+			reply(nil, rpc.Errorf(rpc.Invalid, "%s", applied.Team.Refusal))
+		default:
+			reply(applied.Team, nil)
+		}
+	})
 }
 
 func teamMetric(name, help string) *prometheus.Desc {
@@ -42,7 +47,7 @@ var (
 	teamRefused      = teamMetric("weft_team_refused_total", "Submissions that the team's quota turned away.")
 	// It is no counter: it falls a little when a transaction takes less than was expected.
 	teamGas        = teamMetric("weft_team_gas", "Gas charged to the team so far. Take its deriv().")
-	teamState      = teamMetric("weft_team_state_bytes", "State that the team has added, less what it has cleared.")
+	teamState      = teamMetric("weft_team_state_bytes", "State that the team has added, less what has been cleared of it.")
 	teamStateQuota = teamMetric("weft_team_state_quota_bytes", "The team's quota of state; infinite if it has none.")
 )
 

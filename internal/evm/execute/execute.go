@@ -54,7 +54,7 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		}
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
-			o.Verdict, o.GasUsed, o.Logs, o.StateBytes = entry.Committed, r.GasUsed, r.Logs, r.StateBytes()
+			o.Verdict, o.GasUsed, o.Logs, o.Growth = entry.Committed, r.GasUsed, r.Logs, r.Growth()
 			if r.Err != nil {
 				o.Verdict, o.Output = entry.Reverted, r.Output
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -29,12 +30,26 @@ func New(n *peers.Network) http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; img-src data:; script-src '"+scriptHash()+"'; style-src 'unsafe-inline'")
 		_, _ = w.Write(page()) // the reader has left
 	})
-	mux.HandleFunc("GET /console/health", func(w http.ResponseWriter, _ *http.Request) { reply(w, monitor.Look()) })
+	mux.HandleFunc("GET /console/health", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, visibleTo(identity.Of(r.Context()), monitor.Look()))
+	})
 	mux.HandleFunc("GET /console/methods", func(w http.ResponseWriter, _ *http.Request) { reply(w, methods()) })
 	mux.HandleFunc("GET /console/events", func(w http.ResponseWriter, _ *http.Request) { reply(w, events()) })
 	mux.HandleFunc("GET /console/position/{position}", c.position)
 	mux.HandleFunc("GET /console/timeline/{hash}", c.timeline)
 	return mux
+}
+
+// visibleTo returns a report without any team but the client's own. A client without a key has none.
+func visibleTo(client string, whole *health.Report) *health.Report {
+	report := *whole
+	report.TeamCount, report.Teams = 0, nil
+	for _, team := range whole.Teams {
+		if team.Name == client {
+			report.Teams = append(report.Teams, team)
+		}
+	}
+	return &report
 }
 
 func reply(w http.ResponseWriter, value any) {

@@ -50,7 +50,7 @@ func (m *Meter) Loaded() bool {
 func (m *Meter) configure(settings protocol.Team) *team {
 	t := m.teams[settings.Name]
 	if t == nil {
-		t = &team{calls: rate.NewLimiter(rate.Inf, 1<<30), drainedAt: m.now()}
+		t = &team{calls: rate.NewLimiter(rate.Inf, 1<<30), gas: bucket{drainedAt: m.now()}}
 		m.teams[settings.Name] = t
 	}
 	for _, digest := range t.Keys {
@@ -66,11 +66,13 @@ func (m *Meter) configure(settings protocol.Team) *team {
 		}
 	}
 	if calls := settings.CallsPerSecond; calls > 0 {
-		t.calls.SetBurst(burstSeconds * int(min(calls, 1<<29)))
+		t.calls.SetBurst(protocol.BurstSeconds * int(min(calls, 1<<29)))
 		t.calls.SetLimit(rate.Limit(calls))
 	} else {
 		t.calls.SetLimit(rate.Inf)
 	}
+	m.setSponsored(t, settings.Sponsored)
 	t.Team = settings
+	t.gas.reset(t.gas.debt, t.Quota, t.gas.drainedAt)
 	return t
 }

@@ -6,9 +6,14 @@
 // spreads over many gateways can get ahead of its quota only for that long. Gas
 // that it took too soon is a debt, which it waits off.
 //
+// A client with a key pays from its team's quota. One without pays from that of the
+// team that sponsors the contract which it calls, or else from the anonymous team's.
+// Such clients share a quota by the rule of package share: an IP address may take
+// more only while it holds less than is free. The rule for gas is in gas.go, and for state in state.go.
+//
 // The caller's duties, for each new transaction:
 //
-//  1. Call Admit before the first submission, with the use that is expected.
+//  1. Call Admit before the first submission, with the transaction's prediction.
 //  2. If that fails, refuse the transaction, unless the log has it: a duplicate
 //     gets the original's answer, and what is saved must run.
 //  3. Otherwise call the function that Admit returned, once the outcome is known. If it never is, the estimate stands.
@@ -30,32 +35,30 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// burstSeconds of its gas may be taken by a team at once. It is well above the
-// time between two reports, which reach the accounts in lumps.
-const burstSeconds = 2
-
 // A Meter is safe for concurrent use. Admit never waits for the network.
 type Meter struct {
 	now    func() time.Time
 	loaded chan struct{} // closed once the teams are known
 
-	mu      sync.Mutex
-	version uint64
-	teams   map[string]*team
-	keys    map[common.Hash]key
-	unsent  []*team // those with charges to report
+	mu       sync.Mutex
+	version  uint64
+	teams    map[string]*team
+	keys     map[common.Hash]key
+	sponsors map[common.Address]*team // by contract
+	unsent   []*team                  // those with charges to report
 }
 
 type team struct {
 	protocol.Team
-	calls *rate.Limiter
+	calls   *rate.Limiter
+	changes *rate.Limiter // of what it sponsors; nil until the first
 
 	// These count the unsent charges too.
-	stateBytes int64
-	gasDebt    int64
-	drainedAt  time.Time
+	total     protocol.Usage
+	stateByIP map[string]int64
+	gas       bucket
 
-	unsent protocol.Usage
+	unsent charges
 	listed bool // in Meter.unsent
 }
 
@@ -64,105 +67,130 @@ type key struct {
 	revoke context.CancelFunc
 }
 
+// A payer is the team that a transaction is charged to, and who sent it.
+type payer struct {
+	*team
+	ip string // of a client without a key; empty if the client showed one
+}
+
 // NewMeter returns a meter that knows only the anonymous team until it is Run.
 func NewMeter(anonymous cluster.Quota) *Meter {
-	m := &Meter{now: time.Now, loaded: make(chan struct{}), teams: map[string]*team{}, keys: map[common.Hash]key{}}
+	m := &Meter{
+		now: time.Now, loaded: make(chan struct{}),
+		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
+	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
 	return m
 }
 
-// Admit charges a client, named as by package identity, for a transaction that is about to be submitted.
-// Or else it charges nothing, and returns a refusal. The empty client is never refused or charged.
+// Admit charges for a transaction that is about to be submitted, or else charges nothing and returns a refusal.
+// The client is named as by package identity; the empty client is never refused or charged.
 // The function that it returns replaces that charge by what really ran, which is nil if nothing did.
-func (m *Meter) Admit(client string, _ *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), _ *protocol.Refusal) {
-	expected := Expect(predicted)
-	if refusal := m.admit(client, expected); refusal != nil {
-		return nil, refusal.(*protocol.Refusal)
-	}
-	return func(o *entry.Outcome) { m.charge(client, expected, UseOf(o)) }, nil
+func (m *Meter) Admit(client string, tx *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), _ *protocol.Refusal) {
+	return m.admit(client, tx.To, predictedUse(predicted))
 }
 
-func (m *Meter) admit(client string, expected Use) error {
+func (m *Meter) admit(client string, to *common.Address, expected use) (func(*entry.Outcome), *protocol.Refusal) {
+	if client == "" {
+		return func(*entry.Outcome) {}, nil
+	}
+	deposit, now := expected.deposit(), m.now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := m.teamOf(client)
-	if t == nil {
-		return nil
+	p := m.payerOf(client, to)
+	m.list(p.team)
+	p.gas.drain(p.Quota, now)
+	if refusal := p.check(expected); refusal != nil {
+		p.count(protocol.Usage{Refused: 1})
+		return nil, refusal
 	}
-	if refusal := t.check(expected); refusal != nil {
-		m.add(t, protocol.Usage{Refused: 1})
+	p.add(deposit)
+	return func(o *entry.Outcome) { m.settle(p, deposit, actualUse(o)) }, nil
+}
+
+// settle replaces a deposit by what ran. The payer stays the same, even if the contract's sponsor has changed.
+func (m *Meter) settle(p payer, deposit, actual use) {
+	difference := actual.less(deposit)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.list(p.team)
+	p.add(difference)
+	if actual.gas > 0 {
+		p.count(protocol.Usage{Transactions: 1})
+	}
+	if p.ip == "" {
+		p.unsent.created = append(p.unsent.created, actual.growth.Created...)
+	}
+}
+
+func (m *Meter) payerOf(client string, to *common.Address) payer {
+	if identity.IsTeam(client) {
+		t := m.teams[client]
+		if t == nil { // another gateway, which handed the transaction over, heard of the team first
+			t = m.configure(protocol.Team{Name: client, Quota: cluster.NoQuota})
+		}
+		return payer{team: t}
+	}
+	if to != nil {
+		if sponsor := m.sponsors[*to]; sponsor != nil {
+			return payer{team: sponsor, ip: client}
+		}
+	}
+	return payer{team: m.teams[cluster.Anonymous], ip: client}
+}
+
+// list has the team's charges go into the next report.
+func (m *Meter) list(t *team) {
+	if !t.listed {
+		t.listed = true
+		m.unsent = append(m.unsent, t)
+	}
+}
+
+// count adds what belongs to no contract or IP address.
+func (t *team) count(used protocol.Usage) {
+	t.total.Add(used)
+	t.unsent.rest.Add(used)
+}
+
+func (p payer) add(u use) {
+	bytes := u.growth.Bytes()
+	if u.gas == 0 && bytes == 0 && len(u.growth.Clearable) == 0 {
+		return
+	}
+	ip := p.ip
+	if p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
+		ip = "" // there is nothing to share
+	}
+	p.unsent.add(ip, u)
+	p.spend(ip, u.gas)
+	p.total.StateBytes += bytes
+	p.addStateOf(ip, bytes)
+}
+
+func (p payer) check(expected use) *protocol.Refusal {
+	if len(expected.growth.Created) > 0 && !p.Quota.Deploy {
+		return p.refusal("may not deploy contracts")
+	}
+	if refusal := p.checkState(expected.growth.Bytes()); refusal != nil {
 		return refusal
 	}
-	m.add(t, protocol.Usage{Gas: int64(expected.Gas), StateBytes: max(expected.StateBytes, 0)}) // no credit in advance
-	return nil
+	return p.checkGas()
 }
 
-func (m *Meter) charge(client string, expected, actual Use) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if t := m.teamOf(client); t != nil {
-		m.add(t, protocol.Usage{
-			Transactions: int64(min(actual.Gas, 1)),
-			Gas:          int64(actual.Gas) - int64(expected.Gas),
-			StateBytes:   actual.StateBytes - max(expected.StateBytes, 0),
-		})
-	}
-}
-
-// teamOf returns the client's team with its debt up to date.
-func (m *Meter) teamOf(client string) *team {
-	if client == "" {
-		return nil
-	}
-	if !identity.IsTeam(client) {
-		client = cluster.Anonymous
-	}
-	t := m.teams[client]
-	if t == nil { // another gateway, which handed the transaction over, heard of the team first
-		t = m.configure(protocol.Team{Name: client, Quota: cluster.NoQuota})
-	}
-	elapsed := m.now().Sub(t.drainedAt).Truncate(time.Millisecond)
-	t.gasDebt, t.drainedAt = protocol.Drain(t.gasDebt, t.Quota, elapsed.Milliseconds()), t.drainedAt.Add(elapsed)
-	return t
-}
-
-func (m *Meter) add(t *team, used protocol.Usage) {
-	t.stateBytes = max(t.stateBytes+used.StateBytes, 0)
-	t.gasDebt = max(t.gasDebt+used.Gas, 0)
-	t.unsent.Add(used)
-	if !t.listed {
-		t.listed, m.unsent = true, append(m.unsent, t)
-	}
-}
-
-func (t *team) check(expected Use) *protocol.Refusal {
-	q := t.Quota
+// refusal words a refusal whose cause is the team's quota. To a client without a key, the reason must not give any figure away.
+func (p payer) refusal(reason string, args ...any) *protocol.Refusal {
+	who, advice := "team "+p.Name, ""
 	switch {
-	case expected.Deploys && !q.Deploy:
-		return t.refusal(false, "may not deploy contracts")
-	case q.StateBytes != cluster.Unlimited && t.lacksRoom(expected.StateBytes):
-		return t.refusal(false, "has added %d bytes of state, and its quota of %d has no room for this transaction", t.stateBytes, q.StateBytes)
-	case q.GasPerSecond == 0:
-		return t.refusal(false, "has a quota of 0 gas a second")
-	case q.GasPerSecond != cluster.Unlimited && t.gasDebt >= burstSeconds*q.GasPerSecond:
-		// Any transaction may go while there is some room, so one larger than the burst is not shut out for ever.
-		return t.refusal(true, "is over its quota of %d gas a second: try again in %d s", q.GasPerSecond, 1+t.gasDebt/q.GasPerSecond-burstSeconds)
-	}
-	return nil
-}
-
-// lacksRoom lets a team that is at its quota go on using and clearing the state that
-// it has. But a transaction can be made to add more than was expected, so a team
-// that has got well past its quota may send nothing.
-func (t *team) lacksRoom(bytes int64) bool {
-	quota := t.Quota.StateBytes
-	return bytes > 0 && t.stateBytes+bytes > quota || t.stateBytes > quota+quota/10+1<<20
-}
-
-func (t *team) refusal(retry bool, format string, args ...any) *protocol.Refusal {
-	who, advice := "team "+t.Name, ""
-	if t.Name == cluster.Anonymous {
+	case p.Name == cluster.Anonymous:
 		who, advice = "the anonymous client", " (show a team's API key to use its quota)"
+	case p.ip != "":
+		who = "this contract's sponsor"
 	}
-	return &protocol.Refusal{Message: "quota exceeded: " + who + " " + fmt.Sprintf(format, args...) + advice, Retry: retry}
+	return &protocol.Refusal{Message: "quota exceeded: " + who + " " + fmt.Sprintf(reason, args...) + advice}
+}
+
+// overShare words a refusal whose cause is what the client's own IP address has taken.
+func (p payer) overShare(of string) *protocol.Refusal {
+	return &protocol.Refusal{Message: "quota exceeded: your IP address, " + p.ip + ", has had its share of " + of}
 }

@@ -20,6 +20,7 @@ import (
 type network struct {
 	ms       int64
 	reports  uint64
+	sent     int
 	registry *teams.Registry
 	meters   []*Meter
 }
@@ -27,12 +28,16 @@ type network struct {
 func newNetwork(gateways int, anonymous cluster.Quota) *network {
 	n := &network{registry: teams.New(anonymous)}
 	for range gateways {
-		m := NewMeter(anonymous)
-		m.now = func() time.Time { return time.UnixMilli(n.ms) }
-		n.meters = append(n.meters, m)
-		n.sync(m)
+		n.meters = append(n.meters, n.newMeter())
 	}
 	return n
+}
+
+func (n *network) newMeter() *Meter {
+	m := NewMeter(cluster.NoQuota)
+	m.now = func() time.Time { return time.UnixMilli(n.ms) }
+	n.sync(m)
+	return m
 }
 
 func (n *network) sync(m *Meter) {
@@ -41,67 +46,120 @@ func (n *network) sync(m *Meter) {
 	m.update(n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms))
 }
 
+// syncAll brings every meter up to date with every other.
+func (n *network) syncAll() {
+	for range 2 {
+		for _, m := range n.meters {
+			n.sync(m)
+		}
+	}
+}
+
+// tick lets a millisecond pass. The gateways report at different moments.
+func (n *network) tick() {
+	n.ms++
+	for i, m := range n.meters {
+		if (n.ms+int64(i)*47)%syncInterval.Milliseconds() == 0 {
+			n.sync(m)
+		}
+	}
+}
+
+func (n *network) change(t *testing.T, c protocol.TeamChange) {
+	t.Helper()
+	if refusal := n.registry.Change(&c, n.ms).Refusal; refusal != "" {
+		t.Fatal(refusal)
+	}
+	n.syncAll()
+}
+
+// send takes a transaction through the next gateway in turn. It returns the words of its refusal, if any.
+func (n *network) send(client string, to *common.Address, expected, actual use) (refusal string) {
+	n.sent++
+	charge, refused := n.meters[n.sent%len(n.meters)].admit(client, to, expected)
+	if refused != nil {
+		return refused.Message
+	}
+	charge(&entry.Outcome{Verdict: entry.Committed, GasUsed: uint64(actual.gas), Growth: actual.growth})
+	return ""
+}
+
+// runs sends a transaction that was predicted correctly, and reports whether it was admitted.
+func (n *network) runs(client string, to *common.Address, u use) bool {
+	return n.send(client, to, u, u) == ""
+}
+
+func (n *network) total(t *testing.T, team string) protocol.Usage {
+	t.Helper()
+	n.syncAll()
+	statement, err := n.meters[0].Statement(team)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return statement.Total
+}
+
 const stranger = "192.0.2.1"
+
+var dapp = common.Address{0xda}
+
+// storing is a transaction that adds so many bytes to the storage of dapp.
+func storing(bytes int64) use {
+	return use{gas: 1, growth: entry.Growth{Clearable: []entry.ContractBytes{{Contract: dapp, Bytes: bytes}}}}
+}
 
 func TestGasIsHeldToTheQuotaOverAllGateways(t *testing.T) {
 	const quota, seconds = 10_000_000, 120
 	for _, c := range []struct {
 		gateways    int
-		offered     uint64
+		offered     int64
 		least, most float64 // of the quota
 	}{
 		{1, quota * 20, 0.98, 1.03},
 		{10, quota * 20, 0.95, 1.1},
 		{10, quota * 9 / 10, 0.9, 0.9}, // none is refused
 	} {
-		n, taken := newNetwork(c.gateways, cluster.Quota{GasPerSecond: quota, StateBytes: cluster.Unlimited}), uint64(0)
-		for ; n.ms < seconds*1000; n.ms++ {
-			m, actual := n.meters[n.ms%int64(c.gateways)], Use{Gas: c.offered / 1000}
-			if expected := (Use{Gas: actual.Gas / 2}); m.admit(stranger, expected) == nil {
-				m.charge(stranger, expected, actual)
-				taken += actual.Gas
-			}
-			for i, m := range n.meters {
-				if (n.ms+int64(i)*47)%syncInterval.Milliseconds() == 0 {
-					n.sync(m)
+		for _, client := range []string{"a", stranger} {
+			n, taken := newNetwork(c.gateways, cluster.Quota{GasPerSecond: quota, StateBytes: cluster.Unlimited}), int64(0)
+			n.change(t, protocol.TeamChange{Name: "a", Add: true, GasPerSecond: new(int64(quota))})
+			for ; n.ms < seconds*1000; n.tick() {
+				if gas := c.offered / 1000; n.send(client, nil, use{gas: gas / 2}, use{gas: gas}) == "" {
+					taken += gas
 				}
 			}
-		}
-		if share := float64(taken) / (quota * seconds); share < c.least || share > c.most {
-			t.Errorf("%+v: the team took %.3f of its quota", c, share)
+			if share := float64(taken) / (quota * seconds); share < c.least || share > c.most {
+				t.Errorf("%+v: %s took %.3f of its quota", c, client, share)
+			}
 		}
 	}
 }
 
 func TestStateAndDeployments(t *testing.T) {
-	n := newNetwork(2, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1000})
+	n := newNetwork(2, cluster.NoQuota)
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, StateBytes: new(int64(1000)), Deploy: new(false)})
+	deployment := use{growth: entry.Growth{Created: []common.Address{dapp}}}
 	for i, step := range []struct {
-		expected, actual Use
+		expected, actual use
 		refusal          string
 	}{
-		{expected: Use{Deploys: true}, refusal: "may not deploy"},
-		{expected: Use{StateBytes: 900}}, // it reverted
-		{expected: Use{StateBytes: 900}, actual: Use{StateBytes: 900}},
-		{expected: Use{StateBytes: 200}, refusal: "has added 900 bytes"},
-		{expected: Use{Gas: 1}, actual: Use{Gas: 1}},
-		{expected: Use{StateBytes: -100}, actual: Use{StateBytes: -100}},
-		{expected: Use{StateBytes: 200}, actual: Use{StateBytes: 200}},
-		{actual: Use{StateBytes: 2 << 20}}, // it was made to look harmless
+		{expected: deployment, refusal: "may not deploy"},
+		{expected: storing(900)}, // it reverted
+		{expected: storing(900), actual: storing(900)},
+		{expected: storing(200), refusal: "has added 900 bytes"},
+		{expected: use{gas: 1}, actual: use{gas: 1}},
+		{expected: storing(-100), actual: storing(-100)},
+		{expected: storing(200), actual: storing(200)},
+		{actual: storing(2 << 20)}, // it was made to look harmless
 		{refusal: "no room"},
 	} {
-		m := n.meters[i%2]
-		n.sync(m)
-		err := m.admit(stranger, step.expected)
-		if err == nil {
-			m.charge(stranger, step.expected, step.actual)
+		got := n.send("a", &dapp, step.expected, step.actual)
+		if (got == "") != (step.refusal == "") || !strings.Contains(got, step.refusal) {
+			t.Fatalf("step %d: got %q, want %q", i, got, step.refusal)
 		}
-		if (err == nil) != (step.refusal == "") || err != nil && !strings.Contains(err.Error(), step.refusal) {
-			t.Fatalf("step %d: got %v, want %q", i, err, step.refusal)
-		}
-		n.sync(m)
+		n.syncAll()
 	}
-	if err := n.meters[0].admit("", Use{Deploys: true}); err != nil {
-		t.Errorf("work that no client asked for: %v", err)
+	if !n.runs("", nil, deployment) {
+		t.Error("work that no client asked for was refused")
 	}
 }
 
@@ -125,13 +183,93 @@ func TestKeys(t *testing.T) {
 	}
 }
 
-func TestExpect(t *testing.T) {
-	one := common.Hash{1}
-	r := &evm.Result{GasUsed: 7, Code: [][]byte{make([]byte, 1000)}, Accesses: []evm.Access{
-		{After: one}, {After: one}, {Before: one}, {Before: one, After: common.Hash{2}}, {},
-		{Key: entry.Key{Kind: entry.Code}, After: one},
-	}}
-	if got, want := Expect(r), (Use{Gas: 7, StateBytes: 1200, Deploys: true}); got != want {
-		t.Errorf("got %+v, want %+v", got, want)
+func TestASponsorPaysForKeylessTransactionsToItsContracts(t *testing.T) {
+	n := newNetwork(2, cluster.Quota{GasPerSecond: 0})
+	n.change(t, protocol.TeamChange{Name: "other", Add: true})
+	n.change(t, protocol.TeamChange{Name: "secret", Add: true, Sponsor: []common.Address{dapp}})
+	if n.runs(stranger, &common.Address{1}, storing(100)) || n.runs(stranger, nil, storing(100)) {
+		t.Error("a transaction to no sponsored contract was admitted")
+	}
+	if !n.runs(stranger, &dapp, storing(100)) || !n.runs("other", &dapp, storing(300)) {
+		t.Fatal("a transaction to the sponsored contract was refused")
+	}
+
+	// The sponsor changes while a transaction is under way. Its deposit goes back to the team that paid it.
+	charge, _ := n.meters[0].admit(stranger, &dapp, storing(500))
+	n.registry.Change(&protocol.TeamChange{Name: "secret", Unsponsor: []common.Address{dapp}}, n.ms)
+	n.change(t, protocol.TeamChange{Name: "other", Sponsor: []common.Address{dapp}})
+	charge(nil)
+	if !n.runs(stranger, &dapp, storing(1000)) {
+		t.Error("the next sponsor does not pay")
+	}
+	for team, want := range map[string]protocol.Usage{
+		"secret": {Transactions: 1, Gas: 1, StateBytes: 100},
+		"other":  {Transactions: 2, Gas: 2, StateBytes: 1300},
+	} {
+		if got := n.total(t, team); got != want {
+			t.Errorf("team %s has used %+v, want %+v", team, got, want)
+		}
+	}
+}
+
+func TestAKeylessClientLearnsNothingOfASponsor(t *testing.T) {
+	for reason, limit := range map[string]protocol.TeamChange{
+		"quota of gas":   {GasPerSecond: new(int64(777))},
+		"quota of state": {StateBytes: new(int64(777))},
+		"may not deploy": {Deploy: new(false)},
+	} {
+		n := newNetwork(1, cluster.NoQuota)
+		n.change(t, protocol.TeamChange{Name: "secret", Add: true, Sponsor: []common.Address{dapp}})
+		limit.Name = "secret"
+		n.change(t, limit)
+		n.runs("secret", &dapp, use{gas: 7777, growth: entry.Growth{Permanent: 777}})
+		everything := use{gas: 1, growth: entry.Growth{Permanent: 100, Created: []common.Address{{1}}}}
+		got := n.send(stranger, &dapp, everything, everything)
+		if !strings.Contains(got, reason) || strings.Contains(got, "secret") || strings.ContainsAny(got, "0123456789") {
+			t.Errorf("want a refusal about %q with no name or figure, and got %q", reason, got)
+		}
+		if statement, err := n.meters[0].Statement(stranger); err == nil {
+			t.Errorf("it was shown %+v", statement)
+		}
+	}
+}
+
+func TestChargesThatDoNotFitInAReportWaitForTheNext(t *testing.T) {
+	n := newNetwork(1, cluster.NoQuota)
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, StateBytes: new(int64(1 << 30)), Sponsor: []common.Address{dapp}})
+	const sent = reportItems // each with an IP address and a contract of its own
+	for i := range sent {
+		contract := common.Address{1, byte(i), byte(i >> 8)}
+		n.runs(wallet(i), &dapp, use{gas: 1, growth: entry.Growth{Clearable: []entry.ContractBytes{{Contract: contract, Bytes: 100}}}})
+	}
+	want := protocol.Usage{Transactions: sent, Gas: sent, StateBytes: 100 * sent}
+	for report := range 3 {
+		n.sync(n.meters[0])
+		own, _ := n.meters[0].Statement("a")
+		inLog := n.registry.Read(&protocol.TeamsRequest{}, n.ms).Accounts[1].Total
+		if own.Total != want || (inLog == want) != (report == 2) {
+			t.Fatalf("after report %d the gateway has %+v and the log %+v, of %+v", report, own.Total, inLog, want)
+		}
+	}
+}
+
+// BenchmarkAdmit is a gateway's work for a transaction that adds a slot, without its share of the reports.
+func BenchmarkAdmit(b *testing.B) {
+	predicted := &evm.Result{GasUsed: 50_000, Accesses: make([]evm.Access, 6)}
+	predicted.Accesses[0] = evm.Access{Key: entry.Key{Address: dapp}, After: common.Hash{1}}
+	outcome := &entry.Outcome{Verdict: entry.Committed, GasUsed: 50_000, Growth: predicted.Growth()}
+	tx := &evm.Tx{Message: evm.Message{To: &dapp}}
+	var wallets []string
+	for i := range 10_000 {
+		wallets = append(wallets, wallet(i))
+	}
+	for name, clients := range map[string][]string{"team": {"a"}, "wallets": wallets} {
+		b.Run(name, func(b *testing.B) {
+			m := NewMeter(cluster.Quota{GasPerSecond: 1 << 40, StateBytes: 1 << 48})
+			for i := 0; b.Loop(); i++ {
+				charge, _ := m.Admit(clients[i%len(clients)], tx, predicted)
+				charge(outcome)
+			}
+		})
 	}
 }

@@ -63,17 +63,6 @@ func (m *Meter) knownVersion() uint64 {
 	return m.version
 }
 
-func (m *Meter) takeUnsent() (charges []protocol.TeamUsage) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, t := range m.unsent {
-		charges = append(charges, protocol.TeamUsage{Team: t.Name, Usage: t.unsent})
-		t.unsent, t.listed = protocol.Usage{}, false
-	}
-	m.unsent = m.unsent[:0]
-	return charges
-}
-
 // update takes in a reply that covers all that takeUnsent has returned.
 func (m *Meter) update(reply *protocol.TeamsReply) {
 	m.mu.Lock()
@@ -82,10 +71,9 @@ func (m *Meter) update(reply *protocol.TeamsReply) {
 		m.configure(settings)
 	}
 	now := m.now()
-	for _, account := range reply.Accounts {
-		t := m.teams[account.Team]
-		t.stateBytes = max(account.Total.StateBytes+t.unsent.StateBytes, 0)
-		t.gasDebt, t.drainedAt = max(account.GasDebt+t.unsent.Gas, 0), now
+	for i := range reply.Accounts {
+		account := &reply.Accounts[i]
+		m.teams[account.Team].adopt(account, now)
 	}
 	if m.version == 0 {
 		close(m.loaded)

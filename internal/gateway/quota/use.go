@@ -7,23 +7,40 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// A Use is what one transaction takes.
-type Use struct {
-	Gas        uint64
-	StateBytes int64 // see evm.Result.StateBytes
-	Deploys    bool  // it creates a contract, itself or through another; only Admit looks at this
+// A use is what one transaction takes.
+type use struct {
+	gas    int64
+	growth entry.Growth
 }
 
-// Expect measures a prediction.
-func Expect(r *evm.Result) Use {
-	deploys := slices.ContainsFunc(r.Accesses, func(a evm.Access) bool { return a.Key.Kind == entry.Code && a.Before != a.After })
-	return Use{Gas: r.GasUsed, StateBytes: r.StateBytes(), Deploys: deploys}
-}
+func predictedUse(r *evm.Result) use { return use{gas: int64(r.GasUsed), growth: r.Growth()} }
 
-// UseOf measures what really ran. A void attempt takes nothing.
-func UseOf(o *entry.Outcome) Use {
+// actualUse measures what really ran. A void attempt takes nothing.
+func actualUse(o *entry.Outcome) use {
 	if o == nil || o.Verdict == entry.Void {
-		return Use{}
+		return use{}
 	}
-	return Use{Gas: o.GasUsed, StateBytes: o.StateBytes}
+	return use{gas: int64(o.GasUsed), growth: o.Growth}
+}
+
+// deposit returns what is charged for a prediction until the outcome is known. Nothing is credited in advance.
+func (u use) deposit() use {
+	clears := func(c entry.ContractBytes) bool { return c.Bytes < 0 }
+	if slices.ContainsFunc(u.growth.Clearable, clears) {
+		u.growth.Clearable = slices.DeleteFunc(slices.Clone(u.growth.Clearable), clears)
+	}
+	return u
+}
+
+// less returns the difference of two uses. Most predictions are right, and leave nothing to account for.
+func (u use) less(other use) use {
+	difference := use{gas: u.gas - other.gas, growth: entry.Growth{Permanent: u.growth.Permanent - other.growth.Permanent}}
+	if !slices.Equal(u.growth.Clearable, other.growth.Clearable) {
+		clearable := slices.Clone(u.growth.Clearable)
+		for _, c := range other.growth.Clearable {
+			clearable = append(clearable, entry.ContractBytes{Contract: c.Contract, Bytes: -c.Bytes})
+		}
+		difference.growth.Clearable = clearable
+	}
+	return difference
 }

@@ -13,7 +13,7 @@ const Unlimited = -1
 // A Quota bounds what one team may use of the whole network.
 type Quota struct {
 	GasPerSecond int64 `json:"gasPerSecond"`
-	// StateBytes bounds the state that its transactions have added, less what they have cleared.
+	// StateBytes bounds the state that its transactions have added, less what has been cleared of that.
 	StateBytes int64 `json:"stateBytes"`
 	Deploy     bool  `json:"deploy"`
 }

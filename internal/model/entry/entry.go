@@ -183,8 +183,7 @@ type Outcome struct {
 	GasUsed  uint64
 	Logs     []Log
 	Output   []byte // what a reverted call returned
-	// StateBytes is the state that it added, less what it cleared. Quotas are charged by it.
-	StateBytes int64
+	Growth   Growth
 	// Changes has one element for each key that the entry claimed to write, or,
 	// if it is void, for each key that it claimed. A host's disk keeps only
 	// those of its own group.

@@ -410,6 +410,48 @@ func (z *Change) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ContractBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Contract)[:])
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContractBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Contract)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Contract")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContractBytes) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -533,6 +575,104 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Group) Msgsize() (s int) {
 	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Growth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Permanent)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Clearable)))
+	for za0001 := range z.Clearable {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, (z.Clearable[za0001].Contract)[:])
+		o = msgp.AppendInt64(o, z.Clearable[za0001].Bytes)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
+	for za0003 := range z.Created {
+		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Growth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Permanent, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Permanent")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clearable")
+		return
+	}
+	if cap(z.Clearable) >= int(zb0002) {
+		z.Clearable = (z.Clearable)[:zb0002]
+	} else {
+		z.Clearable = make([]ContractBytes, zb0002)
+	}
+	for za0001 := range z.Clearable {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Clearable[za0001].Contract)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable", za0001, "Contract")
+			return
+		}
+		z.Clearable[za0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable", za0001, "Bytes")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Created")
+		return
+	}
+	if cap(z.Created) >= int(zb0004) {
+		z.Created = (z.Created)[:zb0004]
+	} else {
+		z.Created = make([]common.Address, zb0004)
+	}
+	for za0003 := range z.Created {
+		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Created", za0003)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Growth) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Clearable) * (16 + (20 * (msgp.ByteSize)) + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize)))
 	return
 }
 
@@ -796,7 +936,11 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Output)
-	o = msgp.AppendInt64(o, z.StateBytes)
+	o, err = z.Growth.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Growth")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0002 := range z.Changes {
 		o, err = z.Changes[za0002].MarshalMsg(o)
@@ -873,9 +1017,9 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Output")
 		return
 	}
-	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	bts, err = z.Growth.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "StateBytes")
+		err = msgp.WrapError(err, "Growth")
 		return
 	}
 	var zb0005 uint32
@@ -939,7 +1083,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Output) + msgp.Int64Size + msgp.ArrayHeaderSize
+	s += msgp.BytesPrefixSize + len(z.Output) + z.Growth.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Changes {
 		s += z.Changes[za0002].Msgsize()
 	}

@@ -76,7 +76,7 @@ const (
 
 // Of returns that part of an outcome.
 func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
-	o := &entry.Outcome{Position: whole.Position, Verdict: whole.Verdict, GasUsed: whole.GasUsed, StateBytes: whole.StateBytes, Digest: whole.Digest}
+	o := &entry.Outcome{Position: whole.Position, Verdict: whole.Verdict, GasUsed: whole.GasUsed, Growth: whole.Growth, Digest: whole.Digest}
 	switch p {
 	case StatePart:
 		o.Changes, o.Code = whole.Changes, whole.Code

@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Team)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
@@ -26,7 +26,16 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recent")
 		return
 	}
-	o = msgp.AppendInt64(o, z.GasDebt)
+	o, err = z.GasDebt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "GasDebt")
+		return
+	}
+	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
+	for za0037, za0038 := range z.StateByIP {
+		o = msgp.AppendString(o, za0037)
+		o = msgp.AppendInt64(o, za0038)
+	}
 	return
 }
 
@@ -38,8 +47,8 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Team, bts, err = msgp.ReadStringBytes(bts)
@@ -57,10 +66,39 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recent")
 		return
 	}
-	z.GasDebt, bts, err = msgp.ReadInt64Bytes(bts)
+	bts, err = z.GasDebt.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "GasDebt")
 		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateByIP")
+		return
+	}
+	if z.StateByIP == nil {
+		z.StateByIP = make(map[string]int64, zb0002)
+	} else if len(z.StateByIP) > 0 {
+		clear(z.StateByIP)
+	}
+	var field []byte
+	_ = field
+	for zb0002 > 0 {
+		var za0038 int64
+		zb0002--
+		var za0037 string
+		za0037, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StateByIP")
+			return
+		}
+		za0038, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StateByIP", za0037)
+			return
+		}
+		z.StateByIP[za0037] = za0038
 	}
 	o = bts
 	return
@@ -68,7 +106,13 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Account) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
+	if z.StateByIP != nil {
+		for za0037, za0038 := range z.StateByIP {
+			_ = za0038
+			s += msgp.StringPrefixSize + len(za0037) + msgp.Int64Size
+		}
+	}
 	return
 }
 
@@ -2709,6 +2753,83 @@ func (z *ForwardRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GasDebt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendMapHeader(o, uint32(len(z.ByIP)))
+	for za0001, za0002 := range z.ByIP {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendInt64(o, za0002)
+	}
+	o = msgp.AppendInt64(o, z.Rest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GasDebt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ByIP")
+		return
+	}
+	if z.ByIP == nil {
+		z.ByIP = make(map[string]int64, zb0002)
+	} else if len(z.ByIP) > 0 {
+		clear(z.ByIP)
+	}
+	var field []byte
+	_ = field
+	for zb0002 > 0 {
+		var za0002 int64
+		zb0002--
+		var za0001 string
+		za0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP")
+			return
+		}
+		za0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0001)
+			return
+		}
+		z.ByIP[za0001] = za0002
+	}
+	z.Rest, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rest")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GasDebt) Msgsize() (s int) {
+	s = 1 + msgp.MapHeaderSize
+	if z.ByIP != nil {
+		for za0001, za0002 := range z.ByIP {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
+	s += msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z GroupCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -3607,6 +3728,54 @@ func (z *HostProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z HostProgress) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint16Size + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z IPUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.IP)
+	o = msgp.AppendInt64(o, z.Gas)
+	o = msgp.AppendInt64(o, z.StateBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IPUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.IP, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IP")
+		return
+	}
+	z.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gas")
+		return
+	}
+	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateBytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z IPUsage) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -9198,6 +9367,76 @@ func (z SnapshotID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Sponsorship) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Team"
+	o = append(o, 0x83, 0xa4, 0x54, 0x65, 0x61, 0x6d)
+	o = msgp.AppendString(o, z.Team)
+	// string "Contract"
+	o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74)
+	o = msgp.AppendBytes(o, (z.Contract)[:])
+	// string "Stop"
+	o = append(o, 0xa4, 0x53, 0x74, 0x6f, 0x70)
+	o = msgp.AppendBool(o, z.Stop)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sponsorship) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Team":
+			z.Team, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Team")
+				return
+			}
+		case "Contract":
+			bts, err = msgp.ReadExactBytes(bts, (z.Contract)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Contract")
+				return
+			}
+		case "Stop":
+			z.Stop, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stop")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sponsorship) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Team) + 9 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -10471,9 +10710,9 @@ func (z Tally) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Team) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Name"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Quota"
 	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
@@ -10490,6 +10729,12 @@ func (z *Team) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o = msgp.AppendBytes(o, (z.Keys[za0001])[:])
+	}
+	// string "Sponsored"
+	o = append(o, 0xa9, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sponsored)))
+	for za0003 := range z.Sponsored {
+		o = msgp.AppendBytes(o, (z.Sponsored[za0003])[:])
 	}
 	return
 }
@@ -10549,6 +10794,25 @@ func (z *Team) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Sponsored":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sponsored")
+				return
+			}
+			if cap(z.Sponsored) >= int(zb0003) {
+				z.Sponsored = (z.Sponsored)[:zb0003]
+			} else {
+				z.Sponsored = make([]common.Address, zb0003)
+			}
+			for za0003 := range z.Sponsored {
+				bts, err = msgp.ReadExactBytes(bts, (z.Sponsored[za0003])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Sponsored", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10563,16 +10827,16 @@ func (z *Team) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Team) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + z.Quota.Msgsize() + 15 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize)))
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + z.Quota.Msgsize() + 15 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Sponsored) * (20 * (msgp.ByteSize)))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 11
 	// string "Name"
-	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x8b, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Add"
 	o = append(o, 0xa3, 0x41, 0x64, 0x64)
@@ -10617,6 +10881,21 @@ func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.RevokedKeys {
 		o = msgp.AppendBytes(o, (z.RevokedKeys[za0003])[:])
 	}
+	// string "Sponsor"
+	o = append(o, 0xa7, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sponsor)))
+	for za0005 := range z.Sponsor {
+		o = msgp.AppendBytes(o, (z.Sponsor[za0005])[:])
+	}
+	// string "Unsponsor"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsponsor)))
+	for za0007 := range z.Unsponsor {
+		o = msgp.AppendBytes(o, (z.Unsponsor[za0007])[:])
+	}
+	// string "ByTeam"
+	o = append(o, 0xa6, 0x42, 0x79, 0x54, 0x65, 0x61, 0x6d)
+	o = msgp.AppendBool(o, z.ByTeam)
 	return
 }
 
@@ -10756,6 +11035,50 @@ func (z *TeamChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Sponsor":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sponsor")
+				return
+			}
+			if cap(z.Sponsor) >= int(zb0004) {
+				z.Sponsor = (z.Sponsor)[:zb0004]
+			} else {
+				z.Sponsor = make([]common.Address, zb0004)
+			}
+			for za0005 := range z.Sponsor {
+				bts, err = msgp.ReadExactBytes(bts, (z.Sponsor[za0005])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Sponsor", za0005)
+					return
+				}
+			}
+		case "Unsponsor":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsponsor")
+				return
+			}
+			if cap(z.Unsponsor) >= int(zb0005) {
+				z.Unsponsor = (z.Unsponsor)[:zb0005]
+			} else {
+				z.Unsponsor = make([]common.Address, zb0005)
+			}
+			for za0007 := range z.Unsponsor {
+				bts, err = msgp.ReadExactBytes(bts, (z.Unsponsor[za0007])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Unsponsor", za0007)
+					return
+				}
+			}
+		case "ByTeam":
+			z.ByTeam, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ByTeam")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10794,7 +11117,7 @@ func (z *TeamChange) Msgsize() (s int) {
 	} else {
 		s += msgp.BoolSize
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize)))
+	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Sponsor) * (20 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Unsponsor) * (20 * (msgp.ByteSize))) + 7 + msgp.BoolSize
 	return
 }
 
@@ -10843,13 +11166,33 @@ func (z TeamChanged) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Team)
 	o, err = z.Usage.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Usage")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Clearable)))
+	for za0001 := range z.Clearable {
+		o, err = z.Clearable[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ByIP)))
+	for za0002 := range z.ByIP {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.ByIP[za0002].IP)
+		o = msgp.AppendInt64(o, z.ByIP[za0002].Gas)
+		o = msgp.AppendInt64(o, z.ByIP[za0002].StateBytes)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
+	for za0003 := range z.Created {
+		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
 	}
 	return
 }
@@ -10862,8 +11205,8 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Team, bts, err = msgp.ReadStringBytes(bts)
@@ -10876,13 +11219,95 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Usage")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clearable")
+		return
+	}
+	if cap(z.Clearable) >= int(zb0002) {
+		z.Clearable = (z.Clearable)[:zb0002]
+	} else {
+		z.Clearable = make([]entry.ContractBytes, zb0002)
+	}
+	for za0001 := range z.Clearable {
+		bts, err = z.Clearable[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ByIP")
+		return
+	}
+	if cap(z.ByIP) >= int(zb0003) {
+		z.ByIP = (z.ByIP)[:zb0003]
+	} else {
+		z.ByIP = make([]IPUsage, zb0003)
+	}
+	for za0002 := range z.ByIP {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0002)
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		z.ByIP[za0002].IP, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0002, "IP")
+			return
+		}
+		z.ByIP[za0002].Gas, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0002, "Gas")
+			return
+		}
+		z.ByIP[za0002].StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0002, "StateBytes")
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Created")
+		return
+	}
+	if cap(z.Created) >= int(zb0005) {
+		z.Created = (z.Created)[:zb0005]
+	} else {
+		z.Created = make([]common.Address, zb0005)
+	}
+	for za0003 := range z.Created {
+		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Created", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TeamUsage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Usage.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Usage.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Clearable {
+		s += z.Clearable[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.ByIP {
+		s += 1 + msgp.StringPrefixSize + len(z.ByIP[za0002].IP) + msgp.Int64Size + msgp.Int64Size
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize)))
 	return
 }
 
@@ -11610,12 +12035,9 @@ func (z *UsageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
 	for za0001 := range z.Teams {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Teams[za0001].Team)
-		o, err = z.Teams[za0001].Usage.MarshalMsg(o)
+		o, err = z.Teams[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Teams", za0001, "Usage")
+			err = msgp.WrapError(err, "Teams", za0001)
 			return
 		}
 	}
@@ -11671,24 +12093,9 @@ func (z *UsageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Teams = make([]TeamUsage, zb0002)
 			}
 			for za0001 := range z.Teams {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Teams[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Teams", za0001)
-					return
-				}
-				if zb0003 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-					return
-				}
-				z.Teams[za0001].Team, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Teams", za0001, "Team")
-					return
-				}
-				bts, err = z.Teams[za0001].Usage.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Teams", za0001, "Usage")
 					return
 				}
 			}
@@ -11708,7 +12115,7 @@ func (z *UsageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *UsageReport) Msgsize() (s int) {
 	s = 1 + 8 + msgp.StringPrefixSize + len(z.Gateway) + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Teams {
-		s += 1 + msgp.StringPrefixSize + len(z.Teams[za0001].Team) + z.Teams[za0001].Usage.Msgsize()
+		s += z.Teams[za0001].Msgsize()
 	}
 	return
 }

@@ -6,10 +6,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple TeamChanged Usage TeamUsage Account
+//msgp:tuple TeamChanged Usage TeamUsage IPUsage Account
 
 // Only the leader answers these.
 var (
@@ -19,6 +20,8 @@ var (
 	ReportUsage = rpc.Define[UsageReport, None](26, "ReportUsage", gateway)
 	// Teams reads from a state that holds all that was saved before the call.
 	Teams = rpc.Define[TeamsRequest, TeamsReply](27, "Teams", gateway, operator)
+	// ChangeSponsorship is ChangeTeam for what a team may ask for itself.
+	ChangeSponsorship = rpc.Define[Sponsorship, TeamChanged](28, "ChangeSponsorship", gateway)
 )
 
 // A Team is a client that the operator knows by name.
@@ -27,6 +30,8 @@ type Team struct {
 	Quota          cluster.Quota
 	CallsPerSecond int64         // at each gateway, or cluster.Unlimited
 	Keys           []common.Hash // the SHA-256 of each API key
+	// Sponsored are the contracts whose transactions it pays for, if their clients show no key.
+	Sponsored []common.Address
 }
 
 // KeyDigest is all that the network keeps of an API key.
@@ -42,6 +47,28 @@ type TeamChange struct {
 	Deploy         *bool
 	NewKeys        []common.Hash
 	RevokedKeys    []common.Hash
+	Sponsor        []common.Address
+	Unsponsor      []common.Address
+	// ByTeam means that the team asks, and not the operator. It may sponsor only contracts that it has deployed.
+	ByTeam bool
+}
+
+// A Sponsorship is a team's request to begin or to stop sponsoring a contract.
+type Sponsorship struct {
+	Team     string
+	Contract common.Address
+	Stop     bool
+}
+
+// Change returns the request in the form that the log has.
+func (s *Sponsorship) Change() *TeamChange {
+	change := &TeamChange{Name: s.Team, ByTeam: true}
+	if s.Stop {
+		change.Unsponsor = []common.Address{s.Contract}
+	} else {
+		change.Sponsor = []common.Address{s.Contract}
+	}
+	return change
 }
 
 // A TeamChanged answers a TeamChange.
@@ -77,28 +104,37 @@ type UsageReport struct {
 
 // A TeamUsage is one team's part of a report.
 type TeamUsage struct {
-	Team  string
-	Usage Usage
+	Team string
+	// Usage leaves out the gas that is in ByIP, and the state that is in Clearable.
+	Usage     Usage
+	Clearable []entry.ContractBytes
+	ByIP      []IPUsage
+	// Created are the contracts that transactions with the team's own keys created.
+	Created []common.Address
 }
+
+// An IPUsage is what the clients at one IP address took, without a key, of a quota that they share with others.
+type IPUsage struct {
+	IP         string // as package identity names it
+	Gas        int64
+	StateBytes int64
+}
+
+// BurstSeconds of its gas may be taken by a team at once. It is well above the
+// time between two reports, which reach the accounts in lumps.
+const BurstSeconds = 2
 
 // RecentSeconds is the length of the periods of Account.Recent.
 const RecentSeconds = 5
 
 // An Account sums up the reports about a team.
 type Account struct {
-	Team   string
-	Total  Usage
-	Recent Usage // in the last whole period
-	// GasDebt is the level of a leaky bucket: gas fills it, and it drains at the quota's rate.
-	GasDebt int64
-}
-
-// Drain returns what is left of a GasDebt after some time.
-func Drain(debt int64, q cluster.Quota, elapsedMs int64) int64 {
-	if q.GasPerSecond == cluster.Unlimited {
-		return 0
-	}
-	return int64(max(0, float64(debt)-float64(q.GasPerSecond)*float64(elapsedMs)/1000))
+	Team    string
+	Total   Usage
+	Recent  Usage // in the last whole period
+	GasDebt GasDebt
+	// StateByIP has the state that IP addresses have added, for those that are anywhere near their share.
+	StateByIP map[string]int64
 }
 
 // A TeamsRequest asks what has changed after a version; 0 gives everything.

@@ -3,7 +3,9 @@ package teamadmin_test
 import (
 	"context"
 	"crypto/ecdsa"
+	"io"
 	"math/big"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -85,6 +87,21 @@ func (n *network) dial(scheme string, gateway int, key string) *rpc.Client {
 	}
 	n.t.Cleanup(client.Close)
 	return client
+}
+
+// get returns a page of the console as some client sees it.
+func (n *network) get(path, key string) string {
+	n.t.Helper()
+	response, err := http.Get(n.File.URLs()[0] + path + "?key=" + key)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return string(body)
 }
 
 func (n *network) refuses(client *rpc.Client, raw hexutil.Bytes, words string) {

@@ -1,25 +1,47 @@
 package teams
 
-import "weft.dev/weft/internal/model/protocol"
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/protocol"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple record lastReport
+//msgp:tuple record lastReport contract holder
+//msgp:replace common.Address with:[20]byte
 
 // A State is a registry as a snapshot stores it.
 type State struct {
-	Version uint64 // counts the changes and reports
-	Teams   []record
-	Reports map[string]lastReport // by gateway
+	Version   uint64 // counts the changes and reports
+	Teams     []record
+	Reports   map[string]lastReport // by gateway
+	Contracts []contract            // those with state that a team has paid for
+	Holdings  int                   // counts the holders of all those
 }
 
+// A record is all that is known of one team. Snapshots and replies share its lists and maps, so those are replaced, never edited.
 type record struct {
 	Team             protocol.Team
 	Changed, Charged uint64 // the versions that last touched Team, and the rest
 	Total            protocol.Usage
+	Holdings         int              // counts the contracts of which it is a holder
+	StateByIP        map[string]int64 // see chargeIPs
+	Created          []common.Address // the last contracts that it deployed
 
 	AtMs              int64 // the fields below are as of this time
-	GasDebt           int64
-	Current, Previous protocol.Usage // by period
+	GasDebt           protocol.GasDebt
+	Current, Previous protocol.Usage // by period; they leave out clearable state
 }
 
 type lastReport struct{ Life, Number uint64 }
+
+// A contract says who has paid for the storage at one address.
+type contract struct {
+	Address common.Address
+	Holders []holder // in the order of Team, and never empty
+}
+
+type holder struct {
+	Team  int   // indexes State.Teams
+	Bytes int64 // positive
+}

@@ -3,36 +3,50 @@
 package teams
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Version"
-	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "Teams"
 	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
-	for za0001 := range z.Teams {
-		o, err = z.Teams[za0001].MarshalMsg(o)
+	for za0003 := range z.Teams {
+		o, err = z.Teams[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Teams", za0001)
+			err = msgp.WrapError(err, "Teams", za0003)
 			return
 		}
 	}
 	// string "Reports"
 	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Reports)))
-	for za0002, za0003 := range z.Reports {
-		o = msgp.AppendString(o, za0002)
+	for za0004, za0005 := range z.Reports {
+		o = msgp.AppendString(o, za0004)
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, za0003.Life)
-		o = msgp.AppendUint64(o, za0003.Number)
+		o = msgp.AppendUint64(o, za0005.Life)
+		o = msgp.AppendUint64(o, za0005.Number)
 	}
+	// string "Contracts"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
+	for za0006 := range z.Contracts {
+		o, err = z.Contracts[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contracts", za0006)
+			return
+		}
+	}
+	// string "Holdings"
+	o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendInt(o, z.Holdings)
 	return
 }
 
@@ -72,10 +86,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Teams = make([]record, zb0002)
 			}
-			for za0001 := range z.Teams {
-				bts, err = z.Teams[za0001].UnmarshalMsg(bts)
+			for za0003 := range z.Teams {
+				bts, err = z.Teams[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Teams", za0001)
+					err = msgp.WrapError(err, "Teams", za0003)
 					return
 				}
 			}
@@ -92,10 +106,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				clear(z.Reports)
 			}
 			for zb0003 > 0 {
-				var za0003 lastReport
+				var za0005 lastReport
 				zb0003--
-				var za0002 string
-				za0002, bts, err = msgp.ReadStringBytes(bts)
+				var za0004 string
+				za0004, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reports")
 					return
@@ -103,24 +117,49 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0004 uint32
 				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0002)
+					err = msgp.WrapError(err, "Reports", za0004)
 					return
 				}
 				if zb0004 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 					return
 				}
-				za0003.Life, bts, err = msgp.ReadUint64Bytes(bts)
+				za0005.Life, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0002, "Life")
+					err = msgp.WrapError(err, "Reports", za0004, "Life")
 					return
 				}
-				za0003.Number, bts, err = msgp.ReadUint64Bytes(bts)
+				za0005.Number, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0002, "Number")
+					err = msgp.WrapError(err, "Reports", za0004, "Number")
 					return
 				}
-				z.Reports[za0002] = za0003
+				z.Reports[za0004] = za0005
+			}
+		case "Contracts":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contracts")
+				return
+			}
+			if cap(z.Contracts) >= int(zb0005) {
+				z.Contracts = (z.Contracts)[:zb0005]
+			} else {
+				z.Contracts = make([]contract, zb0005)
+			}
+			for za0006 := range z.Contracts {
+				bts, err = z.Contracts[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Contracts", za0006)
+					return
+				}
+			}
+		case "Holdings":
+			z.Holdings, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holdings")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -137,16 +176,139 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
 	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Teams {
-		s += z.Teams[za0001].Msgsize()
+	for za0003 := range z.Teams {
+		s += z.Teams[za0003].Msgsize()
 	}
 	s += 8 + msgp.MapHeaderSize
 	if z.Reports != nil {
-		for za0002, za0003 := range z.Reports {
-			_ = za0003
-			s += msgp.StringPrefixSize + len(za0002) + 1 + msgp.Uint64Size + msgp.Uint64Size
+		for za0004, za0005 := range z.Reports {
+			_ = za0005
+			s += msgp.StringPrefixSize + len(za0004) + 1 + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0006 := range z.Contracts {
+		s += z.Contracts[za0006].Msgsize()
+	}
+	s += 9 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *contract) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Address)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0002 := range z.Holders {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt(o, z.Holders[za0002].Team)
+		o = msgp.AppendInt64(o, z.Holders[za0002].Bytes)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *contract) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Address)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holders")
+		return
+	}
+	if cap(z.Holders) >= int(zb0002) {
+		z.Holders = (z.Holders)[:zb0002]
+	} else {
+		z.Holders = make([]holder, zb0002)
+	}
+	for za0002 := range z.Holders {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Holders[za0002].Team, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002, "Team")
+			return
+		}
+		z.Holders[za0002].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002, "Bytes")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *contract) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Holders) * (12 + msgp.IntSize + msgp.Int64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z holder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Team)
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *holder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z holder) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Int64Size
 	return
 }
 
@@ -195,8 +357,8 @@ func (z lastReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Team.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Team")
@@ -209,8 +371,22 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Total")
 		return
 	}
+	o = msgp.AppendInt(o, z.Holdings)
+	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
+	for za0001, za0002 := range z.StateByIP {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendInt64(o, za0002)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
+	for za0003 := range z.Created {
+		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
+	}
 	o = msgp.AppendInt64(o, z.AtMs)
-	o = msgp.AppendInt64(o, z.GasDebt)
+	o, err = z.GasDebt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "GasDebt")
+		return
+	}
 	o, err = z.Current.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Current")
@@ -232,8 +408,8 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Team.UnmarshalMsg(bts)
@@ -256,12 +432,64 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Total")
 		return
 	}
+	z.Holdings, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holdings")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateByIP")
+		return
+	}
+	if z.StateByIP == nil {
+		z.StateByIP = make(map[string]int64, zb0002)
+	} else if len(z.StateByIP) > 0 {
+		clear(z.StateByIP)
+	}
+	var field []byte
+	_ = field
+	for zb0002 > 0 {
+		var za0002 int64
+		zb0002--
+		var za0001 string
+		za0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StateByIP")
+			return
+		}
+		za0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StateByIP", za0001)
+			return
+		}
+		z.StateByIP[za0001] = za0002
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Created")
+		return
+	}
+	if cap(z.Created) >= int(zb0003) {
+		z.Created = (z.Created)[:zb0003]
+	} else {
+		z.Created = make([]common.Address, zb0003)
+	}
+	for za0003 := range z.Created {
+		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Created", za0003)
+			return
+		}
+	}
 	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "AtMs")
 		return
 	}
-	z.GasDebt, bts, err = msgp.ReadInt64Bytes(bts)
+	bts, err = z.GasDebt.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "GasDebt")
 		return
@@ -282,6 +510,13 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *record) Msgsize() (s int) {
-	s = 1 + z.Team.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Total.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.Current.Msgsize() + z.Previous.Msgsize()
+	s = 1 + z.Team.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Total.Msgsize() + msgp.IntSize + msgp.MapHeaderSize
+	if z.StateByIP != nil {
+		for za0001, za0002 := range z.StateByIP {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + z.GasDebt.Msgsize() + z.Current.Msgsize() + z.Previous.Msgsize()
 	return
 }

@@ -1,5 +1,5 @@
 // Package teams is the part of the sequencers' replicated state that holds the
-// teams: their API keys, their quotas, and what they have used.
+// teams: their API keys, their quotas, the contracts that they sponsor, and what they have used.
 //
 // It only keeps the books. Gateways enforce the quotas before they submit, so
 // nothing here has a say in a transaction's position or outcome.
@@ -24,8 +24,10 @@ import (
 
 const (
 	// With these, a list of all teams stays within limits.ListBytes.
-	maxTeams = 50_000
-	maxKeys  = 16 // of one team
+	maxTeams      = 50_000
+	maxKeys       = 16      // of one team
+	maxSponsored  = 100_000 // by all teams
+	maxRepliedIPs = 50_000  // in all the accounts of one reply
 
 	periodMs = 1000 * protocol.RecentSeconds
 )
@@ -35,8 +37,10 @@ var validName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
 
 // A Registry holds every team. Teams are never removed: their state stays on the hosts.
 type Registry struct {
-	state  State
-	byName map[string]int // indexes state.Teams
+	state      State
+	byName     map[string]int            // indexes state.Teams
+	sponsors   map[common.Address]string // by contract
+	byContract map[common.Address]int    // indexes state.Contracts
 }
 
 // New returns a registry that has only the anonymous team.
@@ -47,22 +51,32 @@ func New(anonymous cluster.Quota) *Registry {
 
 // Restore takes over a state that came from State.
 func Restore(state State) *Registry {
-	r := &Registry{state: state, byName: map[string]int{}}
+	r := &Registry{state: state, byName: map[string]int{}, sponsors: map[common.Address]string{}, byContract: map[common.Address]int{}}
 	if state.Reports == nil {
 		r.state.Reports = map[string]lastReport{}
 	}
 	for i := range state.Teams {
-		r.byName[state.Teams[i].Team.Name] = i
+		team := &state.Teams[i].Team
+		r.byName[team.Name] = i
+		r.indexSponsored(nil, team)
+	}
+	for i := range state.Contracts {
+		r.byContract[state.Contracts[i].Address] = i
 	}
 	return r
 }
 
 // State returns a copy that later changes leave alone.
 func (r *Registry) State() State {
-	return State{Version: r.state.Version, Teams: slices.Clone(r.state.Teams), Reports: maps.Clone(r.state.Reports)}
+	state := r.state
+	state.Teams, state.Reports, state.Contracts = slices.Clone(state.Teams), maps.Clone(state.Reports), slices.Clone(state.Contracts)
+	for i := range state.Contracts {
+		state.Contracts[i].Holders = slices.Clone(state.Contracts[i].Holders)
+	}
+	return state
 }
 
-// Change applies an operator's change, or else nothing of it.
+// Change applies a change, or else nothing of it.
 func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamChanged {
 	i, known := r.byName[c.Name]
 	next := record{Team: protocol.Team{Name: c.Name, Quota: cluster.NoQuota, CallsPerSecond: cluster.Unlimited}}
@@ -74,6 +88,7 @@ func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamC
 		return &protocol.TeamChanged{Version: r.state.Version}
 	}
 	next.advance(clockMs) // under the old quota
+	sponsoredBefore := next.Team.Sponsored
 	var err error
 	switch {
 	case known && c.Add:
@@ -85,11 +100,12 @@ func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamC
 	case !known && len(r.state.Teams) >= maxTeams:
 		err = fmt.Errorf("a network has at most %d teams", maxTeams)
 	default:
-		err = edit(&next.Team, c)
+		err = cmp.Or(edit(&next.Team, c), r.editSponsored(&next, c))
 	}
 	if err != nil {
 		return &protocol.TeamChanged{Refusal: err.Error()}
 	}
+	r.indexSponsored(sponsoredBefore, &next.Team)
 	r.state.Version++
 	next.Changed, next.Charged = r.state.Version, r.state.Version
 	if known {
@@ -135,25 +151,44 @@ func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
 	}
 	r.state.Reports[report.Gateway] = lastReport{report.Life, report.Number}
 	r.state.Version++
-	for _, used := range report.Teams {
+	var cleared []clearing
+	for j := range report.Teams {
+		used := &report.Teams[j]
 		i, known := r.byName[used.Team]
 		if !known {
 			continue
 		}
-		t := &r.state.Teams[i]
-		t.advance(clockMs)
-		t.Total.Add(used.Usage)
-		t.Current.Add(used.Usage)
-		// Clearing other teams' state earns no credit.
-		t.Total.StateBytes = max(t.Total.StateBytes, 0)
-		t.GasDebt = max(t.GasDebt+used.Usage.Gas, 0)
-		t.Charged = r.state.Version
+		r.state.Teams[i].charge(used, clockMs)
+		r.state.Teams[i].Charged = r.state.Version
+		for _, c := range used.Clearable {
+			if c.Bytes > 0 {
+				r.hold(i, c.Contract, c.Bytes)
+			} else if c.Bytes < 0 {
+				cleared = append(cleared, clearing{team: i, contract: c.Contract, bytes: -c.Bytes})
+			}
+		}
 	}
+	r.credit(cleared)
 }
 
-// advance brings the parts that depend on time up to date.
+// charge adds all of a team's part of a report but the clearable state.
+func (t *record) charge(used *protocol.TeamUsage, clockMs int64) {
+	t.advance(clockMs)
+	t.chargeIPs(used.ByIP)
+	t.GasDebt.Add("", used.Usage.Gas)
+	sum := used.Usage
+	for _, ip := range used.ByIP {
+		sum.Gas += ip.Gas
+	}
+	t.Total.Add(sum)
+	t.Current.Add(sum)
+	t.noteCreated(used.Created)
+}
+
+// advance brings the parts that depend on time up to date. Afterwards GasDebt shares no memory, and may be changed.
 func (t *record) advance(clockMs int64) {
-	t.GasDebt = protocol.Drain(t.GasDebt, t.Team.Quota, clockMs-t.AtMs)
+	t.GasDebt = t.GasDebt.Clone()
+	t.GasDebt.Drain(t.Team.Quota, clockMs-t.AtMs)
 	switch clockMs/periodMs - t.AtMs/periodMs {
 	case 0:
 	case 1:
@@ -181,14 +216,22 @@ func (r *Registry) Read(request *protocol.TeamsRequest, clockMs int64) *protocol
 		return reply
 	}
 	reply.Accounts = make([]protocol.Account, 0, len(r.state.Teams))
+	ips := 0
 	for i := range r.state.Teams {
 		t := &r.state.Teams[i]
 		if t.Changed > request.After {
 			reply.Teams = append(reply.Teams, t.Team)
 		}
-		if t.Charged > request.After {
-			reply.Accounts = append(reply.Accounts, t.account(clockMs))
+		if t.Charged <= request.After {
+			continue
 		}
+		account := t.account(clockMs)
+		account.StateByIP = t.largeIPs()
+		ips += len(account.StateByIP) + len(account.GasDebt.ByIP)
+		if ips > maxRepliedIPs { // the quota still holds, but its shares are less exact
+			account.StateByIP, account.GasDebt = nil, protocol.GasDebt{Rest: account.GasDebt.Total()}
+		}
+		reply.Accounts = append(reply.Accounts, account)
 	}
 	return reply
 }

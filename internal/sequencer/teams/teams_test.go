@@ -9,11 +9,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 func charge(number uint64, team string, used protocol.Usage) *protocol.UsageReport {
 	return &protocol.UsageReport{Gateway: "gateway-0", Life: 1, Number: number, Teams: []protocol.TeamUsage{{Team: team, Usage: used}}}
+}
+
+func throughSnapshot(t *testing.T, saved State) *Registry {
+	data, _ := saved.MarshalMsg(nil)
+	var loaded State
+	if _, err := loaded.UnmarshalMsg(data); err != nil {
+		t.Fatal(err)
+	}
+	return Restore(loaded)
 }
 
 func TestARefusedChangeChangesNothing(t *testing.T) {
@@ -43,20 +53,42 @@ func TestAReportCountsOnceAcrossASnapshot(t *testing.T) {
 	r := New(cluster.Quota{GasPerSecond: 1000, StateBytes: cluster.Unlimited})
 	first := charge(1, cluster.Anonymous, protocol.Usage{Gas: 9000, StateBytes: 300})
 	r.Report(first, 0)
-	saved := r.State()
-	data, _ := saved.MarshalMsg(nil)
-	var loaded State
-	if _, err := loaded.UnmarshalMsg(data); err != nil {
-		t.Fatal(err)
-	}
-	r = Restore(loaded)
+	r = throughSnapshot(t, r.State())
 	r.Report(first, 1000)
 	r.Report(charge(2, cluster.Anonymous, protocol.Usage{Gas: 500, StateBytes: -100}), 2000)
 	r.Report(first, 3000)
 	total := protocol.Usage{Gas: 9500, StateBytes: 200}
-	want := protocol.Account{Team: cluster.Anonymous, Total: total, Recent: total, GasDebt: 3500}
-	if got := r.Read(&protocol.TeamsRequest{}, 6000).Accounts[0]; got != want {
-		t.Errorf("got %+v, want %+v", got, want)
+	if got := r.Read(&protocol.TeamsRequest{}, 6000).Accounts[0]; got.Total != total || got.Recent != total || got.GasDebt.Total() != 3500 {
+		t.Errorf("got %+v, want %+v and a debt of 3500", got, total)
+	}
+}
+
+func TestWhoMaySponsorAContract(t *testing.T) {
+	r, own, foreign := New(cluster.NoQuota), []common.Address{{1}}, []common.Address{{2}}
+	r.Change(&protocol.TeamChange{Name: "a", Add: true}, 0)
+	r.Change(&protocol.TeamChange{Name: "b", Add: true}, 0)
+	r.Report(&protocol.UsageReport{Life: 1, Number: 1, Teams: []protocol.TeamUsage{{Team: "a", Created: own}}}, 0)
+	for i, step := range []struct {
+		change  protocol.TeamChange
+		refusal string
+	}{
+		{protocol.TeamChange{Name: "a", ByTeam: true, Sponsor: foreign}, "deployed with team a's keys"},
+		{protocol.TeamChange{Name: cluster.Anonymous, Sponsor: foreign}, "anonymous team"},
+		{protocol.TeamChange{Name: "b", Sponsor: own}, ""},
+		{protocol.TeamChange{Name: "a", ByTeam: true, Unsponsor: own}, ""}, // which leaves b's sponsorship alone
+		{protocol.TeamChange{Name: "a", ByTeam: true, Sponsor: own}, "another team sponsors"},
+		{protocol.TeamChange{Name: "a", Sponsor: own}, "team b sponsors"},
+		{protocol.TeamChange{Name: "b", ByTeam: true, Unsponsor: own}, ""},
+		{protocol.TeamChange{Name: "a", ByTeam: true, Sponsor: own}, ""},
+		{protocol.TeamChange{Name: "a", ByTeam: true, Sponsor: own}, ""}, // the reply may have been lost
+	} {
+		r = throughSnapshot(t, r.State())
+		if got := r.Change(&step.change, 0).Refusal; (got == "") != (step.refusal == "") || !strings.Contains(got, step.refusal) {
+			t.Fatalf("step %d: got %q, want %q", i, got, step.refusal)
+		}
+	}
+	if teams := r.Read(&protocol.TeamsRequest{}, 0).Teams; !reflect.DeepEqual(teams[1].Sponsored, own) || len(teams[2].Sponsored) > 0 {
+		t.Errorf("the teams are %+v", teams)
 	}
 }
 
@@ -86,7 +118,10 @@ func BenchmarkExchange(b *testing.B) {
 	for i := range 9000 {
 		name := fmt.Sprint("team-", i)
 		r.Change(&protocol.TeamChange{Name: name, Add: true}, 0)
-		report.Teams = append(report.Teams, protocol.TeamUsage{Team: name, Usage: protocol.Usage{Transactions: 1, Gas: 100_000}})
+		report.Teams = append(report.Teams, protocol.TeamUsage{
+			Team: name, Usage: protocol.Usage{Transactions: 1, Gas: 100_000},
+			Clearable: []entry.ContractBytes{{Contract: common.Address{1, byte(i), byte(i >> 8)}, Bytes: 100}},
+		})
 	}
 	var reply []byte
 	for b.Loop() {

@@ -111,7 +111,7 @@ function showTeams(teams) {
   const share = (used, quota, format) => el('span.row', {style: 'width: 30%', title: quota < 0 ? 'no quota' : `of ${format(quota)}`},
     quota < 0 ? el('span.end') : bar(Math.min(1, used / Math.max(1, quota)), used >= 0.9 * quota ? 'degraded' : 'ok'), el('span.count', {}, format(used)));
   const gas = n => `${(n / 1e6).toFixed(1)} Mgas/s`;
-  fill('teams', teams.length === 0 ? note('No team has used anything.') : teams.map(t => row(
+  fill('teams', teams.length === 0 ? note('With ?key=… in the URL, your own team shows here while it is among the busiest. "weft status" shows the others.') : teams.map(t => row(
     t.name,
     t.refusedRate > 0 && pill('degraded', `${number(t.refusedRate)} refused/s`),
     el('span.end'),

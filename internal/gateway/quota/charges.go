@@ -1,0 +1,101 @@
+package quota
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// reportItems bounds the teams, contracts and IP addresses of one report, which keeps it near limits.PieceBytes.
+const reportItems = 16_000
+
+// charges are what a team has used at this gateway and has yet to be reported. See protocol.TeamUsage.
+type charges struct {
+	rest      protocol.Usage
+	clearable map[common.Address]int64
+	byIP      map[string]protocol.IPUsage
+	created   []common.Address
+}
+
+func (c *charges) add(ip string, u use) {
+	c.rest.StateBytes += u.growth.Permanent
+	for _, change := range u.growth.Clearable {
+		if c.clearable == nil {
+			c.clearable = map[common.Address]int64{}
+		}
+		c.clearable[change.Contract] += change.Bytes
+	}
+	if ip == "" {
+		c.rest.Gas += u.gas
+		return
+	}
+	if c.byIP == nil {
+		c.byIP = map[string]protocol.IPUsage{}
+	}
+	before := c.byIP[ip]
+	c.byIP[ip] = protocol.IPUsage{IP: ip, Gas: before.Gas + u.gas, StateBytes: before.StateBytes + u.growth.Bytes()}
+}
+
+// take removes charges for a report that has room for so many more items, and returns the room that is left.
+// If there is some, no charge is left.
+func (c *charges) take(room int) (used protocol.TeamUsage, left int) {
+	used.Usage, c.rest = c.rest, protocol.Usage{}
+	for ip, usage := range c.byIP {
+		if room == 0 {
+			break
+		}
+		used.ByIP = append(used.ByIP, usage)
+		delete(c.byIP, ip)
+		room--
+	}
+	for contract, bytes := range c.clearable {
+		if room == 0 {
+			break
+		}
+		used.Clearable = append(used.Clearable, entry.ContractBytes{Contract: contract, Bytes: bytes})
+		delete(c.clearable, contract)
+		room--
+	}
+	n := min(room, len(c.created))
+	used.Created, c.created = c.created[:n:n], c.created[n:]
+	return used, room - n
+}
+
+// takeUnsent returns the charges for one report. Any that do not fit wait for the next, behind those of other teams.
+func (m *Meter) takeUnsent() (report []protocol.TeamUsage) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for room := reportItems; room > 0 && len(m.unsent) > 0; {
+		t := m.unsent[0]
+		m.unsent = m.unsent[1:]
+		var used protocol.TeamUsage
+		used, room = t.unsent.take(room - 1)
+		used.Team = t.Name
+		report = append(report, used)
+		if room > 0 {
+			t.unsent, t.listed = charges{}, false
+		} else {
+			m.unsent = append(m.unsent, t)
+		}
+	}
+	return report
+}
+
+// adopt replaces the copy of a team's account by the sequencers', and adds the charges that they have yet to get.
+func (t *team) adopt(account *protocol.Account, now time.Time) {
+	t.total, t.stateByIP = account.Total, account.StateByIP
+	t.gas.reset(account.GasDebt, t.Quota, now)
+
+	t.total.Add(t.unsent.rest)
+	t.gas.add("", t.unsent.rest.Gas)
+	for _, bytes := range t.unsent.clearable {
+		t.total.StateBytes += bytes
+	}
+	for ip, used := range t.unsent.byIP {
+		t.spend(ip, used.Gas)
+		t.addStateOf(ip, used.StateBytes)
+	}
+}

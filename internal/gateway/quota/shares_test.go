@@ -1,0 +1,136 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// wallet returns one of many IP addresses.
+func wallet(i int) string { return fmt.Sprintf("10.%d.%d.%d", i>>16, byte(i>>8), byte(i)) }
+
+// sharedQuotas runs a test on each kind of quota that keyless clients of dapp may share.
+func sharedQuotas(t *testing.T, gateways int, quota cluster.Quota, test func(*testing.T, *network)) {
+	t.Run("anonymous", func(t *testing.T) { test(t, newNetwork(gateways, quota)) })
+	t.Run("sponsored", func(t *testing.T) {
+		n := newNetwork(gateways, cluster.Quota{})
+		n.change(t, protocol.TeamChange{Name: "a", Add: true, GasPerSecond: &quota.GasPerSecond, StateBytes: &quota.StateBytes, Sponsor: []common.Address{dapp}})
+		test(t, n)
+	})
+}
+
+func TestGreedyAddressesShareTheGasThatOthersLeave(t *testing.T) {
+	const quota, seconds, transfer = 10_000_000, 200, 50_000
+	for _, c := range []struct {
+		gateways int
+		gas      []int64 // of each stranger's transactions
+	}{
+		{1, []int64{100_000}},
+		{1, []int64{limits.TxGas}},
+		{3, []int64{limits.TxGas}},
+		{3, []int64{50_000, 100_000, 500_000, 2_000_000}},
+		{1, slices.Repeat([]int64{100_000}, 10)},
+	} {
+		sharedQuotas(t, c.gateways, cluster.Quota{GasPerSecond: quota, StateBytes: cluster.Unlimited}, func(t *testing.T, n *network) {
+			taken, total := make([]int64, len(c.gas)), int64(0)
+			for ; n.ms < seconds*1000; n.tick() {
+				// Each stranger tries each gateway a hundred times a second. Twenty wallets a second use a tenth of the quota.
+				for i := int(n.ms % 10); i < len(c.gas); i += 10 {
+					for range c.gateways {
+						if n.runs(fmt.Sprint("192.0.2.", i), &dapp, use{gas: c.gas[i]}) {
+							taken[i] += c.gas[i]
+							total += c.gas[i]
+						}
+					}
+				}
+				if n.ms%50 == 0 {
+					total += transfer
+					if refusal := n.send(wallet(int(n.ms%7)), &dapp, use{gas: transfer}, use{gas: transfer}); refusal != "" {
+						t.Fatalf("%+v: after %d ms a wallet got %q", c, n.ms, refusal)
+					}
+				}
+			}
+			if used := float64(total) / (quota * seconds); used < 0.95 || used > 1.05 {
+				t.Errorf("%+v: all together took %.3f of the quota", c, used)
+			}
+			if float64(slices.Max(taken)) > 1.2*float64(slices.Min(taken)) {
+				t.Errorf("%+v: the strangers got %v", c, taken)
+			}
+		})
+	}
+}
+
+func TestManyAddressesAreHeldToTheQuotaOfGas(t *testing.T) {
+	const quota, seconds, gas = 10_000_000, 60, 100_000
+	sharedQuotas(t, 2, cluster.Quota{GasPerSecond: quota, StateBytes: cluster.Unlimited}, func(t *testing.T, n *network) {
+		taken := 0
+		for ; n.ms < seconds*1000; n.tick() {
+			if n.runs(wallet(int(n.ms)), &dapp, use{gas: gas}) {
+				taken += gas
+			}
+		}
+		if used := float64(taken) / (quota * seconds); used < 0.95 || used > 1.1 {
+			t.Errorf("they took %.3f of the quota", used)
+		}
+	})
+}
+
+func TestOneAddressCannotUseUpTheState(t *testing.T) {
+	const quota, seconds = 64 << 20, 30
+	newWallet := use{gas: 1, growth: entry.Growth{Permanent: 100}}
+	for name, c := range map[string]struct {
+		expected use
+		most     float64 // of the quota
+	}{
+		"openly":            {storing(10_000), 0.55},
+		"past a prediction": {use{gas: 1}, 0.65},
+	} {
+		sharedQuotas(t, 3, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: quota}, func(t *testing.T, n *network) {
+			taken, last := 0, ""
+			for ; n.ms < seconds*1000; n.tick() {
+				if last = n.send(stranger, &dapp, c.expected, storing(10_000)); last == "" {
+					taken += 10_000
+				}
+				// There are far more wallets than the sequencers keep counts for.
+				if n.ms%3 == 0 && !n.runs(wallet(int(n.ms)), &dapp, newWallet) {
+					t.Fatalf("%s: after %d ms a new wallet was refused", name, n.ms)
+				}
+				if n.ms == seconds*1000/2 { // the gateways restart
+					n.syncAll()
+					for i := range n.meters {
+						n.meters[i] = n.newMeter()
+					}
+				}
+			}
+			if share := float64(taken) / quota; share < 0.45 || share > c.most || !strings.Contains(last, "has had its share of the state") {
+				t.Errorf("%s: the stranger took %.3f of the quota, and then got %q", name, share, last)
+			}
+		})
+	}
+}
+
+func TestAnAddressGetsItsShareBackWhenItsStateIsCleared(t *testing.T) {
+	sharedQuotas(t, 2, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 10_000}, func(t *testing.T, n *network) {
+		n.change(t, protocol.TeamChange{Name: "keeper", Add: true})
+		for _, clearer := range []string{stranger, "keeper", wallet(1), "keeper"} {
+			for i := range 6 {
+				if got := n.runs(stranger, &dapp, storing(1000)); got != (i < 5) {
+					t.Fatalf("before %s clears: transaction %d was admitted: %v", clearer, i, got)
+				}
+				n.syncAll()
+			}
+			if !n.runs(clearer, &dapp, storing(-5000)) {
+				t.Fatalf("%s may not clear", clearer)
+			}
+			n.syncAll()
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package teams
+
+import (
+	"maps"
+	"slices"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// This file keeps what IP addresses have taken of a quota that they share, so that gateways can hold
+// each to its share (see package quota). There is no end to IP addresses, so only the large users are kept.
+
+const (
+	// A debt is listed under its IP address while it is at least the burst divided by listedDebts.
+	// So about that many are listed at most.
+	listedDebts = 256
+	// keptIPs is how many counts of state are left when a team's table has grown to twice that.
+	keptIPs = 128
+	// A gateway is told of an IP address's state once that is the quota's free room divided by nearShare.
+	nearShare = 16
+)
+
+// chargeIPs must be called after advance, and before the report's state is added to the team's total.
+//
+// The counts of state are a Misra-Gries summary: when there are too many, all are lowered by the
+// same amount. So a count is never too high, and is too low by at most 1/keptIPs of all that was added.
+func (t *record) chargeIPs(used []protocol.IPUsage) {
+	for _, ip := range used {
+		t.GasDebt.Add(ip.IP, ip.Gas)
+	}
+	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
+
+	if len(used) == 0 && len(t.StateByIP) == 0 {
+		return
+	}
+	counts := make(map[string]int64, len(t.StateByIP))
+	for ip, bytes := range t.StateByIP {
+		counts[ip] = min(bytes, t.Total.StateBytes) // others may have cleared what it added
+	}
+	for _, ip := range used {
+		counts[ip.IP] += ip.StateBytes
+	}
+	var lowering int64
+	if len(counts) > 2*keptIPs {
+		ascending := slices.Sorted(maps.Values(counts))
+		lowering = max(ascending[len(ascending)-1-keptIPs], 0)
+	}
+	for ip, bytes := range counts {
+		if bytes > lowering {
+			counts[ip] = bytes - lowering
+		} else {
+			delete(counts, ip)
+		}
+	}
+	t.StateByIP = counts
+}
+
+// largeIPs returns the counts of state that a gateway needs. While the quota has much room, there are none.
+func (t *record) largeIPs() (large map[string]int64) {
+	least := (t.Team.Quota.StateBytes - t.Total.StateBytes) / nearShare
+	if t.Team.Quota.StateBytes == cluster.Unlimited || t.Total.StateBytes < least {
+		return nil
+	}
+	for ip, bytes := range t.StateByIP {
+		if bytes < least {
+			continue
+		}
+		if large == nil {
+			large = map[string]int64{}
+		}
+		large[ip] = min(bytes, t.Total.StateBytes)
+	}
+	return large
+}
