@@ -45,6 +45,7 @@ are still of use, but not as a guide to the code.
 - [Sizes](sizes.md): limits that nest, the limit on code, and a share for each client.
 - [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group. † Its remedies; the meaning remains.
 - [Teams and quotas](teams.md); also the largest contracts, full disks, and the release.
+- [Wallets](wallets.md): sponsors, a share for each IP address, and who is credited for cleared state.
 - [Serving JSON-RPC](json-rpc.md)
 - [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
 - [Filters behind a load balancer](filters.md); also why a header's bloom stays zero.
