@@ -83,6 +83,9 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("cold", "after-setup")
 	f.StringVar(&load.Uniswap, "uniswap", "", "use the real Uniswap V2, from the folder in which npm installed @uniswap/v2-core and v2-periphery")
 	f.Float64Var(&b.Calls, "calls", 0, "eth_calls a second, across the hot pool, its tokens and their fee contract")
+	f.IntVar(&b.Subscribers.Count, "subscribers", 0, "hold so many subscriptions to logs open at the first endpoint, and check what they hear")
+	f.Float64Var(&b.Subscribers.Matching, "matching", b.Subscribers.Matching, "the share of them that watch one of the load's contracts or senders")
+	f.IntVar(&b.Subscribers.PerSocket, "per-socket", b.Subscribers.PerSocket, "how many of them share a WebSocket")
 	f.IntVar(&b.Window, "window", 0, "close the loop: send the same transactions as fast as possible, this many at a time")
 	f.BoolVar(&b.asJSON, "json", false, "print the report as JSON, and the rest to standard error")
 

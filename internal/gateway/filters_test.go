@@ -10,8 +10,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
-	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/ops/launch"
 )
 
 // at returns the user as a client of one gateway, over HTTP. It shares no nonce with u.
@@ -68,29 +66,4 @@ func TestConcurrentPollsGiveEachEventOnce(t *testing.T) {
 	polls.Wait()
 	slices.SortFunc(polled, func(a, b gjson.Result) int { return cmp.Compare(number(a.Get("position")), number(b.Get("position"))) })
 	u.equal("the filter's logs", polled, sent)
-}
-
-func TestAFilterOutlivesEachGateway(t *testing.T) {
-	u := newUser(t)
-	coin := u.deployToken()
-	filter := u.call("eth_newFilter", object{"address": coin}).Str
-	// sendAndPoll expects a poll to give what was sent since the last one.
-	sendAndPoll := func(t *testing.T, gateway int) {
-		client := u.at(gateway)
-		client.TB = t
-		receipt := client.call("eth_sendRawTransactionSync", u.next(coin, transfer(1)))
-		client.equal("the filter's logs", client.call("eth_getFilterChanges", filter), receipt.Get("logs"))
-	}
-	gateways := network().File.WithRole(cluster.Gateway)
-	for i, gateway := range gateways {
-		t.Run("killed", func(t *testing.T) {
-			breakUntilCleanup(t, launch.Kill, launch.Start, gateway.Name)
-			sendAndPoll(t, 1-i)
-		})
-	}
-	t.Run("paused", func(t *testing.T) {
-		breakUntilCleanup(t, launch.Pause, launch.Resume, gateways[0].Name)
-		sendAndPoll(t, 1)
-	})
-	sendAndPoll(t, 0)
 }

@@ -5,7 +5,9 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/gateway/console"
@@ -15,6 +17,7 @@ import (
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
 )
 
@@ -32,9 +35,9 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 	meter := quota.NewMeter(env.Cluster.AnonymousQuota())
 	runner := dryrun.New(env.Network, env.Cluster.ChainID)
-	installed := filters.New(env.Self.Name, env.Network, env.Cluster.Limits.WithDefaults().Subscriptions)
+	installed := filters.New(env.Self.Name, env.Network, env.Cluster.Limits.WithDefaults().Filters)
 	installed.Serve(env.Server)
-	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner, meter), installed)
+	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner, meter), installed, env.Metrics)
 	if err != nil {
 		return err
 	}
@@ -48,7 +51,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	defer cancel()
 	metering.Go(func() { meter.Run(ctx, env) })
 	go readyOnceLed(ctx, env, meter, installed)
-	return jsonrpc.NewServer(api, env.Cluster.Limits, env.Log, env.Metrics).Serve(ctx, listener)
+	return jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics).Serve(ctx, listener)
 }
 
 // readyOnceLed waits for the sequencers, without which a gateway can answer next to nothing.
@@ -63,4 +66,18 @@ func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, instal
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
+}
+
+// withinDescriptors leaves a tenth of the process's file descriptors to the connections with other nodes.
+func withinDescriptors(limits cluster.Limits, log *slog.Logger) cluster.Limits {
+	limits = limits.WithDefaults()
+	var descriptors syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) != nil {
+		return limits
+	}
+	if room := descriptors.Cur - descriptors.Cur/10; room < uint64(limits.Connections) {
+		log.Info("the limit on open files allows fewer clients than the cluster file", "connections", room)
+		limits.Connections = int(room)
+	}
+	return limits
 }

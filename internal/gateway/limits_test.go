@@ -103,7 +103,7 @@ func TestOneClientCannotTakeEveryFilter(t *testing.T) {
 			greedy.Call(t.Context(), "eth_uninstallFilter", id)
 		}
 	}()
-	for range (cluster.Limits{}).WithDefaults().Subscriptions {
+	for range (cluster.Limits{}).WithDefaults().Filters {
 		if reply, err := greedy.Call(t.Context(), "eth_newBlockFilter"); err != nil {
 			t.Fatal(err)
 		} else if reply.Get("error.code").Int() == jsonrpc.LimitExceeded {

@@ -296,6 +296,23 @@ func (m *recent) at(p entry.Position) *entry.Entry {
 	return b.Entries[len(b.Entries)-1-int(b.Last-p)]
 }
 
+// lastEntries answers protocol.LastEntries.
+func (m *recent) lastEntries(after, last entry.Position) *protocol.LastEntriesReply {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if after < m.before || last > m.head.Position { // the latter only just after a restart
+		return &protocol.LastEntriesReply{TooOld: true}
+	}
+	reply := new(protocol.LastEntriesReply)
+	for g, entries := range m.groups {
+		n := sort.Search(len(entries), func(i int) bool { return entries[i].Position > last })
+		if n > 0 && entries[n-1].Position > after {
+			reply.Entries = append(reply.Entries, protocol.LastEntry{Group: g, Position: entries[n-1].Position})
+		}
+	}
+	return reply
+}
+
 // settlement returns nil unless it is in memory.
 func (m *recent) settlement(p entry.Position) *entry.Settlement {
 	m.mu.Lock()

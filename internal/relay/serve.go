@@ -33,6 +33,7 @@ func (r *Relay) serve() {
 	protocol.Block.Handle(s, r.block)
 	protocol.Locate.Handle(s, r.locate)
 	protocol.Share.Handle(s, r.share)
+	protocol.LastEntries.Handle(s, r.lastEntries)
 	protocol.Sender.Handle(s, r.sender)
 	protocol.Code.Handle(s, r.code())
 	protocol.Restarts.Handle(s, func(context.Context, *protocol.None) (*protocol.RestartsReply, error) {
@@ -209,6 +210,15 @@ func (r *Relay) locate(ctx context.Context, request *protocol.FindRequest) (*pro
 func (r *Relay) share(ctx context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
 	enough := func(h *protocol.Head) bool { return h.Position >= request.Last }
 	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.ShareReply, error) { return v.Share(request) })
+}
+
+func (r *Relay) lastEntries(ctx context.Context, request *protocol.LastEntriesRequest) (*protocol.LastEntriesReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	if err := r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Position >= request.Last }, false); err != nil {
+		return nil, err
+	}
+	return r.recent.lastEntries(request.After, request.Last), nil
 }
 
 func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {

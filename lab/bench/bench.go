@@ -47,6 +47,8 @@ type Config struct {
 	GiveUpPast time.Duration
 	Generators Generators
 
+	Subscribers Subscribers
+
 	Split  string  // cold, busiest, one of the plan's Landmarks, SplitPoolOnly or a group's number; empty for none
 	Events []Event // in order of time
 	Watch  Watch
@@ -65,6 +67,7 @@ func Defaults() Config {
 	return Config{
 		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000, OldSlots: 1_000_000},
 		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, Progress: io.Discard,
+		Subscribers: Subscribers{Matching: 0.1, PerSocket: 10},
 	}
 }
 
@@ -87,6 +90,9 @@ func (b *bench) sayf(format string, args ...any) { fmt.Fprintf(b.Progress, forma
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Load.Check(); err != nil {
 		return nil, err
+	}
+	if s := config.Subscribers; s.Count < 0 || s.Count > 0 && (s.Matching < 0 || s.Matching > 1 || s.PerSocket < 1) {
+		return nil, errors.New("subscribers need a count that is not negative, a matching share from 0 to 1, and at least one to a socket")
 	}
 	if config.Release && config.Split != "" && config.Split != SplitPoolOnly {
 		return nil, errors.New("a split by group asks the network during the replay, so it cannot be released")
@@ -176,6 +182,13 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if err := others.awaitReady(); err != nil {
 		return nil, err
 	}
+	var listening *audience
+	if b.Subscribers.Count > 0 {
+		if listening, err = b.subscribe(ctx, plan); err != nil {
+			return nil, err
+		}
+		defer listening.hangUp()
+	}
 	if !b.StartAt.IsZero() && time.Now().After(b.StartAt) {
 		return nil, fmt.Errorf("the setup ended %v after the time to start", time.Since(b.StartAt).Round(time.Millisecond))
 	}
@@ -198,7 +211,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 		return nil, err
 	}
 	defer c.stop()
-	c.position = b.position
+	c.position, c.audience = b.position, listening
 	report.StartUnix = float64(c.start.UnixMilli()) / 1000
 	b.sayf("the load starts at %.3f", report.StartUnix)
 
@@ -233,6 +246,9 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	r.coming, report.GaveUp = coming.shuffled(), c.gaveUp.Load()
 	meter.report(ctx, max(len(c.records), 1), max(c.sent, 1), report)
+	if listening != nil {
+		report.Heard = listening.check(ctx, c, b.Patience, &b.found)
+	}
 	report.FellBehind = report.Lag.P99 > lagLimit
 	c.mu.Lock()
 	report.Resends, report.Errors = c.resends, maps.Clone(c.reasons)

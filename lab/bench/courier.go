@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
 const (
@@ -69,6 +70,7 @@ type courier struct {
 	start time.Time
 	moved chan struct{} // signalled when a flight ends
 
+	audience   *audience   // nil if there are no subscribers
 	resendRate int         // see Config
 	gaveUp     atomic.Bool // nothing more is to be sent: see Config.GiveUpPast
 
@@ -147,13 +149,14 @@ func (c *courier) try(f *flight) {
 	}
 	client.Go("eth_sendRawTransactionSync", f.params, func(result []byte, err error) {
 		var answer Answer
+		var logs []*types.Log
 		if err == nil {
-			answer, err = ParseReceipt(result, f.hash)
+			answer, logs, err = parseReceiptWithLogs(result, f.hash)
 		}
 		if err != nil {
 			c.retry(f, err)
 		} else {
-			c.confirm(f, answer, true)
+			c.confirm(f, answer, true, logs...)
 		}
 	})
 }
@@ -198,7 +201,7 @@ func (c *courier) retry(f *flight, err error) {
 	time.AfterFunc(f.backoff/2+rand.N(f.backoff/2), func() { c.try(f) })
 }
 
-func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool) {
+func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool, logs ...*types.Log) {
 	wait := uint32(min((time.Since(c.start) - f.at).Microseconds(), math.MaxUint32))
 	c.mu.Lock()
 	if c.ctx.Err() != nil {
@@ -206,6 +209,9 @@ func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool) {
 		return
 	}
 	r := &c.records[f.index]
+	if !r.confirmed { // a transaction that was sent again may be answered twice
+		c.audience.expect(answer.Position, logs)
+	}
 	r.Answer, r.waitMicros, r.confirmed, r.hasReceipt = answer, wait, true, hasReceipt
 	c.position = max(c.position, answer.Position)
 	delete(c.flying, f.index)

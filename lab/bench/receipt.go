@@ -29,8 +29,13 @@ var errNoReceipt = errors.New("no receipt")
 
 // ParseReceipt reads the JSON receipt of the transaction with the given hash.
 func ParseReceipt(text []byte, hash common.Hash) (Answer, error) {
+	answer, _, err := parseReceiptWithLogs(text, hash)
+	return answer, err
+}
+
+func parseReceiptWithLogs(text []byte, hash common.Hash) (Answer, []*types.Log, error) {
 	if string(text) == "null" {
-		return Answer{}, errNoReceipt
+		return Answer{}, nil, errNoReceipt
 	}
 	var (
 		a                  Answer
@@ -67,11 +72,11 @@ func ParseReceipt(text []byte, hash common.Hash) (Answer, error) {
 		}
 	}
 	if d.err != nil || ofHash != hash {
-		return Answer{}, fmt.Errorf("not a receipt of %v: %.200s", hash, text)
+		return Answer{}, nil, fmt.Errorf("not a receipt of %v: %.200s", hash, text)
 	}
 	a.Position = cmp.Or(a.Position, uint64(a.Block)<<indexBits|index)
 	a.Receipt = verify.NewReceipt(status == 1, gas, created, logs)
-	return a, nil
+	return a, logs, nil
 }
 
 // hexDecoder decodes JSON values, and keeps its first error.

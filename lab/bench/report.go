@@ -36,6 +36,7 @@ type Report struct {
 	Events   []Effect `json:"events,omitempty"`
 	Attack   *Waits   `json:"attack,omitempty"`
 	Calls    *Waits   `json:"calls,omitempty"`
+	Heard    *Heard   `json:"heard,omitempty"`
 	Timeline []Second `json:"timeline"`
 
 	Lag        Waits          `json:"lag"` // how late the generator sent; the waits include it
@@ -186,6 +187,12 @@ func (r *Report) PrintLoad(w io.Writer) {
 	}
 	if r.Calls != nil {
 		line("eth_call", "%d: %v", r.Calls.Count, r.Calls)
+	}
+	if h := r.Heard; h != nil {
+		line("events", "%d to %d of %d subscriptions; after the receipt %v", h.Delays.Count, h.Matched, h.Subscriptions, h.Delays)
+		if h.Closed > 0 {
+			line("warning", "%d subscriptions were closed, one with: %s", h.Closed, h.WhyClosed)
+		}
 	}
 	line("generator", "sent late by p50 %v ms, p99 %v ms, max %v ms; %d resends; CPU %.0f µs/tx, %.0f MiB",
 		r.Lag.P50, r.Lag.P99, r.Lag.Max, r.Resends, r.Own.CPUMicrosPerTx, r.Own.MemoryMiB)

@@ -237,7 +237,7 @@ func hoardFilters(ctx context.Context, a *attacker, _ *rand.Rand) error {
 	defer cancel()
 	gateway, perBatch := a.gateways[a.any()], gatewayLimits.BatchCalls
 	var removals [][]byte
-	for range gatewayLimits.Subscriptions/perBatch + 1 {
+	for range gatewayLimits.Filters/perBatch + 1 {
 		reply, _ := gateway.Post(ctx, batch(perBatch, hostile.Request("eth_newBlockFilter"))()) // whatever it gets will do
 		for _, id := range reply.Get("#.result").Array() {
 			removals = append(removals, hostile.Request("eth_uninstallFilter", id.Str))

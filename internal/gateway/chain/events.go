@@ -63,7 +63,7 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 }
 
 func (c *Chain) gatherRecent(ctx context.Context, filter protocol.Filter, first entry.Position, g *gathering) error {
-	groups := c.groupsOf(filter, first, g.last)
+	groups := c.GroupsOf(filter, first, g.last)
 	return each(ctx, len(groups), func(ctx context.Context, i int) error {
 		for next := first; next != 0 && next <= g.end(); {
 			request := &protocol.LogsRequest{First: next, Last: g.end(), Filter: filter}
@@ -150,7 +150,28 @@ func (g *gathering) sort() {
 	})
 }
 
-func (c *Chain) groupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group {
+// LastEntries returns the last entry of each group that has any after one saved position, up to another.
+// If the relay no longer has them at hand, it returns every group, with last.
+func (c *Chain) LastEntries(ctx context.Context, after, last entry.Position) ([]protocol.LastEntry, error) {
+	reply, err := peers.Ask(ctx, c.network.Relays(), protocol.LastEntries, &protocol.LastEntriesRequest{After: after, Last: last}, peers.Patience)
+	if err != nil {
+		return nil, err
+	}
+	if reply.TooOld {
+		for g := range c.network.Groups() {
+			reply.Entries = append(reply.Entries, protocol.LastEntry{Group: entry.Group(g), Position: last})
+		}
+	}
+	return reply.Entries, nil
+}
+
+// GroupEvents returns a page of all the events of a group's contracts from first to last, also while the group is down.
+func (c *Chain) GroupEvents(ctx context.Context, g entry.Group, first, last entry.Position) (*protocol.LogsReply, error) {
+	return c.eventsOf(ctx, g, &protocol.LogsRequest{First: first, Last: last})
+}
+
+// GroupsOf returns the groups that hosted the filter's addresses from first to last, or all if it names none.
+func (c *Chain) GroupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group {
 	var groups []entry.Group
 	if len(filter.Addresses) == 0 {
 		for g := range c.network.Groups() {

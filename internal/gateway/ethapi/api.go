@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
@@ -21,6 +22,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/gateway/subscriptions"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/peers"
@@ -41,6 +43,7 @@ type backend struct {
 	runner   *dryrun.Runner
 	pipeline Pipeline
 	filters  *filters.Registry
+	hub      *subscriptions.Hub
 	large    *share.Turns
 	fresh    freshReceipts
 }
@@ -63,7 +66,7 @@ type (
 )
 
 // New returns the methods, for a jsonrpc.Server.
-func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry) (jsonrpc.API, error) {
+func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry, metrics promauto.Factory) (jsonrpc.API, error) {
 	limits := file.Limits.WithDefaults()
 	b := &backend{
 		chainID:  file.ChainID,
@@ -75,6 +78,10 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		filters:  installed,
 		large:    share.NewTurns(largeAtOnce),
 	}
+	b.hub = subscriptions.NewHub(subscriptions.Config{
+		Source: b.chain, EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
+		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, Metrics: metrics,
+	})
 	reads := rpc.NewServer()
 	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}
 	if file.ChainID == cluster.DevChainID {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // rememberedAddresses bounds the table of rates. A forgotten address starts afresh.
@@ -29,6 +31,23 @@ type client struct {
 // Allow takes one call from the allowance, if there is one left.
 func (c *client) Allow() bool {
 	return c == nil || (c.valid == nil || c.valid.Err() == nil) && (c.calls == nil || c.calls.Allow())
+}
+
+// await takes one call from the allowance, and returns how long it had to wait for that. It fails if that would be longer than patience.
+func (c *client) await(ctx context.Context, patience time.Duration) (time.Duration, error) {
+	if c.calls == nil {
+		return 0, ctx.Err()
+	}
+	reservation := c.calls.Reserve()
+	delay := reservation.Delay()
+	if delay > patience {
+		reservation.Cancel()
+		return 0, errOverRate
+	}
+	if delay > 0 {
+		wait.For(ctx, delay)
+	}
+	return delay, ctx.Err()
 }
 
 type clients struct {

@@ -3,8 +3,8 @@
 //
 // It takes each request apart into calls and runs them all at once, those of a
 // batch too. Ordinary methods are go-ethereum's rpc package's to dispatch. Sends
-// skip it, because they are most of the traffic, and so do subscriptions, because
-// a slow subscriber has to slow its feed and not fill a queue.
+// skip it, because they are most of the traffic, and so do subscriptions, whose
+// events must be counted against the client's limits.
 //
 // Each client has only a share of every limit: see package share. A call that a limit turns away has not run.
 package jsonrpc
@@ -41,10 +41,6 @@ type Send func(ctx context.Context, params []gjson.Result, done func(Result, err
 // A Result appends itself as JSON.
 type Result func([]byte) []byte
 
-// A Feed emits a subscription's events until the context ends. If it gives up
-// first, the connection is closed, so that the client cannot miss events unawares.
-type Feed func(ctx context.Context, emit func(event any) error) error
-
 // An API is what a Server serves.
 type API struct {
 	Reads     *rpc.Server
@@ -73,6 +69,8 @@ type Server struct {
 
 	calls   *prometheus.CounterVec
 	limited *prometheus.CounterVec
+
+	events, endedFeeds prometheus.Counter
 }
 
 // NewServer returns a server that keeps to the limits.
@@ -102,6 +100,12 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		limited: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "weft_rpc_limited_total", Help: "JSON-RPC calls turned away, by the limit that they met.",
 		}, []string{"limit"}),
+		events: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "weft_rpc_events_total", Help: "Events and headers sent to subscribers.",
+		}),
+		endedFeeds: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "weft_rpc_ended_subscriptions_total", Help: "Subscriptions that could not go on, so that their connections were closed.",
+		}),
 	}
 }
 

@@ -33,22 +33,29 @@ func newServer(t testing.TB, limits cluster.Limits, sends map[string]Send) *Serv
 	if err := api.Reads.RegisterName("test", reads{}); err != nil {
 		t.Fatal(err)
 	}
-	// A subscription counts to its parameter, and then breaks if that is odd.
 	api.Subscribe = func(_ context.Context, params []gjson.Result) (Feed, error) {
-		return func(ctx context.Context, emit func(any) error) error {
-			for i := range params[0].Int() {
-				if err := emit(i); err != nil {
-					return err
-				}
-			}
-			if params[0].Int()%2 == 0 {
-				<-ctx.Done()
-			}
-			return errors.New("broken")
-		}, nil
+		return &counting{end: params[0].Int()}, nil
 	}
 	return NewServer(api, limits, slog.New(slog.DiscardHandler), promauto.With(nil))
 }
+
+// A counting feed counts up to its end, and then breaks if that is odd.
+type counting struct{ next, end int64 }
+
+func (c *counting) Next(ctx context.Context, limit int) (events [][]byte, _ error) {
+	for ; c.next < c.end && len(events) < limit; c.next++ {
+		events = append(events, fmt.Append(nil, c.next))
+	}
+	if len(events) > 0 {
+		return events, nil
+	}
+	if c.end%2 == 0 {
+		<-ctx.Done()
+	}
+	return nil, errors.New("broken")
+}
+
+func (*counting) Close() {}
 
 func post(s *Server, target, body string) (int, string) {
 	w := httptest.NewRecorder()
@@ -255,6 +262,25 @@ func TestSubscriptions(t *testing.T) {
 	follow(3)
 	if _, _, err := conn.ReadMessage(); !websocket.IsCloseError(err, websocket.CloseInternalServerErr) {
 		t.Fatalf("a broken feed must close the connection, but: %v", err)
+	}
+}
+
+func TestEventsCountAsCalls(t *testing.T) {
+	// The burst is one call, which the subscription takes. The next is due only after maxThrottled.
+	conn := dial(t, newServer(t, cluster.Limits{CallsPerSecond: 0.001}, nil))
+	exchangeOn(t, conn, request(1, "eth_subscribe", "2"))
+	if _, _, err := conn.ReadMessage(); !websocket.IsCloseError(err, websocket.CloseInternalServerErr) || !strings.Contains(err.Error(), "rate limit") {
+		t.Fatalf("a subscriber that is far over its rate got: %v", err)
+	}
+
+	// Events beyond the burst wait for the rate, and none is dropped.
+	conn = dial(t, newServer(t, cluster.Limits{CallsPerSecond: 500}, nil))
+	const events = 1100
+	exchangeOn(t, conn, request(1, "eth_subscribe", fmt.Sprint(events)))
+	for i := range int64(events) {
+		if got := exchangeOn(t, conn, "").Get("params.result").Int(); got != i {
+			t.Fatalf("got event %d, want %d", got, i)
+		}
 	}
 }
 

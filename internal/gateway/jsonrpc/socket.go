@@ -2,20 +2,14 @@ package jsonrpc
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/gorilla/websocket"
 
 	"weft.dev/weft/internal/gateway/identity"
-	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -34,6 +28,7 @@ type socket struct {
 	ctx    context.Context
 	hangUp context.CancelFunc
 	conn   *websocket.Conn
+	pinger *time.Timer
 
 	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
@@ -58,7 +53,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	if from.valid != nil {
 		defer context.AfterFunc(from.valid, func() { k.closeWith(websocket.ClosePolicyViolation, errRevoked) })()
 	}
-	go k.ping()
+	k.pinger = time.AfterFunc(pingInterval, k.ping)
+	defer k.pinger.Stop()
 	for wire := conn.NetConn().(*coalescer); ; {
 		_, message, err := conn.NextReader()
 		if err != nil {
@@ -115,16 +111,13 @@ func (k *socket) push(message []byte) {
 	}
 }
 
+// ping sends one, and arranges the next. It keeps no goroutine, since most sockets of a gateway may be idle subscribers.
 func (k *socket) ping() {
-	for ticks := time.Tick(pingInterval); k.ctx.Err() == nil; {
-		select {
-		case <-ticks:
-			if k.conn.WriteControl(websocket.PingMessage, nil, time.Time{}) != nil {
-				k.hangUp()
-			}
-		case <-k.ctx.Done():
-		}
+	if k.ctx.Err() != nil || k.conn.WriteControl(websocket.PingMessage, nil, time.Time{}) != nil {
+		k.hangUp()
+		return
 	}
+	k.pinger.Reset(pingInterval)
 }
 
 // closeWith tells the client why, if it still listens.
@@ -133,63 +126,4 @@ func (k *socket) closeWith(code int, why error) {
 	reason := []byte(why.Error())
 	_ = k.conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(code, string(reason[:min(len(reason), room)])), time.Time{})
 	k.hangUp()
-}
-
-// subscription appends the result of eth_subscribe or eth_unsubscribe.
-func (e *exchange) subscription(ctx context.Context, c *call, reply []byte) ([]byte, error) {
-	k, params := e.socket, first(c.params, maxParams)
-	switch {
-	case k == nil:
-		return nil, Errorf(NoSuchMethod, "notifications not supported: subscribe over WebSocket")
-	case len(params) == 0:
-		return nil, Errorf(InvalidParams, "missing value for required argument 0")
-	case c.method == "eth_unsubscribe":
-		stop, found := k.feeds.LoadAndDelete(params[0].Str)
-		if found {
-			stop.(context.CancelFunc)()
-		}
-		return strconv.AppendBool(reply, found), nil
-	}
-	feed, err := e.api.Subscribe(ctx, params)
-	if err != nil {
-		return nil, err
-	}
-	if !e.subscriptions.Take(e.name, 1) {
-		return nil, e.exceeded("subscription")
-	}
-	id := NewID()
-	fed, stop := context.WithCancel(k.ctx)
-	k.feeds.Store(id, stop)
-	go func() {
-		defer e.subscriptions.Return(e.name, 1)
-		reply := &share.Reply{Budget: &share.Budget{Pool: e.heldReplyBytes, Client: e.name, Bytes: e.limits.ReplyBytes}}
-		defer reply.Budget.Close()
-		<-e.answered // the client must learn the id before the first event
-		k.feed(share.WithReply(fed, reply), id, feed)
-	}()
-	return strconv.AppendQuote(reply, id), nil
-}
-
-func (k *socket) feed(ctx context.Context, id string, feed Feed) {
-	err := feed(ctx, func(event any) error {
-		result, err := json.Marshal(event)
-		if err != nil {
-			return err
-		}
-		if ctx.Err() == nil {
-			k.write(fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":%s}}`, id, result))
-		}
-		return ctx.Err()
-	})
-	if ctx.Err() == nil {
-		k.closeWith(websocket.CloseInternalServerErr, fmt.Errorf("subscription ended: %w", err))
-	}
-}
-
-// NewID returns a name for a subscription or filter that nobody can guess.
-func NewID() string {
-	var id [16]byte
-	rand.Read(id[:])
-	id[0] |= 0x80 // some clients read it as a number, and would drop leading zeros
-	return hexutil.Encode(id[:])
 }

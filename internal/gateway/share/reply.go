@@ -99,10 +99,3 @@ func Reserve(ctx context.Context, bytes int) error {
 	defer r.Budget.mu.Unlock()
 	return r.grow(bytes)
 }
-
-// Release gives back all that was reserved, for a context that goes on to build another reply.
-func Release(ctx context.Context) {
-	if r, ok := ctx.Value(replyKey{}).(*Reply); ok {
-		_ = r.Resize(0)
-	}
-}

@@ -12,9 +12,10 @@ type Limits struct {
 	ReplyBytes    int `json:"replyBytes,omitempty"`   // all the replies to one request
 	BatchCalls    int `json:"batchCalls,omitempty"`
 	Connections   int `json:"connections,omitempty"`
-	Subscriptions int `json:"subscriptions,omitempty"` // and as many filters
+	Subscriptions int `json:"subscriptions,omitempty"`
+	Filters       int `json:"filters,omitempty"`
 	// Sends and Reads bound the calls in flight, and HeldBytes their total
-	// size, and again that of the replies that wait for their clients.
+	// size, again that of the replies that wait for their clients, and again that of subscriptions.
 	Sends     int `json:"sends,omitempty"`
 	Reads     int `json:"reads,omitempty"`
 	HeldBytes int `json:"heldBytes,omitempty"`
@@ -35,8 +36,9 @@ func (l Limits) WithDefaults() Limits {
 	l.RequestBytes = cmp.Or(l.RequestBytes, 5<<20)
 	l.ReplyBytes = cmp.Or(l.ReplyBytes, 64<<20)
 	l.BatchCalls = cmp.Or(l.BatchCalls, 1000)
-	l.Connections = cmp.Or(l.Connections, 20_000)
-	l.Subscriptions = cmp.Or(l.Subscriptions, 4096)
+	l.Connections = cmp.Or(l.Connections, 50_000)
+	l.Subscriptions = cmp.Or(l.Subscriptions, 50_000)
+	l.Filters = cmp.Or(l.Filters, 4096)
 	l.Waiting = cmp.Or(l.Waiting, 120_000)
 	l.Sends = cmp.Or(l.Sends, l.Waiting+280_000) // far more than may wait, so that others get in
 	l.Reads = cmp.Or(l.Reads, 8192)
@@ -46,5 +48,5 @@ func (l Limits) WithDefaults() Limits {
 }
 
 func (l Limits) negative() bool {
-	return min(l.RequestBytes, l.ReplyBytes, l.BatchCalls, l.Connections, l.Subscriptions, l.Sends, l.Reads, l.HeldBytes, l.Waiting) < 0 || l.CallsPerSecond < 0
+	return min(l.RequestBytes, l.ReplyBytes, l.BatchCalls, l.Connections, l.Subscriptions, l.Filters, l.Sends, l.Reads, l.HeldBytes, l.Waiting) < 0 || l.CallsPerSecond < 0
 }

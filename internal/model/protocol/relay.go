@@ -7,7 +7,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple FollowRequest FollowReply TailRequest TailReply
+//msgp:tuple FollowRequest FollowReply TailRequest TailReply LastEntry
 
 // Relays, and the relay inside each sequencer, answer these. A request with a
 // Seq is answered only from a log at least that long: the relay waits a moment,
@@ -29,6 +29,8 @@ var (
 	Locate = rpc.Define[FindRequest, LocateReply](47, "Locate", gateway, operator)
 	// Share lists a page of the entries that a group takes part in.
 	Share = rpc.Define[ShareRequest, ShareReply](48, "Share", gateway)
+	// LastEntries says which groups have entries in a stretch of the log's last second or so.
+	LastEntries = rpc.Define[LastEntriesRequest, LastEntriesReply](55, "LastEntries", gateway)
 	// Sender counts a sender's transactions.
 	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
@@ -153,6 +155,23 @@ type ShareRequest struct {
 type ShareReply struct {
 	Entries []Summary
 	Through entry.Position
+}
+
+// A LastEntriesRequest asks about the saved positions after After, up to Last.
+type LastEntriesRequest struct {
+	After, Last entry.Position
+}
+
+// A LastEntriesReply has an element for each group that takes part in any of those entries.
+type LastEntriesReply struct {
+	Entries []LastEntry
+	TooOld  bool // some of them have left the relay's memory, so it lists nothing
+}
+
+// A LastEntry is the position of a group's last entry in a stretch.
+type LastEntry struct {
+	Group    entry.Group
+	Position entry.Position
 }
 
 // A Summary is an entry without its claims.

@@ -1,0 +1,91 @@
+// Package subscriptions follows the network's events and blocks once for a whole gateway,
+// and gives each subscription those that it matches.
+//
+// While nobody subscribes, a Hub asks nothing of anybody. Otherwise its cost to other nodes
+// depends on which groups are watched and have new entries, and not on the number of subscriptions.
+//
+// A subscription gets every match that was saved after Logs or Heads returned, once, in the order of
+// the log. If it can't go on without a gap, Next returns an error, and never anything more.
+// The caller must Close every subscription.
+package subscriptions
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+// roundInterval is how often a hub looks for news, unless many groups have some.
+const roundInterval = 50 * time.Millisecond
+
+var (
+	// ErrNoRoom means that the client's subscriptions have their share of the gateway's memory.
+	ErrNoRoom = errors.New("subscription limit exceeded: end one first, or use a simpler filter")
+	// ErrBehind ends a subscription for which too much is waiting.
+	ErrBehind = errors.New("too many events are waiting to be sent")
+)
+
+// A Source is the log, as a chain.Chain reads it.
+type Source interface {
+	Head(context.Context) (chain.Head, error)
+	Span(ctx context.Context, head chain.Head, number uint64) (*chain.Span, error)
+	GroupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group
+	LastEntries(ctx context.Context, after, last entry.Position) ([]protocol.LastEntry, error)
+	GroupEvents(ctx context.Context, g entry.Group, first, last entry.Position) (*protocol.LogsReply, error)
+}
+
+// A Config describes a hub.
+type Config struct {
+	Source Source
+	// These are called once for each event or header, however many subscriptions get it.
+	EncodeEvent  func(*protocol.Event) []byte
+	EncodeHeader func(*chain.Span) []byte
+	// MemoryBytes is shared among clients, for their filters and for what waits to be sent to them.
+	MemoryBytes int
+	// BacklogBytes is the most that may wait for one subscription.
+	BacklogBytes int
+	Metrics      promauto.Factory
+}
+
+// A Hub is safe for concurrent use.
+type Hub struct {
+	config Config
+	memory *share.Pool
+
+	active   *prometheus.GaugeVec
+	followed prometheus.Counter
+
+	mu    sync.Mutex    // also guards the followers, and the fields of subscriptions that say so
+	logs  *logFollower  // nil while there is no subscription to logs
+	heads *headFollower // likewise
+}
+
+// NewHub returns a hub without subscriptions.
+func NewHub(config Config) *Hub {
+	return &Hub{
+		config: config,
+		memory: share.NewPool(config.MemoryBytes),
+		active: config.Metrics.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "weft_gateway_subscriptions", Help: "Open subscriptions, by kind: logs or newHeads.",
+		}, []string{"kind"}),
+		followed: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "weft_gateway_followed_events_total", Help: "Events fetched to be matched against subscriptions.",
+		}),
+	}
+}
+
+// awaitRound waits for the next multiple of the interval on the wall clock. All gateways
+// thus ask a host at about the same moment, and it brings its store up to date once for them all.
+func awaitRound(ctx context.Context, interval time.Duration) bool {
+	return wait.For(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+}

@@ -1,0 +1,369 @@
+package subscriptions
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	// After a round that had more than manyGroups to ask, the next comes after twice the usual interval.
+	manyGroups = 100
+	// releaseInterval lets the answers of several groups reach a reader together.
+	releaseInterval = 10 * time.Millisecond
+
+	// keyBytes is about what a filter takes for each of its keys in the index, and for each of its values.
+	keyBytes = 128
+	// inexactBytes is charged for a subscription that the index can't match exactly. It takes no such memory,
+	// but costs time for each event that it turns down, and this leaves a client only some dozens of them.
+	inexactBytes = 4 << 20
+)
+
+// A logFollower fetches the events of the watched groups, and hands them to subscriptions.
+//
+// It works in rounds. Each asks the leader for the end of the log, and a relay for the groups that have had
+// entries since the last round. Every such group that somebody watches is then asked for all its new events.
+// A round does not wait for those answers: each group is fetched at its own pace, and a match is held until
+// all the groups that its subscription watches have been fetched that far. So each subscription is
+// in the order of the log, and a slow group delays only the subscriptions that watch it.
+//
+// The hub's lock guards all its fields.
+type logFollower struct {
+	hub  *Hub
+	stop context.CancelFunc
+
+	subscribers map[*logSubscription]struct{}
+	index       index
+	watchers    map[entry.Group]int // how many subscriptions name a contract in each group
+	watchingAll int                 // how many name no contract
+	placements  int                 // how many of the log's the watchers are known to reflect
+
+	// planned is where the last round ended. A watched group that is not in
+	// fetches has no event up to there that has not been matched.
+	planned entry.Position
+	fetches map[entry.Group]*fetch
+
+	holding    map[*logSubscription]struct{} // those with held matches
+	progressed chan struct{}                 // asks for a release
+	matches    []*logSubscription            // reused for each event
+}
+
+// A fetch is the work on a group that is behind.
+type fetch struct {
+	through entry.Position // its events up to here have been matched
+	target  entry.Position // its last entry that a round has heard of
+}
+
+// A logSubscription is a follower's view of a subscription. The hub's lock guards its fields.
+type logSubscription struct {
+	*Subscription
+	query   Query
+	listing listing
+	after   entry.Position // it gets only later events
+	groups  []entry.Group  // those that it watches; nil for all
+	held    []heldEvent
+}
+
+type heldEvent struct {
+	position entry.Position
+	index    uint32
+	message  message
+}
+
+// A Query selects events.
+type Query struct {
+	Filter protocol.Filter
+	// Covers, if it is set, must accept an event's transaction too.
+	Covers func(*protocol.Record) bool
+}
+
+// Logs subscribes to the events that the query selects. None is from the head's position or before.
+func (h *Hub) Logs(client string, head chain.Head, query Query) (*Subscription, error) {
+	s := &logSubscription{query: query, listing: listingOf(&query.Filter)}
+	var err error
+	if s.Subscription, err = h.newSubscription(client, s.filterBytes()); err != nil {
+		return nil, err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.logs == nil {
+		h.logs = h.startLogFollower(head)
+	}
+	h.logs.add(s, head)
+	return s.Subscription, nil
+}
+
+func (s *logSubscription) filterBytes() int {
+	values := len(s.query.Filter.Addresses)
+	for _, topics := range s.query.Filter.Topics {
+		values += len(topics)
+	}
+	bytes := (len(s.listing.keys) + values) * keyBytes
+	if !s.listing.exact || s.query.Covers != nil {
+		bytes += inexactBytes
+	}
+	return bytes
+}
+
+func (s *logSubscription) wants(e *protocol.Event) bool {
+	return e.Record.Position > s.after && s.query.Filter.Matches(&e.Log) && (s.query.Covers == nil || s.query.Covers(&e.Record))
+}
+
+func (h *Hub) startLogFollower(head chain.Head) *logFollower {
+	ctx, stop := context.WithCancel(context.Background())
+	f := &logFollower{
+		hub: h, stop: stop, index: newIndex(), planned: head.Position, placements: head.Placements,
+		subscribers: map[*logSubscription]struct{}{}, holding: map[*logSubscription]struct{}{},
+		watchers: map[entry.Group]int{}, fetches: map[entry.Group]*fetch{}, progressed: make(chan struct{}, 1),
+	}
+	go f.runRounds(ctx, head.Position)
+	go f.runReleases(ctx)
+	return f
+}
+
+func (f *logFollower) add(s *logSubscription, head chain.Head) {
+	// Rounds that have been planned may have passed over its groups.
+	s.after = max(head.Position, f.planned)
+	f.subscribers[s] = struct{}{}
+	f.index.add(s)
+	f.watch(s)
+	active := f.hub.active.WithLabelValues("logs")
+	active.Inc()
+	s.leave = func() {
+		active.Dec()
+		f.remove(s)
+	}
+}
+
+func (f *logFollower) remove(s *logSubscription) {
+	delete(f.subscribers, s)
+	delete(f.holding, s)
+	s.held = nil
+	f.index.remove(s)
+	f.unwatch(s)
+	if len(f.subscribers) == 0 {
+		f.stop()
+		f.hub.logs = nil
+	}
+}
+
+// watch counts a subscription among the watchers of every group that has hosted one of its contracts since it began.
+func (f *logFollower) watch(s *logSubscription) {
+	if len(s.query.Filter.Addresses) == 0 {
+		f.watchingAll++
+		return
+	}
+	s.groups = f.hub.config.Source.GroupsOf(s.query.Filter, s.after+1, entry.Forever)
+	for _, g := range s.groups {
+		f.watchers[g]++
+	}
+}
+
+func (f *logFollower) unwatch(s *logSubscription) {
+	if s.groups == nil {
+		f.watchingAll--
+	}
+	for _, g := range s.groups {
+		f.watchers[g]--
+	}
+}
+
+func (f *logFollower) watched(g entry.Group) bool { return f.watchingAll > 0 || f.watchers[g] > 0 }
+
+func (f *logFollower) runRounds(ctx context.Context, after entry.Position) {
+	source := f.hub.config.Source
+	for interval := roundInterval; awaitRound(ctx, interval); {
+		// After a failure, the next round covers this one's positions too.
+		head, err := source.Head(ctx)
+		if err != nil || head.Position <= after {
+			continue
+		}
+		lastEntries, err := source.LastEntries(ctx, after, head.Position)
+		if err != nil {
+			continue
+		}
+		after, interval = head.Position, roundInterval
+		if asked := f.plan(ctx, head, lastEntries); asked > manyGroups {
+			interval = 2 * roundInterval
+		}
+	}
+}
+
+// plan has the watched groups fetched up to their last entries, and returns how many those are.
+func (f *logFollower) plan(ctx context.Context, head chain.Head, lastEntries []protocol.LastEntry) (asked int) {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	if head.Placements != f.placements { // a contract has moved
+		f.placements = head.Placements
+		for s := range f.subscribers {
+			f.unwatch(s)
+			f.watch(s)
+		}
+	}
+	for _, last := range lastEntries {
+		if !f.watched(last.Group) {
+			continue
+		}
+		asked++
+		if running := f.fetches[last.Group]; running != nil {
+			running.target = last.Position
+			continue
+		}
+		f.fetches[last.Group] = &fetch{through: f.planned, target: last.Position}
+		go f.runFetch(ctx, last.Group)
+	}
+	f.planned = head.Position
+	return asked
+}
+
+// runFetch fetches a group's events until it has caught up.
+func (f *logFollower) runFetch(ctx context.Context, g entry.Group) {
+	for ctx.Err() == nil {
+		first, last, behind := f.nextRange(g)
+		if !behind {
+			return
+		}
+		page, err := f.hub.config.Source.GroupEvents(ctx, g, first, last)
+		switch {
+		case err == nil && page.Next != 0:
+			f.match(g, page.Events, page.Next-1)
+		case err == nil:
+			f.match(g, page.Events, last)
+		case rpc.CodeOf(err) == rpc.Pruned:
+			f.endWatchers(g, first, err)
+		default:
+			wait.For(ctx, roundInterval)
+		}
+	}
+}
+
+// nextRange returns what is left to fetch of a group. If that is nothing, it ends the fetch.
+func (f *logFollower) nextRange(g entry.Group) (first, last entry.Position, behind bool) {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	select {
+	case f.progressed <- struct{}{}:
+	default:
+	}
+	running := f.fetches[g]
+	if running.through >= running.target || !f.watched(g) {
+		delete(f.fetches, g)
+		return 0, 0, false
+	}
+	return running.through + 1, running.target, true
+}
+
+// match takes all of a group's next events, up to a position.
+func (f *logFollower) match(g entry.Group, events []protocol.Event, through entry.Position) {
+	f.hub.followed.Add(float64(len(events)))
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	for i := range events {
+		f.hold(&events[i])
+	}
+	f.fetches[g].through = through
+}
+
+// hold gives an event to the subscriptions that want it, but not yet to their readers.
+func (f *logFollower) hold(e *protocol.Event) {
+	f.matches = f.index.appendCandidates(f.matches[:0], &e.Log)
+	f.matches = slices.DeleteFunc(f.matches, func(s *logSubscription) bool { return !s.wants(e) })
+	if len(f.matches) == 0 {
+		return
+	}
+	held := heldEvent{e.Record.Position, e.Index, newMessage(f.hub.config.EncodeEvent(e), len(f.matches))}
+	for _, s := range f.matches {
+		if !s.reserve(held.message) {
+			s.end(ErrBehind)
+			continue
+		}
+		s.held = append(s.held, held)
+		f.holding[s] = struct{}{}
+	}
+}
+
+// endWatchers ends the subscriptions that need a group's events from a position, which is lost. It skips
+// what no other subscription needs.
+func (f *logFollower) endWatchers(g entry.Group, lost entry.Position, why error) {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	running := f.fetches[g]
+	running.through = running.target
+	for s := range f.subscribers {
+		switch {
+		case s.groups != nil && !slices.Contains(s.groups, g):
+		case s.after < lost:
+			s.end(why)
+		default:
+			running.through = min(running.through, s.after)
+		}
+	}
+}
+
+func (f *logFollower) runReleases(ctx context.Context) {
+	for {
+		select {
+		case <-f.progressed:
+		case <-ctx.Done():
+			return
+		}
+		wait.For(ctx, releaseInterval)
+		f.release()
+	}
+}
+
+// release publishes the held events before which no other can turn up.
+func (f *logFollower) release() {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	allThrough := f.planned
+	for _, running := range f.fetches {
+		allThrough = min(allThrough, running.through)
+	}
+	for s := range f.holding {
+		if s.groups == nil {
+			s.releaseThrough(allThrough)
+		} else {
+			s.releaseThrough(f.matchedThrough(s.groups))
+		}
+		if len(s.held) == 0 {
+			delete(f.holding, s)
+		}
+	}
+}
+
+// matchedThrough returns the position up to which all the events of some watched groups have been matched.
+func (f *logFollower) matchedThrough(groups []entry.Group) entry.Position {
+	through := f.planned
+	for _, g := range groups {
+		if running := f.fetches[g]; running != nil {
+			through = min(through, running.through)
+		}
+	}
+	return through
+}
+
+func (s *logSubscription) releaseThrough(p entry.Position) {
+	if p <= s.after {
+		return
+	}
+	s.after = p
+	slices.SortFunc(s.held, func(a, b heldEvent) int {
+		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.index, b.index))
+	})
+	var messages []message
+	for len(messages) < len(s.held) && s.held[len(messages)].position <= p {
+		messages = append(messages, s.held[len(messages)].message)
+	}
+	if len(messages) > 0 {
+		s.held = slices.Clone(s.held[len(messages):])
+		s.publish(messages...)
+	}
+}

@@ -1,0 +1,127 @@
+package subscriptions
+
+import (
+	"context"
+	"sync"
+)
+
+// A message is an encoded event or header. All the subscriptions that get it share its bytes.
+type message struct {
+	json []byte
+	// chargedBytes is the subscription's part of those bytes, plus its own reference to them.
+	chargedBytes int
+}
+
+// referenceBytes is about what a message takes in a subscription's queues.
+const referenceBytes = 64
+
+// newMessage returns a message for so many subscriptions.
+func newMessage(json []byte, receivers int) message {
+	return message{json, referenceBytes + len(json)/receivers}
+}
+
+// A Subscription is a queue of messages for one reader.
+type Subscription struct {
+	hub    *Hub
+	client string
+	leave  func() // takes it away from its follower; called with the hub's lock held
+	news   chan struct{}
+
+	mu           sync.Mutex
+	ready        []message
+	backlogBytes int // of all its messages, ready or not
+	chargedBytes int // taken from the client's share of the hub's memory, for those and for its filter
+	failure      error
+}
+
+func (h *Hub) newSubscription(client string, filterBytes int) (*Subscription, error) {
+	if !h.memory.Take(client, filterBytes) {
+		return nil, ErrNoRoom
+	}
+	return &Subscription{hub: h, client: client, chargedBytes: filterBytes, news: make(chan struct{}, 1)}, nil
+}
+
+// Next waits for messages, and returns up to limit of them. The caller must not change them.
+func (s *Subscription) Next(ctx context.Context, limit int) ([][]byte, error) {
+	for {
+		if messages, err := s.take(limit); len(messages) > 0 || err != nil {
+			return messages, err
+		}
+		select {
+		case <-s.news:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Subscription) take(limit int) ([][]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.ready) == 0 {
+		return nil, s.failure
+	}
+	taken := s.ready[:min(limit, len(s.ready))]
+	messages, freedBytes := make([][]byte, len(taken)), 0
+	for i, m := range taken {
+		messages[i] = m.json
+		s.backlogBytes -= len(m.json)
+		freedBytes += m.chargedBytes
+	}
+	s.chargedBytes -= freedBytes
+	s.hub.memory.Return(s.client, freedBytes)
+	clear(taken)
+	if len(taken) == len(s.ready) {
+		s.ready = nil
+	} else {
+		s.ready = s.ready[len(taken):]
+	}
+	return messages, nil
+}
+
+// Close ends the subscription. It may be called more than once.
+func (s *Subscription) Close() {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	s.end(context.Canceled)
+}
+
+// end drops whatever waits, and has Next return the error. The hub's lock is held.
+func (s *Subscription) end(why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return
+	}
+	s.hub.memory.Return(s.client, s.chargedBytes)
+	s.failure, s.ready, s.chargedBytes = why, nil, 0
+	s.leave()
+	s.wake()
+}
+
+// reserve makes room for a message that will be published. If there is none, the subscription must end.
+func (s *Subscription) reserve(m message) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.backlogBytes+len(m.json) > s.hub.config.BacklogBytes || !s.hub.memory.Take(s.client, m.chargedBytes) {
+		return false
+	}
+	s.backlogBytes += len(m.json)
+	s.chargedBytes += m.chargedBytes
+	return true
+}
+
+// publish gives the reader messages that have been reserved.
+func (s *Subscription) publish(messages ...message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ready = append(s.ready, messages...)
+	s.wake()
+}
+
+func (s *Subscription) wake() {
+	select {
+	case s.news <- struct{}{}:
+	default:
+	}
+}
