@@ -20,6 +20,13 @@ const (
 	MetricConnections = "weft_wire_connections"
 )
 
+// The metrics of any node's machine.
+const (
+	MetricCores      = "weft_machine_cores"
+	MetricMachineCPU = "weft_machine_cpu_seconds_total"
+	MetricStolen     = "weft_machine_stolen_seconds_total"
+)
+
 // Metrics is one node's counters and gauges, each summed over its labels.
 type Metrics map[string]float64
 

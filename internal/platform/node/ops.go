@@ -22,6 +22,7 @@ import (
 // registerMetrics adds what every node reports, whatever its role.
 func registerMetrics(env *Env, registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registerMachineMetrics(env)
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job."},
 		func() float64 {
 			if env.NotReady() != "" {
