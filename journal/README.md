@@ -71,6 +71,7 @@ are still of use, but not as a guide to the code.
 - [Workloads that don't suit Weft](real-workloads.md)
 - [Two workloads that were held back](held-back-workloads.md)
 - [Making round trips visible, and measuring against R](measuring.md)
+- [Measuring an overload, and the recovery from it](measuring-overload.md)
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md) † In part: the lane's bugs.
 - [The simulation](simulation.md)

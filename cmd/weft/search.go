@@ -55,8 +55,8 @@ func (b *benchFlags) withGenerators(cmd *cobra.Command, run func(*cobra.Command)
 
 // findRate searches with the flags as they are, and changes none of them.
 func (b benchFlags) findRate(cmd *cobra.Command) (*capacity.Result, error) {
-	if b.Window > 0 || b.startAt != 0 || b.Load.Workload == "fill" {
-		return new(capacity.Result), errors.New("a search does not go with --window, --start-at or fill")
+	if b.Window > 0 || b.startAt != 0 || b.Load.ThenFor > 0 || b.Load.Workload == "fill" {
+		return new(capacity.Result), errors.New("a search does not go with --window, --start-at, --then-rate or fill")
 	}
 	if !cmd.Flags().Changed("seed") {
 		b.Load.Seed = uint64(rand.Uint32())

@@ -43,6 +43,8 @@ type Config struct {
 	Patience time.Duration // how long to go on waiting when no receipt comes
 	// ResendRate, if not zero, slows the resends of refused transactions to about so many a second in all.
 	ResendRate int
+	// ResendAfter, if not zero, is the clients' time-out: a request with no answer by then is given up, and sent again.
+	ResendAfter time.Duration
 	// GiveUpPast, if not zero, ends the load early once its p99 is sure to be longer. What was sent is still checked.
 	GiveUpPast time.Duration
 	Generators Generators
@@ -74,6 +76,9 @@ func Defaults() Config {
 // leastSleep lets what is due at a high rate leave in a few writes. The waits include it.
 const leastSleep = 300 * time.Microsecond
 
+// mostAtOnce bounds the transactions that a generator which is behind hands to its courier together.
+const mostAtOnce = 256
+
 type bench struct {
 	Config
 	node     *endpoint
@@ -93,6 +98,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	if s := config.Subscribers; s.Count < 0 || s.Count > 0 && (s.Matching < 0 || s.Matching > 1 || s.PerSocket < 1) {
 		return nil, errors.New("subscribers need a count that is not negative, a matching share from 0 to 1, and at least one to a socket")
+	}
+	if config.ResendAfter != 0 && config.ResendAfter < time.Millisecond {
+		return nil, errors.New("the time after which to resend must be at least a millisecond")
+	}
+	if config.Window > 0 && config.Load.ThenFor > 0 {
+		return nil, errors.New("a closed loop ignores the schedule, so its rate can't change")
 	}
 	if config.Release && config.Split != "" && config.Split != SplitPoolOnly {
 		return nil, errors.New("a split by group asks the network during the replay, so it cannot be released")
@@ -130,7 +141,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 
-	report := &Report{Load: plan.Config}
+	report := &Report{Load: plan.Config, Window: b.Window, ResendAfter: b.ResendAfter}
 	var by *split
 	if b.Split != "" {
 		if by, err = b.chooseSplit(ctx, plan); err != nil {
@@ -232,7 +243,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 		b.showProgress(c, &r.checked)
 		return nil
 	})
-	tasks.Go(func() error { return meter.watch(c.ctx, c.start, plan.Duration) })
+	tasks.Go(func() error { return meter.watch(c.ctx, c.start, plan.Length()) })
 	tasks.Go(func() error {
 		defer c.stop()
 		report.Lag = b.offer(c, ahead, r.reads)
@@ -251,7 +262,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	report.FellBehind = report.Lag.P99 > lagLimit
 	c.mu.Lock()
-	report.Resends, report.Errors = c.resends, maps.Clone(c.reasons)
+	report.Resends, report.ResendLag, report.Errors = c.resends, millis(c.longestSweep), maps.Clone(c.reasons)
 	c.mu.Unlock()
 	if r.reads != nil {
 		waits, failure := r.reads.waits()
@@ -264,14 +275,15 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 
 // expected is the mean number of transactions in the load.
 func (b *bench) expected() float64 {
-	return b.Load.Rate*b.Load.Duration.Seconds() + b.Load.Attack.Rate*b.Load.Attack.For.Seconds()
+	load := &b.Load
+	return load.Rate*load.Duration.Seconds() + load.ThenRate*load.ThenFor.Seconds() + load.Attack.Rate*load.Attack.For.Seconds()
 }
 
 // most is more than the load will have: it allows for chance, and for bursts.
 func (b *bench) most() int { return int(b.expected()+10*math.Sqrt(b.expected())) + 4096 }
 
 func (b *bench) loadCourier(ctx context.Context, start time.Time) (*courier, error) {
-	c, err := newCourier(ctx, b.node, b.most(), start)
+	c, err := newCourier(ctx, b.node, b.most(), start, b.ResendAfter)
 	c.resendRate = b.ResendRate
 	return c, err
 }
@@ -286,8 +298,22 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 			return nil
 		})
 	}
-	var lag sample
+	var (
+		lag sample
+		due []*flight
+	)
+	sendDue := func() {
+		c.send(due...)
+		now := time.Since(c.start)
+		for _, f := range due {
+			lag.add(uint32((now - f.at).Microseconds()), false)
+		}
+		due = due[:0]
+	}
 	for f := range ahead.all() {
+		if b.Window > 0 || len(due) == mostAtOnce || f.at > time.Since(c.start) {
+			sendDue()
+		}
 		if b.Window > 0 {
 			if !c.awaitFewer(b.Window, b.Patience) {
 				break
@@ -301,9 +327,9 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 		if !wait.For(c.ctx, early) || f.index >= cap(c.records) || c.gaveUp.Load() {
 			break
 		}
-		lag.add(uint32((time.Since(c.start) - f.at).Microseconds()), false)
-		c.send(f)
+		due = append(due, f)
 	}
+	sendDue()
 	c.awaitFewer(1, b.Patience)
 	readers.Wait()
 	return lag.summary()
@@ -320,7 +346,7 @@ func (b *bench) showProgress(c *courier, checked *atomic.Int64) {
 		waits := recent.summary()
 		b.sayf("%4d s  %8d sent  %6d in flight  %6d receipts  p50 %v ms  p99 %v ms  %d checked",
 			second, sent, flying, waits.Count, waits.P50, waits.P99, checked.Load())
-		if b.GiveUpPast > 0 && !c.gaveUp.Load() && time.Since(c.start) < b.Load.Duration {
+		if b.GiveUpPast > 0 && !c.gaveUp.Load() && time.Since(c.start) < b.Load.Length() {
 			late += recent.longerThan(b.GiveUpPast)
 			c.gaveUp.Store(late+c.overdue(b.GiveUpPast) > b.most()/100)
 		}

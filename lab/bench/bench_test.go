@@ -2,13 +2,19 @@ package bench
 
 import (
 	"context"
+	"io"
 	"math"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/probe"
 )
 
 func run(t *testing.T, config Config) *Report {
@@ -131,6 +137,73 @@ func TestBrokenConnectionsLoseNothing(t *testing.T) {
 	}
 }
 
+func TestARequestWithoutAnAnswerIsGivenUpAndSentAgain(t *testing.T) {
+	t.Parallel()
+	var seen sync.Map
+	var ignored atomic.Int64
+	// It never answers the first request for a transaction, as if that had gone to a paused gateway.
+	node := &fake{onRequest: func(raw []byte, timeoutMs *int) {
+		if timeoutMs == nil || *timeoutMs != 500 {
+			return
+		}
+		if _, again := seen.LoadOrStore(string(raw), true); !again {
+			ignored.Add(1)
+			<-t.Context().Done()
+		}
+	}}
+	config := node.start(t, true)
+	config.Load.Senders, config.ResendAfter = 10_000, 500*time.Millisecond
+	finish := withOthers(t.Context(), t, &config, io.Discard)
+	r := run(t, config)
+	wantClean(t, r, 0)
+	if n := r.Waits.Count; int(ignored.Load()) != n || r.Errors["no answer within 500ms"] < n || r.Resends < n || r.Waits.P50 < 500 {
+		t.Errorf("%d of %d were ignored; %d resends, %v; %v", ignored.Load(), n, r.Resends, r.Errors, r.Waits)
+	}
+	if err := finish(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARequestEndsOnlyOnce(t *testing.T) {
+	timeouts, answers := &timeouts{after: time.Hour}, 0
+	answered, unanswered := new(flight), new(flight)
+	timeouts.watch(answered, func([]byte, error) { answers++ })(nil, nil)
+	lateAnswer := timeouts.watch(unanswered, func([]byte, error) { answers++ })
+	if early := timeouts.expire(time.Now()); len(early) > 0 {
+		t.Errorf("%d expired early", len(early))
+	}
+	expired := timeouts.expire(time.Now().Add(time.Hour))
+	lateAnswer(nil, nil)
+	if len(expired) != 1 || expired[0] != unanswered || answers != 1 {
+		t.Errorf("%d expired, and %d were answered", len(expired), answers)
+	}
+}
+
+func TestTheRateChanges(t *testing.T) {
+	t.Parallel()
+	config := new(fake).start(t, true)
+	config.Load.Rate, config.Load.ThenRate, config.Load.ThenFor = 2000, 200, 500*time.Millisecond
+	r := run(t, config)
+	wantClean(t, r, 0)
+	// The seed decides these counts, whose means are 600 and 100.
+	if first, second := r.Phases[0].Waits.Count, r.Phases[1].Waits.Count; first < 520 || first > 680 || second < 70 || second > 130 || first+second != r.Waits.Count {
+		t.Errorf("the phases have %d and %d of %d transactions", first, second, r.Waits.Count)
+	}
+}
+
+func TestStolenTimeIsCountedOnceForEachMachine(t *testing.T) {
+	nodes := []cluster.Node{{Addr: "a:1"}, {Addr: "a:2"}, {Addr: "b:1"}, {Addr: "c:1"}, {Addr: "killed:1"}, {Addr: "started:1"}}
+	at := func(total, stolen float64) probe.Metrics {
+		return probe.Metrics{probe.MetricCores: 8, probe.MetricMachineCPU: total, probe.MetricStolen: stolen}
+	}
+	before := []probe.Metrics{at(100, 50), at(100, 50), at(900, 0), at(0, 0), at(100, 1), nil}
+	after := []probe.Metrics{at(200, 51), at(200, 51), at(1100, 60), at(100, 2), nil, at(100, 90)}
+	want := "5, with 40 cores; stolen CPU time 2.0% on the median one, 30.0% on the worst (b)"
+	if got := measureMachines(nodes, before, after).String(); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
 func TestARefusalIsInfinitelySlowAndStrandsNobody(t *testing.T) {
 	t.Parallel()
 	refused := false
@@ -188,6 +261,11 @@ func TestOnlyANonceBehindADelayedOneInheritsTouching(t *testing.T) {
 		{previous: 2, confirmed: true, at: 200 * time.Microsecond},
 	}
 	spreadTouching(records)
+	for i, want := range []bool{false, true, true, false} {
+		if records[i].behindNonce() != want {
+			t.Errorf("transaction %d: behind a nonce is %v", i, !want)
+		}
+	}
 	for i, want := range []bool{true, true, true, false} {
 		if records[i].touching != want {
 			t.Errorf("transaction %d: touching is %v", i, !want)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"regexp"
@@ -50,13 +51,14 @@ type record struct {
 
 	confirmed, hasReceipt, refused, attack, touching bool
 	tried, touchedAtFirst, touchedAtLast, behind     bool // see look
+	inherited                                        bool // it counts as touching only because its sender's last did: see spreadTouching
 }
 
 func (r *record) failed() bool { return !r.confirmed || r.refused }
 
 func (r *record) confirmedAt() time.Duration {
 	if !r.confirmed {
-		return math.MaxInt64
+		return never
 	}
 	return r.at + time.Duration(r.waitMicros)*time.Microsecond
 }
@@ -70,8 +72,9 @@ type courier struct {
 	start time.Time
 	moved chan struct{} // signalled when a flight ends
 
-	audience   *audience   // nil if there are no subscribers
-	resendRate int         // see Config
+	audience   *audience // nil if there are no subscribers
+	resendRate int       // see Config
+	timeouts   timeouts
 	gaveUp     atomic.Bool // nothing more is to be sent: see Config.GiveUpPast
 
 	mu       sync.Mutex
@@ -86,17 +89,22 @@ type courier struct {
 	resends  int
 	reasons  map[string]int // why it had to send again
 	recent   []uint32       // waits since progress was last shown
+
+	backoffs     backoffs
+	longestSweep time.Duration // about the most by which a resend was late
 }
 
 // newCourier returns a courier for at most capacity transactions, whose times count from start
 // or, if that is later, from when it is ready: making room for millions of records can take seconds.
-func newCourier(ctx context.Context, e *endpoint, capacity int, start time.Time) (*courier, error) {
+func newCourier(ctx context.Context, e *endpoint, capacity int, start time.Time, resendAfter time.Duration) (*courier, error) {
 	c := &courier{
 		endpoint: e, moved: make(chan struct{}, 1), records: make([]record, 0, capacity),
 		flying: map[int]*flight{}, byHash: map[common.Hash]*flight{}, reasons: map[string]int{},
+		timeouts: timeouts{after: resendAfter}, backoffs: backoffs{bySweep: map[int][]*flight{}},
 	}
 	c.start = time.Now().Add(max(time.Until(start), 0)) // on the monotonic clock
 	c.ctx, c.stop = context.WithCancel(ctx)
+	go c.resend()
 	if e.sync {
 		return c, nil
 	}
@@ -111,14 +119,31 @@ func (c *courier) put(index int, r record) {
 	c.records[index] = r
 }
 
-// send takes flights in the order of their indexes.
-func (c *courier) send(f *flight) {
+// send takes flights in the order of their indexes. Taking many at once keeps it punctual while a flood of answers wants the lock.
+func (c *courier) send(flights ...*flight) {
+	admitted := make([]*flight, 0, len(flights))
 	c.mu.Lock()
+	for _, f := range flights {
+		if c.admit(f) {
+			admitted = append(admitted, f)
+		}
+	}
+	c.mu.Unlock()
+	for _, f := range admitted {
+		if c.timeouts.after > 0 && c.weft {
+			// A client that gives up closes its connection. These share theirs, so they tell the gateway when to let go.
+			f.params = fmt.Appendf(f.params[:len(f.params)-1], ",%d]", c.timeouts.after.Milliseconds())
+		}
+		c.try(f)
+	}
+}
+
+// admit records a flight, and puts it among the flying unless it is never to be sent. The caller holds the lock.
+func (c *courier) admit(f *flight) bool {
 	c.put(f.index, record{at: f.at, previous: int32(f.previous), attack: f.attack, own: true})
 	c.sent++
 	if f.previous >= 0 && !c.records[f.previous].confirmed && (len(c.flying) >= maxInFlight || c.flying[f.previous] == nil) {
-		c.mu.Unlock()
-		return
+		return false
 	}
 	c.flying[f.index] = f
 	if f.attack {
@@ -127,8 +152,7 @@ func (c *courier) send(f *flight) {
 	if !c.sync {
 		c.byHash[f.hash] = f
 	}
-	c.mu.Unlock()
-	c.try(f)
+	return true
 }
 
 func (c *courier) try(f *flight) {
@@ -139,26 +163,28 @@ func (c *courier) try(f *flight) {
 	if f.attack {
 		client = c.attacker
 	}
+	method, done := "eth_sendRawTransactionSync", func(result []byte, err error) { c.takeReceipt(f, result, err) }
 	if !c.sync {
-		client.Go("eth_sendRawTransaction", f.params, func(_ []byte, err error) {
+		method, done = "eth_sendRawTransaction", func(_ []byte, err error) {
 			if err != nil && !strings.Contains(err.Error(), "already") {
 				c.retry(f, err)
 			}
-		})
-		return
+		}
 	}
-	client.Go("eth_sendRawTransactionSync", f.params, func(result []byte, err error) {
-		var answer Answer
-		var logs []*types.Log
-		if err == nil {
-			answer, logs, err = parseReceiptWithLogs(result, f.hash)
-		}
-		if err != nil {
-			c.retry(f, err)
-		} else {
-			c.confirm(f, answer, true, logs...)
-		}
-	})
+	client.Go(method, f.params, c.timeouts.watch(f, done))
+}
+
+func (c *courier) takeReceipt(f *flight, result []byte, err error) {
+	var answer Answer
+	var logs []*types.Log
+	if err == nil {
+		answer, logs, err = parseReceiptWithLogs(result, f.hash)
+	}
+	if err != nil {
+		c.retry(f, err)
+	} else {
+		c.confirm(f, answer, true, logs...)
+	}
 }
 
 var (
@@ -198,7 +224,7 @@ func (c *courier) retry(f *flight, err error) {
 		longest = max(longest, time.Duration(len(c.flying)-c.attacks)*time.Second/time.Duration(c.resendRate))
 	}
 	f.backoff = min(max(2*f.backoff, firstBackoff), longest)
-	time.AfterFunc(f.backoff/2+rand.N(f.backoff/2), func() { c.try(f) })
+	c.backoffs.add(f, time.Since(c.start)+f.backoff/2+rand.N(f.backoff/2))
 }
 
 func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool, logs ...*types.Log) {

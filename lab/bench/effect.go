@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 )
@@ -21,31 +21,63 @@ type Effect struct {
 	TouchingFailed int `json:"touchingFailed"`
 	// Named counts the transactions that were told to try again because of the split's group.
 	Named int `json:"named"`
-	// Backlog is how long after the event ended the last transaction from before then was confirmed.
-	Backlog    Millis `json:"backlogMs"`
+	Recovery
 	LongestGap Millis `json:"longestGapMs"` // between two receipts
 	// TouchingRate counts touching receipts a second while the event lasted, an attack's too.
 	TouchingRate float64 `json:"touchingRate"`
 }
 
 func (e Effect) String() string {
-	return fmt.Sprintf("%s: others' worst p99 %v ms, %v afterwards; of the free ones %v and %v; failed %d others, %d touching, %d told of the group; backlog gone in %v ms; longest gap %v ms; touching %.0f tx/s",
-		e.Name, e.WorstDuring, e.WorstAfter, e.FreeDuring, e.FreeAfter, e.OthersFailed, e.TouchingFailed, e.Named, e.Backlog, e.LongestGap, e.TouchingRate)
+	return fmt.Sprintf("%s: others' worst p99 %v ms, %v afterwards; of the free ones %v and %v; failed %d others, %d touching, %d told of the group; longest gap %v ms; touching %.0f tx/s",
+		e.Name, e.WorstDuring, e.WorstAfter, e.FreeDuring, e.FreeAfter, e.OthersFailed, e.TouchingFailed, e.Named, e.LongestGap, e.TouchingRate)
 }
 
 // measureEvents needs the timeline.
 func (r *Report) measureEvents(records []record, events []Event) {
 	for i, event := range events {
-		until := time.Duration(math.MaxInt64)
+		until := never
 		if i+1 < len(events) {
 			until = events[i+1].At
+		}
+		if event.Outside {
+			event = asSeen(event, records)
 		}
 		r.Events = append(r.Events, r.effectOf(event, until, records))
 	}
 }
 
+// leastOutage is the shortest gap between touching receipts that is taken for a fault.
+const leastOutage = time.Second
+
+// asSeen times a fault from outside by the longest stretch in which a touching transaction waited, and none got its
+// receipt. If there was no such outage, the event keeps the times that it was given.
+func asSeen(event Event, records []record) Event {
+	var answered []*record
+	for i := range records {
+		if tx := &records[i]; tx.touching && tx.confirmed {
+			answered = append(answered, tx)
+		}
+	}
+	slices.SortFunc(answered, func(a, b *record) int { return cmp.Compare(a.confirmedAt(), b.confirmedAt()) })
+	var start, longest time.Duration
+	firstDue := never // of those that were answered after the gap
+	for i := len(answered) - 1; i > 0; i-- {
+		firstDue = min(firstDue, answered[i].at)
+		from := max(firstDue, answered[i-1].confirmedAt())
+		if gap := answered[i].confirmedAt() - from; gap > longest {
+			start, longest = from, gap
+		}
+	}
+	if longest >= leastOutage {
+		event.At, event.For = start, longest
+		event.Name += fmt.Sprintf(", seen from %.1f s to %.1f s", start.Seconds(), (start + longest).Seconds())
+	}
+	return event
+}
+
 func (r *Report) effectOf(event Event, until time.Duration, records []record) Effect {
 	e, end := Effect{Name: event.Name}, event.At+event.For
+	e.Recovery = r.recovery(records, end, until)
 	for n := event.At / time.Second; int(n) < len(r.Timeline) && n < until/time.Second; n++ {
 		waits, worst, free := r.Timeline[n].Waits, &e.WorstDuring, &e.FreeDuring
 		if r.Split != nil {
@@ -69,11 +101,6 @@ func (r *Report) effectOf(event Event, until time.Duration, records []record) Ef
 		}
 		if tx.confirmed && at >= event.At && at < until {
 			arrivals = append(arrivals, at)
-		}
-		if tx.at < end && !tx.confirmed {
-			e.Backlog = Millis(math.Inf(1))
-		} else if tx.at < end {
-			e.Backlog = max(e.Backlog, millis(at-end))
 		}
 		if tx.at < event.At || tx.at >= until || !tx.failed() {
 			continue

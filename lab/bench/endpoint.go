@@ -87,10 +87,13 @@ func (e *endpoint) lastRead(position uint64) uint64 {
 	return position | (1<<indexBits - 1)
 }
 
+// paramsRoom is for the brackets and quotes around a transaction, and for a time-out after it.
+const paramsRoom = 16
+
 func (e *endpoint) sign(batch []*workload.Drawn) []*flight {
 	flights := make([]*flight, len(batch))
 	for i, raw := range workload.SignAll(batch, e.chainID, e.gasPrice) {
-		d, params := batch[i], append(make([]byte, 0, 2*len(raw)+6), `["0x`...)
+		d, params := batch[i], append(make([]byte, 0, 2*len(raw)+paramsRoom), `["0x`...)
 		flights[i] = &flight{
 			index: d.Index, previous: d.Previous, at: d.At, attack: d.Attack, only: d.Only,
 			hash: crypto.Keccak256Hash(raw), params: append(hex.AppendEncode(params, raw), `"]`...),

@@ -20,6 +20,7 @@ type Event struct {
 	Name    string
 	At, For time.Duration
 	Fault   Fault // nil if the event is an attack, or comes from outside
+	Outside bool  // somebody else causes it, so At and For are only what is expected
 }
 
 // A Fault breaks something, given the group of the split or -1, and mends it once over is closed.

@@ -32,7 +32,9 @@ type fake struct {
 	released   bool
 	askedSince int
 
-	// The hooks run under mu, and only once the setup is over.
+	onRequest func(raw []byte, timeoutMs *int) // it may block, and also sees the setup
+
+	// These hooks run under mu, and only once the setup is over.
 	loaded     bool
 	beforeSend func(*core.Message) error
 	onReceipt  func(*fakeReceipt)
@@ -102,11 +104,14 @@ func (f *fake) ChainId() hexutil.Uint64            { return cluster.DevChainID }
 func (f *fake) GroupOf(address common.Address) int { return int(address[19] % 4) }
 
 func (f *fake) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
-	_, err := f.SendRawTransactionSync(raw)
+	_, err := f.SendRawTransactionSync(raw, nil)
 	return crypto.Keccak256Hash(raw), err
 }
 
-func (f *fake) SendRawTransactionSync(raw hexutil.Bytes) (*fakeReceipt, error) {
+func (f *fake) SendRawTransactionSync(raw hexutil.Bytes, timeoutMs *int) (*fakeReceipt, error) {
+	if f.onRequest != nil {
+		f.onRequest(raw, timeoutMs)
+	}
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(raw); err != nil {
 		return nil, err

@@ -34,21 +34,23 @@ type Generators struct {
 // The first generator and another exchange these, in this order, on a connection for each run.
 type (
 	assignment struct {
-		Load       workload.Config
-		Share      share
-		Patience   time.Duration
-		ResendRate int
-		GiveUpPast time.Duration
+		Load        workload.Config
+		Share       share
+		Patience    time.Duration
+		ResendRate  int
+		ResendAfter time.Duration
+		GiveUpPast  time.Duration
 	}
 	readiness struct{ Error string }
 	signal    struct{ StartIn time.Duration }
 	// A delivery has some of the records. The last has none, and the totals.
 	delivery struct {
-		Records []sharedRecord
-		Lag     Waits
-		Resends int
-		Reasons map[string]int
-		GaveUp  bool
+		Records      []sharedRecord
+		Lag          Waits
+		Resends      int
+		LongestSweep time.Duration
+		Reasons      map[string]int
+		GaveUp       bool
 	}
 )
 
@@ -123,7 +125,7 @@ func (b *bench) recruit(ctx context.Context, load workload.Config) (joined other
 			return nil, fmt.Errorf("only %d of %d generators have come: %w", i, g.Count, err)
 		}
 		joined = append(joined, newLink(ctx, conn))
-		if err := joined[i-1].Encode(assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.GiveUpPast}); err != nil {
+		if err := joined[i-1].Encode(assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast}); err != nil {
 			return nil, err
 		}
 	}
@@ -189,6 +191,7 @@ func (c *courier) absorb(d *delivery) error {
 		}
 	}
 	c.resends += d.Resends
+	c.longestSweep = max(c.longestSweep, d.LongestSweep)
 	for reason, n := range d.Reasons {
 		c.reasons[reason] += n
 	}
@@ -220,7 +223,7 @@ func (c *courier) deliver(to *link, lag Waits) error {
 			records = records[:0]
 		}
 	}
-	return to.Encode(delivery{Lag: lag, Resends: c.resends, Reasons: c.reasons, GaveUp: c.gaveUp.Load()})
+	return to.Encode(delivery{Lag: lag, Resends: c.resends, LongestSweep: c.longestSweep, Reasons: c.reasons, GaveUp: c.gaveUp.Load()})
 }
 
 // Join sends a share of each load that the first generator, at addr, sets up, until that one ends.
@@ -259,7 +262,7 @@ func (b *bench) joinOnce(ctx context.Context, addr string) (assigned bool, err e
 		return false, err
 	}
 	a.Load.Cache = b.Load.Cache
-	b.Load, b.Patience, b.ResendRate, b.GiveUpPast = a.Load, a.Patience, a.ResendRate, a.GiveUpPast
+	b.Load, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast = a.Load, a.Patience, a.ResendRate, a.ResendAfter, a.GiveUpPast
 	b.sayf("generator %d of %d for %s with seed %d", a.Share.Index+1, a.Share.Of, a.Load.Workload, a.Load.Seed)
 	ahead, err := b.prepareShare(ctx, a.Share)
 	if err != nil {

@@ -38,7 +38,7 @@ func (r *reads) run(rate float64) {
 	c := r.courier
 	for n := 0; ; n++ {
 		at := time.Duration(float64(n) / rate * float64(time.Second))
-		if at >= r.plan.Duration || !wait.For(c.ctx, time.Until(c.start.Add(at))) {
+		if at >= r.plan.Length() || !wait.For(c.ctx, time.Until(c.start.Add(at))) {
 			return
 		}
 		// Holding r.mu keeps the replay from passing the position before the call is listed.

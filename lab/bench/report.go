@@ -16,10 +16,16 @@ import (
 // lagLimit is how late the generator may send, at p99, before the report warns of it.
 const lagLimit Millis = 10
 
+// resendLagLimit is the same for the latest of the resends.
+const resendLagLimit Millis = 500
+
 // Report is what a run measured and checked. An attack's transactions count only in Attack.
 type Report struct {
 	Load      workload.Config `json:"load"`
 	StartUnix float64         `json:"startUnix"`
+	// These two are as in Config.
+	Window      int           `json:"window,omitempty"`
+	ResendAfter time.Duration `json:"resendAfterNs,omitempty"`
 
 	Rate         float64 `json:"rate"` // transactions that did not fail, a second, until the last of them
 	GasPerSecond float64 `json:"gasPerSecond"`
@@ -28,6 +34,10 @@ type Report struct {
 	WorstP99     Millis  `json:"worstP99Ms"`       // in any one second
 	LongestGap   Millis  `json:"longestGapMs"`     // between two receipts
 	GaveUp       bool    `json:"gaveUp,omitempty"` // see Config.GiveUpPast
+
+	// These two are for a load whose rate changes. The Recovery is from its first phase.
+	Phases   []Phase   `json:"phases,omitempty"`
+	Recovery *Recovery `json:"recovery,omitempty"`
 
 	PerTx     PerTx             `json:"perTx"`
 	Yardstick *verify.Yardstick `json:"yardstick,omitempty"`
@@ -42,8 +52,10 @@ type Report struct {
 	Lag        Waits          `json:"lag"` // how late the generator sent; the waits include it
 	FellBehind bool           `json:"fellBehind"`
 	Resends    int            `json:"resends"`
+	ResendLag  Millis         `json:"resendLagMs"` // about the most by which one was late
 	Errors     map[string]int `json:"errors,omitempty"`
 	Usage      []Usage        `json:"usage,omitempty"`
+	Machines   Machines       `json:"machines,omitzero"`
 	Own        Own            `json:"own"`
 
 	Watched *probe.Report `json:"watched,omitempty"`
@@ -60,6 +72,9 @@ type Split struct {
 	Others   Waits  `json:"others"`
 	// WorstOthersP99 is the others' p99 in their worst second.
 	WorstOthersP99 Millis `json:"worstOthersP99Ms"`
+	// BehindNonce are those that had nothing to do with the group themselves, but were due while their
+	// sender still waited for one that had. They also count as Touching or, behind a stuck one, as Others.
+	BehindNonce Waits `json:"behindNonce"`
 
 	// These divide the others further, by what they would have touched during a fault.
 	Whole Part            `json:"whole"`
@@ -68,10 +83,11 @@ type Split struct {
 
 // Second describes the transactions that were due in one second, and counts the receipts that came in it.
 type Second struct {
-	Waits    Waits `json:"waits"`
-	Touching Waits `json:"touching,omitzero"`
-	Others   Waits `json:"others,omitzero"`
-	Free     Waits `json:"free,omitzero"` // the others, less those that were stuck or behind one that was
+	Waits       Waits `json:"waits"`
+	Touching    Waits `json:"touching,omitzero"`
+	Others      Waits `json:"others,omitzero"`
+	Free        Waits `json:"free,omitzero"` // the others, less those that were stuck or behind one that was
+	BehindNonce Waits `json:"behindNonce,omitzero"`
 
 	Receipts         int `json:"receipts"`
 	TouchingReceipts int `json:"touchingReceipts,omitempty"` // an attack's too: the rate that the pool kept
@@ -91,9 +107,11 @@ type Checked struct {
 
 // measure fills in everything that follows from the records.
 func (r *Report) measure(records []record, events []Event) {
-	spreadTouching(records)
-	spreadStuck(records)
-	type samples struct{ all, touching, others, free sample }
+	if r.Split != nil { // which is known only once all have been replayed
+		spreadTouching(records)
+		spreadStuck(records)
+	}
+	type samples struct{ all, touching, others, free, behindNonce sample }
 	var (
 		whole    samples
 		attack   sample
@@ -126,6 +144,9 @@ func (r *Report) measure(records []record, events []Event) {
 			} else if r.Split != nil {
 				s.others.add(tx.waitMicros, tx.failed())
 			}
+			if tx.behindNonce() {
+				s.behindNonce.add(tx.waitMicros, tx.failed())
+			}
 		}
 		if r.Split != nil && tx.free() {
 			seconds[n].free.add(tx.waitMicros, tx.failed())
@@ -153,15 +174,16 @@ func (r *Report) measure(records []record, events []Event) {
 	for n := range seconds {
 		s, t := &seconds[n], &r.Timeline[n]
 		t.Waits, t.Touching, t.Others = s.all.summary(), s.touching.summary(), s.others.summary()
-		t.Free = s.free.summary()
+		t.Free, t.BehindNonce = s.free.summary(), s.behindNonce.summary()
 		r.WorstP99 = max(r.WorstP99, t.Waits.P99)
 	}
+	r.measurePhases(records)
 	r.measureEvents(records, events)
 	if r.Load.Attack.Kind != "" {
 		r.Attack = new(attack.summary())
 	}
 	if s := r.Split; s != nil {
-		s.Touching, s.Others = whole.touching.summary(), whole.others.summary()
+		s.Touching, s.Others, s.BehindNonce = whole.touching.summary(), whole.others.summary(), whole.behindNonce.summary()
 		s.measureParts(records, r.Load.Workload)
 		for _, t := range r.Timeline {
 			s.WorstOthersP99 = max(s.WorstOthersP99, t.Others.P99)
@@ -182,6 +204,12 @@ func (r *Report) PrintLoad(w io.Writer) {
 	line := labelled(w)
 	line("load", "%d transactions, %d reverted, %.0f Mgas/s, at most %v ms between receipts", r.Waits.Count, r.Reverted, r.GasPerSecond/1e6, r.LongestGap)
 	line("waits", "%.0f tx/s, %v; p99 in the worst second %v ms", r.Rate, r.Waits, r.WorstP99)
+	for i, phase := range r.Phases {
+		line(fmt.Sprint("phase ", i+1), "%v", phase)
+	}
+	if r.Recovery != nil {
+		line("recovery", "%v", r.Recovery)
+	}
 	if r.Attack != nil {
 		line("attack", "%d: %v", r.Attack.Count, r.Attack)
 	}
@@ -202,6 +230,9 @@ func (r *Report) PrintLoad(w io.Writer) {
 	if r.FellBehind {
 		line("warning", "the generator fell behind its schedule, and the waits include that")
 	}
+	if r.ResendLag > resendLagLimit {
+		line("warning", "the generator could not send all the resends in time, and some were %v ms late", r.ResendLag)
+	}
 	for _, reason := range slices.Sorted(maps.Keys(r.Errors)) {
 		line("error", "%d times: %s", r.Errors[reason], reason)
 	}
@@ -218,6 +249,7 @@ func (r *Report) PrintCheck(w io.Writer) {
 		line("split", "by %s, in group %d", s.By, s.Group)
 		line("touching", "%d: %v", s.Touching.Count, s.Touching)
 		line("others", "%d: %v; p99 in the worst second %v ms", s.Others.Count, s.Others, s.WorstOthersP99)
+		line("behind", "%d waited only for an earlier nonce: %v", s.BehindNonce.Count, s.BehindNonce)
 		line("all", "%v", s.Whole)
 		for _, name := range slices.Sorted(maps.Keys(s.Parts)) {
 			line(name, "%v", s.Parts[name])
@@ -225,6 +257,7 @@ func (r *Report) PrintCheck(w io.Writer) {
 	}
 	for _, e := range r.Events {
 		line("event", "%v", e)
+		line("recovery", "%v", e.Recovery)
 	}
 	c := r.Checked
 	line("checked", "%d receipts, %d of %d values, %d hosts' digests", c.Receipts, c.Values, c.OfValues, c.Digests)
@@ -245,13 +278,13 @@ func (r *Report) printTimeline(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "second\tdue\treceipts\tp50 ms\tp99 ms\tmax ms\tfailed\t")
 	if r.Split != nil {
-		fmt.Fprint(table, "touching\treceipts\tp99 ms\tothers\tp99 ms\tfailed\tfree\tp99 ms\t")
+		fmt.Fprint(table, "touching\treceipts\tp99 ms\tothers\tp99 ms\tfailed\tfree\tp99 ms\tbehind a nonce\tp99 ms\t")
 	}
 	for n, t := range r.Timeline {
 		fmt.Fprintf(table, "\n%d\t%d\t%d\t%v\t%v\t%v\t%d\t", n, t.Waits.Count, t.Receipts, t.Waits.P50, t.Waits.P99, t.Waits.Max, t.Waits.Failed)
 		if r.Split != nil {
 			fmt.Fprintf(table, "%d\t%d\t%v\t%d\t%v\t%d\t", t.Touching.Count, t.TouchingReceipts, t.Touching.P99, t.Others.Count, t.Others.P99, t.Others.Failed)
-			fmt.Fprintf(table, "%d\t%v\t", t.Free.Count, t.Free.P99)
+			fmt.Fprintf(table, "%d\t%v\t%d\t%v\t", t.Free.Count, t.Free.P99, t.BehindNonce.Count, t.BehindNonce.P99)
 		}
 	}
 	fmt.Fprint(table, "\n\n")

@@ -82,7 +82,7 @@ func (b *bench) fund(ctx context.Context, funder *workload.Account, plan *worklo
 
 // deploy runs one stage of the setup, and checks it like the load.
 func (b *bench) deploy(ctx context.Context, stage []workload.Tx) error {
-	c, err := newCourier(ctx, b.node, len(stage), time.Now())
+	c, err := newCourier(ctx, b.node, len(stage), time.Now(), 0)
 	if err != nil {
 		return err
 	}

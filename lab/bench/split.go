@@ -147,7 +147,9 @@ func spreadTouching(records []record) {
 	for i := range records {
 		if r := &records[i]; r.previous >= 0 {
 			before := &records[r.previous]
-			r.touching = r.touching || before.touching && before.confirmedAt() > r.at
+			if !r.touching && before.touching && before.confirmedAt() > r.at {
+				r.touching, r.inherited = true, true
+			}
 		}
 	}
 }

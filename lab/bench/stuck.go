@@ -83,6 +83,9 @@ func spreadStuck(records []record) {
 // free reports whether nothing tied a transaction to the split's group, in the end or during a fault.
 func (r *record) free() bool { return !r.touching && !r.stuck() && !r.behind }
 
+// behindNonce reports whether only its sender's earlier transactions tied a transaction to the split's group.
+func (r *record) behindNonce() bool { return !r.stuck() && (r.inherited || !r.touching && r.behind) }
+
 // Part accounts for the transactions of one part of a workload, or of all.
 type Part struct {
 	Touching int   `json:"touching"`

@@ -136,6 +136,7 @@ func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
 	cpu, memory := ownUsage()
 	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(ownTxs), memory}
 	elapsed, before, after := time.Since(m.began), m.before, scrapeAll(ctx, m.nodes)
+	r.Machines = measureMachines(m.nodes, before, after)
 	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
 		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Counters: map[string]float64{}}
 		for i, node := range m.nodes {
@@ -192,6 +193,7 @@ func (r *Report) printUsage(w io.Writer) {
 	}
 	fmt.Fprintln(table)
 	table.Flush()
+	labelled(w)("machines", "%v", r.Machines)
 	labelled(w)("each tx", "%v", r.PerTx)
 	labelled(w)("counted", "%.0f void attempts, %.0f entries recomputed", r.counted("weft_gateway_voids_total"), r.counted("weft_host_recomputed_total"))
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -13,8 +14,10 @@ type Millis float64
 
 func millis(d time.Duration) Millis { return Millis(d.Microseconds()) / 1000 }
 
+func (m Millis) infinite() bool { return math.IsInf(float64(m), 1) }
+
 func (m Millis) String() string {
-	if math.IsInf(float64(m), 1) {
+	if m.infinite() {
 		return "inf"
 	}
 	return strconv.FormatFloat(float64(m), 'f', 1, 64)
@@ -22,10 +25,19 @@ func (m Millis) String() string {
 
 // MarshalJSON implements json.Marshaler.
 func (m Millis) MarshalJSON() ([]byte, error) {
-	if math.IsInf(float64(m), 1) {
+	if m.infinite() {
 		return []byte("null"), nil
 	}
 	return strconv.AppendFloat(nil, float64(m), 'f', -1, 64), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Millis) UnmarshalJSON(text []byte) error {
+	if string(text) == "null" {
+		*m = Millis(math.Inf(1))
+		return nil
+	}
+	return json.Unmarshal(text, (*float64)(m))
 }
 
 // Waits sums up how long some calls took. A failed call counts as infinitely slow.

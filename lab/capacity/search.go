@@ -11,7 +11,7 @@ import (
 )
 
 // Limit is the longest p99 of a run that holds.
-const Limit = 100 * time.Millisecond
+const Limit = bench.HoldLimit
 
 // leastRate is the lowest rate that a search offers.
 const leastRate = 50

@@ -38,6 +38,10 @@ type Config struct {
 	Contracts int           `json:"contracts"`         // tokens, pools, fee contracts and apps together
 	Uniswap   string        `json:"uniswap,omitempty"` // a folder with npm's @uniswap/v2-core and v2-periphery; empty for the lean pool
 
+	// After Duration, the load goes on at ThenRate for ThenFor, if that is not zero.
+	ThenRate float64       `json:"thenRate,omitempty"`
+	ThenFor  time.Duration `json:"thenForNs,omitempty"`
+
 	// These three are for the workloads of package protocols, whose Config explains them.
 	OldSlots int    `json:"oldSlots,omitempty"`
 	Cache    string `json:"-"`
@@ -166,6 +170,17 @@ func (p *Plan) Landmarks() map[string]common.Address {
 // PaysForGas reports whether the transactions offer a price for their gas.
 func (c *Config) PaysForGas() bool { return c.GasPrice != nil && c.GasPrice.Sign() > 0 }
 
+// Length is how long the whole load lasts.
+func (c *Config) Length() time.Duration { return c.Duration + c.ThenFor }
+
+// RateAt returns the workload's rate at a time from the start of the load.
+func (c *Config) RateAt(at time.Duration) float64 {
+	if c.ThenFor > 0 && at >= c.Duration {
+		return c.ThenRate
+	}
+	return c.Rate
+}
+
 // Check says what is wrong with the configuration, if anything.
 func (c *Config) Check() error {
 	switch {
@@ -175,6 +190,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("no attack %q: choose from %v", c.Attack.Kind, AttackKinds())
 	case c.Rate <= 0 || c.Duration <= 0 || c.Attack.Kind != "" && c.Attack.Rate <= 0:
 		return errors.New("rates and the duration must be above zero")
+	case (c.ThenRate != 0 || c.ThenFor != 0) && (c.ThenRate <= 0 || c.ThenFor <= 0):
+		return errors.New("a second phase needs both a rate and a duration above zero")
 	case c.Contracts < minContracts:
 		return fmt.Errorf("a workload needs at least %d contracts", minContracts)
 	case c.Senders < payers:

@@ -125,13 +125,13 @@ func (s *Stream) drawBatch() (batch []*Drawn) {
 
 func (s *Stream) draw() *Drawn {
 	p := s.plan
-	for s.arrive != nil && len(s.due) == 0 && s.nextWorkload < p.Duration {
+	for s.arrive != nil && len(s.due) == 0 && s.nextWorkload < p.Length() {
 		if s.due = s.arrive(s.nextWorkload); len(s.due) == 0 {
-			s.nextWorkload += s.gap(p.Rate)
+			s.nextWorkload = s.arrivalAfter(s.nextWorkload)
 		}
 	}
 	d := &Drawn{Index: s.drawn, At: min(s.nextWorkload, s.nextAttack), Attack: s.nextAttack < s.nextWorkload}
-	if d.At >= p.Duration {
+	if d.At >= p.Length() {
 		return nil
 	}
 	var c call
@@ -147,7 +147,7 @@ func (s *Stream) draw() *Drawn {
 		c = s.nextCall()
 		d.From = &p.Accounts[c.from]
 		if len(s.due) == 0 {
-			s.nextWorkload += s.gap(p.Rate)
+			s.nextWorkload = s.arrivalAfter(s.nextWorkload)
 		}
 	}
 	sender := &s.senders[c.from]
@@ -166,6 +166,16 @@ func (s *Stream) nextCall() call {
 	c := s.due[0]
 	s.due = s.due[1:]
 	return call{from: c.From, to: *c.To, value: c.Value, gas: c.Gas, data: c.Data, part: c.Part, encode: c.Encode}
+}
+
+// arrivalAfter draws the time of the workload's next arrival.
+func (s *Stream) arrivalAfter(last time.Duration) time.Duration {
+	p := s.plan
+	next := last + s.gap(p.RateAt(last))
+	if p.ThenFor > 0 && last < p.Duration && next >= p.Duration {
+		return p.Duration + s.gap(p.ThenRate) // the process has no memory, so it may start afresh at the new rate
+	}
+	return next
 }
 
 // gap draws the time between two arrivals of a Poisson process.
