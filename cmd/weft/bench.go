@@ -45,7 +45,7 @@ type benchFlags struct {
 
 func benchCommand() *cobra.Command {
 	cmd := loadCommand(&benchFlags{Config: bench.Defaults()})
-	cmd.AddCommand(tableCommand(), joinCommand(), floodCommand(), fetchCommand())
+	cmd.AddCommand(tableCommand(), joinCommand(), floodCommand(), fetchCommand(), plotCommand())
 	return cmd
 }
 
@@ -73,6 +73,9 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.StringVar(&load.Workload, "workload", load.Workload, strings.Join(workload.Names(), ", ")+"; on real bytecode: "+strings.Join(protocols.Names(), ", "))
 	f.Float64Var(&load.Rate, "rate", load.Rate, "transactions a second")
 	f.DurationVar(&load.Duration, "duration", load.Duration, "how long to send for")
+	f.Float64Var(&load.ThenRate, "then-rate", 0, "after --duration, go on at this rate, and report how the network recovers")
+	f.DurationVar(&load.ThenFor, "then-for", 0, "for so long")
+	cmd.MarkFlagsRequiredTogether("then-rate", "then-for")
 	f.Uint64Var(&load.Seed, "seed", 0, "decides every account and transaction (default: random)")
 	f.IntVar(&load.Senders, "senders", load.Senders, "how many accounts send")
 	f.IntVar(&load.Contracts, "contracts", load.Contracts, "how many tokens, pools, fee contracts and apps to deploy")
@@ -117,6 +120,7 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.IntVar(&b.StateChecks, "state-checks", b.StateChecks, "read about this many values back, drawn at random if the load wrote more")
 	f.BoolVar(&b.verify, "verify", true, "with --dir or --cluster, and without --release, end with weft verify")
 	f.DurationVar(&b.Patience, "patience", b.Patience, "give up on the transactions in flight when no receipt has come for this long")
+	f.DurationVar(&b.ResendAfter, "resend-after", 0, "the clients' time-out: give up a request that has had no answer for so long, and send it again (0: never)")
 	f.IntVar(&b.ResendRate, "resend-rate", 0, "slow the resends of refused transactions to about so many a second in all (0: each at least once a second)")
 	f.IntVar(&b.Sockets, "sockets", b.Sockets, "WebSockets to each endpoint")
 	f.BoolVar(&b.Sync, "sync", false, "on a node that is not Weft, wait in eth_sendRawTransactionSync instead of watching blocks")
@@ -268,6 +272,7 @@ func (b *benchFlags) completeEvents() error {
 	}
 	if len(b.Events) == 0 && b.Split != "" {
 		add(cmp.Or(b.Load.Attack.Kind, "from outside"), nil)
+		b.Events[0].Outside = b.Load.Attack.Kind == ""
 	}
 	return nil
 }
