@@ -25,6 +25,7 @@ are still of use, but not as a guide to the code.
 - [Straight-line programs](straight-line-programs.md) †, and the [compiled traces](compiled-traces.md) that replaced them.
 - [The store](store.md): a host's state on disk, and reads of the past.
 - [History](history.md): a receipt is for ever, in segments in object storage.
+- [Gaps in history](history-gaps.md): a gap is always an error, and history stops at a receipt that differs.
 - [Rebuilding, voting and backups](rebuild.md)
 - [Moving a contract](moves.md) to another group, under load.
 

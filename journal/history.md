@@ -11,7 +11,7 @@ Only the first option of each was built. The others were judged on paper.
 - *Asking hosts for their outcomes* would be 400 streams to merge, and one stopped group would stop sealing, and then pruning, for all.
 - *Storing only the log, and running entries when they are read,* would make a search by topic run everything in its range.
 - Running costs little: the whole writer takes 30 to 50 µs for a light transaction, against about 1,500 for the other roles together. It is also one more check:
-  a verdict or gas that differs from the settlement raises an alert.
+  a verdict or gas that differs from the settlement raises an alert. (It now [stops sealing](history-gaps.md).)
 
 Some settlements have no inputs: those of chained voids, of entries that take code from a recent creation, and of outcomes that came from a
 host's disk. Those entries take their inputs from the last five seconds of outcomes, or after a restart from a record that is run again.

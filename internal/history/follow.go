@@ -31,6 +31,7 @@ type block struct {
 	entries   []*entry.Entry
 	notes     []*entry.Settlement // for each entry, or nil
 	unsettled int
+	late      []*entry.Settlement // those in its batches that came too late for an earlier block
 	code      [][]byte
 }
 
@@ -54,6 +55,8 @@ func (a *assembler) add(b *entry.Batch) {
 		if i < len(a.open) && a.open[i].First <= note.Position {
 			a.open[i].notes[note.Position-a.open[i].First] = note
 			a.open[i].unsettled--
+		} else {
+			last.late = append(last.late, note)
 		}
 	}
 }

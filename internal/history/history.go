@@ -42,8 +42,7 @@ const (
 
 	longestRound = 2 * time.Second
 	checkTimeout = 5 * time.Second
-	// The whole store is listed this often, to notice what has been deleted or put back.
-	relistEvery = 10 * time.Minute
+	listTimeout  = 5 * time.Minute
 	// A node whose writer has failed lets another try for this many rounds.
 	restRounds = 4
 	// A scrub reads a megabyte at each step, and rests between passes.
@@ -54,6 +53,10 @@ const (
 // sealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
 func sealInterval(file *cluster.File) time.Duration { return min(file.Retention()/4, time.Minute) }
 
+// relistInterval is how often the whole store is listed, to notice what has been deleted or put back.
+// A new segment that is lost is thus noticed while the relays still have its blocks.
+func relistInterval(file *cluster.File) time.Duration { return min(file.Retention()/2, 10*time.Minute) }
+
 type historian struct {
 	env     *node.Env
 	store   objects.Store
@@ -62,6 +65,8 @@ type historian struct {
 	library *Library
 	metrics *metrics
 	round   time.Duration
+
+	comparer *comparer // belongs to the writer
 
 	listed atomic.Bool // the catalog knows the store
 	able   atomic.Bool
@@ -79,6 +84,7 @@ type historian struct {
 type running struct {
 	stop context.CancelFunc
 	done chan error
+	gaps []catalog.Gap // when it began
 }
 
 // Run is a history node. It outlasts any failure of its store.
@@ -96,6 +102,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
+	h.comparer = newComparer(h)
 	h.serve()
 
 	var upkeep sync.WaitGroup
@@ -132,9 +139,10 @@ func (h *historian) step(ctx context.Context) error {
 		return m.Name == h.env.Self.Name && h.able.Load() || others[m.Name] != nil && others[m.Name].Able
 	})
 	writes := first >= 0 && nodes[first].Name == h.env.Self.Name
-	if !writes {
+	if !writes || h.hasNewGap() {
 		h.stopWriting()
-	} else if h.writer == nil {
+	}
+	if writes && h.writer == nil {
 		h.startWriting(ctx)
 	}
 	h.metrics.writing.Set(one(writes))
@@ -191,12 +199,11 @@ func (h *historian) hasUsed(note string) bool {
 
 // catchUp learns what the other nodes have sealed: from the shared store, or by copying it.
 func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.SealedReply) error {
-	ahead := func(reply *protocol.SealedReply) bool { return reply != nil && reply.Block > h.catalog.End().LastBlock }
-	relist := time.Since(h.listedAt) > relistEvery
+	relist := time.Since(h.listedAt) > relistInterval(h.env.Cluster)
 	// With nobody writing, the last writer may have died before it told anybody of its last segment.
 	news := h.shared && h.writer == nil
 	if relist || news {
-		listing, cancel := context.WithTimeout(ctx, relistEvery/2)
+		listing, cancel := context.WithTimeout(ctx, listTimeout)
 		defer cancel()
 		if err := h.catalog.Refresh(listing, relist); err != nil {
 			return err
@@ -207,7 +214,7 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 	}
 	for _, m := range h.env.Network.History() {
 		reply := others[m.Name]
-		if h.shared || reply == nil || !ahead(reply) && len(h.catalog.Gaps())+len(h.catalog.Damaged()) == 0 {
+		if h.shared || reply == nil || !h.mayLack(reply) {
 			continue
 		}
 		began := time.Now()
@@ -216,7 +223,7 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 				h.able.Store(false)
 				h.stopWriting()
 				h.merges.Store(true)
-				h.env.SetNotReady(fmt.Sprintf("copying from %s: at block %d of %d", m.Name, next.FirstBlock, reply.Block))
+				h.env.SetNotReady(fmt.Sprintf("copying from %s: at block %d of %d", m.Name, next.FirstBlock, reply.EndBlock))
 			}
 		})
 		if errors.Is(err, catalog.ErrSource) {
@@ -228,10 +235,23 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 	return nil
 }
 
+// mayLack reports whether another node's store may have something that this one needs.
+func (h *historian) mayLack(other *protocol.SealedReply) bool {
+	c := h.catalog
+	return other.EndBlock > c.End().LastBlock || len(c.Gaps()) > 0 || len(c.Unindexed()) > 0 || len(c.Damaged()) > 0
+}
+
 func (h *historian) startWriting(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
-	h.writer = &running{stop, make(chan error, 1)}
+	h.writer = &running{stop, make(chan error, 1), h.catalog.Gaps()}
 	go func(done chan<- error) { done <- h.write(ctx) }(h.writer.done)
+}
+
+// hasNewGap reports whether blocks have gone missing since the writer began. A new writer tries to seal them again.
+func (h *historian) hasNewGap() bool {
+	return h.writer != nil && slices.ContainsFunc(h.catalog.Gaps(), func(gap catalog.Gap) bool {
+		return !slices.ContainsFunc(h.writer.gaps, func(old catalog.Gap) bool { return old.First <= gap.First && gap.Last <= old.Last })
+	})
 }
 
 func (h *historian) stopWriting() {
@@ -263,7 +283,8 @@ func (h *historian) report(err error) {
 	case err != nil:
 		h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
 	case len(gaps) > 0:
-		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d: put their segments back, or set history.droppedBeforeBlock to %d",
+		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d, so nothing later is pruned: put their segments back, "+
+			"or give up those and all earlier blocks: set history.droppedBeforeBlock to %d",
 			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1))
 	case len(damaged) > 0:
 		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place, and restart this node", damaged[0].Name()))

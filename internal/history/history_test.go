@@ -22,6 +22,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/history/objects/objectstest"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -354,27 +355,122 @@ func TestALostStoreGivesErrorsAndNeverNull(t *testing.T) {
 	n.SetFS("history-0", vfs.NewMem())
 	n.run("history-0")
 	n.awaitState("history-0", "lacks blocks 1 to")
-	if receipt, err := n.try("eth_getTransactionReceipt", lost.Get("transactionHash").Str); err == nil || !strings.Contains(err.Error(), "pruned history unavailable") {
-		t.Fatalf("the lost receipt is %s %v", receipt, err)
+	n.expectPruned("eth_getTransactionReceipt", lost.Get("transactionHash").Str)
+
+	// History goes on after the gap, but nothing is pruned over it.
+	n.answers = nil
+	later := n.send(newSender()(&common.Address{1}, nil))
+	n.awaitSealing(later)
+	time.Sleep(2 * n.File.Retention())
+	if !n.relayHas(later) {
+		t.Fatal("the relay has pruned over a gap")
 	}
 
-	// History goes on after the gap.
-	n.answers = nil
-	n.awaitPruning(n.send(newSender()(&common.Address{1}, nil)))
-	n.askAgain()
-
-	// Once the operator has given those blocks up, an unknown hash is null again.
+	// Once the operator has given those blocks up, pruning goes on. What they held is still an error, and so is an unknown hash.
 	why := n.envs["history-0"].NotReady()
-	n.Stop("history-0")
-	settled := *n.File
-	if _, err := fmt.Sscan(why[strings.LastIndex(why, " "):], &settled.History.DroppedBeforeBlock); err != nil {
+	var block uint64
+	if _, err := fmt.Sscan(why[strings.LastIndex(why, " "):], &block); err != nil {
 		t.Fatal(why)
 	}
-	n.File = &settled
+	n.dropBefore(block)
+	n.awaitPruning(later)
+	n.expectPruned("eth_getTransactionReceipt", lost.Get("transactionHash").Str)
+	n.expectPruned("eth_getTransactionReceipt", common.Hash{9})
+	n.expectPruned("eth_getLogs", object{"fromBlock": "0x0", "toBlock": later.Get("blockNumber").Str})
+	opening := n.remember("eth_getBlockByNumber", later.Get("blockNumber").Str, false).Get("transactions.0").Str
+	n.remember("eth_getTransactionReceipt", opening)
+	n.askAgain()
+}
+
+func (n *network) expectPruned(method string, params ...any) {
+	n.Helper()
+	if result, err := n.try(method, params...); err == nil || !strings.Contains(err.Error(), "pruned history unavailable") {
+		n.Fatalf("%s%v gives %s %v", method, params, result, err)
+	}
+}
+
+// dropBefore restarts the only history node with that setting, and waits until it is ready.
+func (n *network) dropBefore(block uint64) {
+	n.Stop("history-0")
+	changed := *n.File
+	changed.History.DroppedBeforeBlock = block
+	n.File = &changed
 	n.run("history-0")
 	n.awaitState("history-0", "")
-	if receipt, err := n.try("eth_getTransactionReceipt", common.Hash{9}); receipt != "null" {
-		t.Fatalf("an unknown hash has %s %v", receipt, err)
+}
+
+// sealed returns what the first history node says of its store, or zero.
+func (n *network) sealed() protocol.SealedReply {
+	reply, err := protocol.Sealed.Call(n.Context(), n.operator.History()[0].Peer, &protocol.None{})
+	if err != nil {
+		return protocol.SealedReply{}
 	}
-	n.askAgain()
+	return *reply
+}
+
+func (n *network) awaitSealing(receipt gjson.Result) {
+	n.Helper()
+	n.until("a receipt is sealed", func() bool { return n.sealed().EndBlock >= hexutil.MustDecodeUint64(receipt.Get("blockNumber").Str) })
+}
+
+func TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull(t *testing.T) {
+	n := start(t, 0, cluster.HistorySettings{})
+	old := n.send(newSender()(&common.Address{1}, nil))
+	n.until("the relay prunes a receipt", func() bool { return !n.relayHas(old) })
+	n.until("the gateway forgets it", func() bool {
+		_, err := n.try("eth_getTransactionReceipt", old.Get("transactionHash").Str)
+		return err != nil
+	})
+	n.expectPruned("eth_getTransactionByHash", old.Get("transactionHash").Str)
+}
+
+func TestALostSegmentIsSealedAgainFromTheRelays(t *testing.T) {
+	store := filepath.Join(t.TempDir(), "store")
+	n := start(t, 1, cluster.HistorySettings{Store: store})
+	n.Stop("host-0-0") // a relay prunes only what a host of each group has, so it keeps the log for this test
+	n.until("three segments are sealed", func() bool { return n.sealed().Block >= 15 })
+	names, _ := filepath.Glob(filepath.Join(store, segment.Segments, "*"))
+	lost, _ := segment.ParseRef(segment.Segments+"/"+filepath.Base(names[1]), 0)
+	if err := os.Remove(names[1]); err != nil {
+		t.Fatal(err)
+	}
+	n.until("the segment is back", func() bool {
+		_, err := protocol.Block.Call(n.Context(), n.operator.History()[0].Peer, &protocol.BlockRequest{Number: lost.LastBlock})
+		_, absent := os.Stat(names[1])
+		return err == nil && absent == nil
+	})
+	n.awaitState("history-0", "")
+}
+
+// The test plays a gateway that gives out a receipt with a log that the transaction never made.
+func TestHistoryStopsAtAReceiptThatDiffersFromTheOneGiven(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	n.Stop("gateway-0") // or it would adopt the attempt
+	gateway := n.Dial("gateway-0")
+	submit := func(request protocol.SubmitRequest) *protocol.SubmitReply {
+		request.Gateway = "gateway-0"
+		reply, _, err := peers.AskLeader(t.Context(), gateway, protocol.Submit, &request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return reply
+	}
+	sender, to := common.Address{7}, common.Address{8}
+	attempt := entry.Attempt{Hash: common.Hash{7}, Sender: sender, Raw: newSender()(&to, nil)}
+	head, err := gateway.Latest(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, address := range []common.Address{sender, to} {
+		for _, kind := range []entry.Kind{entry.Balance, entry.Nonce, entry.Code} {
+			attempt.Claims = append(attempt.Claims, entry.Claim{Key: entry.Key{Address: address, Kind: kind}, Write: true, Witness: entry.Witness{AsOf: head.Position}})
+		}
+	}
+	place := submit(protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: attempt}}}).Admissions[0].Place
+	given := entry.Outcome{Position: place.Position, Verdict: entry.Committed, GasUsed: 21_000, Logs: []entry.Log{{Address: to}}}
+	submit(protocol.SubmitRequest{Settled: []entry.Settlement{given.Settlement(sender, 0)}})
+	n.awaitState("history-0", fmt.Sprintf("the receipt at position %d, in block %d, differs from the one given: this node computes verdict 1, gas 21000", place.Position, place.Block))
+
+	n.dropBefore(place.Block + 1)
+	n.until("sealing goes on", func() bool { return n.sealed().Block > place.Block+2*entry.BlocksPerSecond })
 }

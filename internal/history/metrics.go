@@ -2,6 +2,8 @@ package history
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+
+	"weft.dev/weft/internal/history/catalog"
 )
 
 type metrics struct {
@@ -27,12 +29,9 @@ func newMetrics(h *historian) *metrics {
 	watch("sealed_position", "The last position in the store.", func() uint64 { return uint64(h.catalog.End().Last) })
 	watch("indexes", "The indexes that one lookup reads.", func() uint64 { return uint64(h.catalog.Indexes()) })
 	watch("damaged_objects", "Objects in which a read has found damage.", func() uint64 { return uint64(len(h.catalog.Damaged())) })
-	watch("missing_blocks", "Blocks that the store should have, and lacks.", func() (blocks uint64) {
-		for _, gap := range h.catalog.Gaps() {
-			blocks += gap.Last - gap.First + 1
-		}
-		return blocks
-	})
+	watch("missing_blocks", "Blocks that the store should have, and lacks.", func() uint64 { return blocksIn(h.catalog.Gaps()) })
+	watch("unindexed_blocks", "Blocks that no index covers. While there are any, an unknown hash gets an error, not null.",
+		func() uint64 { return blocksIn(h.catalog.Unindexed()) })
 	return &metrics{
 		storeUp:        gauge("store_up", "Whether the store answers, and holds this network's history."),
 		writing:        gauge("writing", "Whether this node is the one that seals."),
@@ -41,8 +40,15 @@ func newMetrics(h *historian) *metrics {
 		entries:        counter("entries_total", "Entries that this node has run for sealing."),
 		sealedBytes:    counter("sealed_bytes_total", "The size of the segments that this node has sealed."),
 		copied:         counter("copied_segments_total", "Segments that it has copied from other nodes."),
-		contradictions: counter("contradictions_total", "Entries whose outcome differed from their settlement. It should stay at 0."),
+		contradictions: counter("contradictions_total", "Times that a receipt differed from the one in its settlement, which stops sealing. It should stay at 0."),
 	}
+}
+
+func blocksIn(gaps []catalog.Gap) (blocks uint64) {
+	for _, gap := range gaps {
+		blocks += gap.Last - gap.First + 1
+	}
+	return blocks
 }
 
 func one(yes bool) float64 {

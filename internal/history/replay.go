@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -25,7 +24,6 @@ var errInputLost = errors.New("an input is lost")
 // settlement or, failing that, from the outcomes of the entries before it. So it needs no host.
 type replayer struct {
 	pool
-	log     *slog.Logger
 	catalog *catalog.Catalog
 	// sealAll returns once every block before the present one is in the catalog.
 	sealAll func(context.Context) error
@@ -68,7 +66,6 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*seg
 			}
 		}
 		o := j.outcome
-		r.compare(o, b.notes[i])
 		records[i], code = segment.RecordOf(j.Work, o), append(code, o.Code...)
 		present.outcomes[i] = &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
 	}
@@ -143,13 +140,4 @@ func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcom
 		return nil, err
 	}
 	return r.runner(0).Run(ctx, record.Work())
-}
-
-// compare raises the alarm if hosts have told the log of another outcome. The log alone decides, so the record stands.
-func (r *replayer) compare(o *entry.Outcome, note *entry.Settlement) {
-	if note != nil && (note.Verdict != o.Verdict || note.GasUsed != o.GasUsed) {
-		r.metrics.contradictions.Inc()
-		r.log.Error("an outcome differs from its settlement", "position", o.Position,
-			"verdict", o.Verdict, "gas", o.GasUsed, "settledVerdict", note.Verdict, "settledGas", note.GasUsed)
-	}
 }

@@ -24,8 +24,8 @@ var errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached it
 func (h *historian) serve() {
 	large := semaphore.NewWeighted(largeAtOnce)
 	handle(h, protocol.Sealed, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {
-		end := h.catalog.End()
-		return &protocol.SealedReply{Block: end.LastBlock, Position: end.Last, Able: h.able.Load()}, nil
+		intact := h.catalog.Intact()
+		return &protocol.SealedReply{Block: intact.LastBlock, Position: intact.Last, EndBlock: h.catalog.End().LastBlock, Able: h.able.Load()}, nil
 	})
 	handle(h, protocol.Find, func(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
 		attempts, err := h.catalog.Attempts(ctx, request.Hash, request.Through)

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,27 +22,49 @@ const (
 	leaderEvery  = 10 * time.Second
 )
 
-var errOvertaken = errors.New("another node has sealed these blocks")
+var errOvertaken = errors.New("the next blocks are sealed already")
 
 // A writer is a pipeline: one goroutine follows the log, one runs its blocks and fills a
 // segment, and one stores the segment before. It keeps nothing, so another can take over at any time.
 type writer struct {
 	replayer
+	comparer *comparer
+	log      *slog.Logger
+
 	draft  *segment.Builder
 	last   uint64                // the last block in any of its drafts
 	full   chan *segment.Builder // nil asks only to be taken, once all before it are stored
 	blocks uint64                // in a segment, at most
 }
 
-// write seals the log from the catalog's end on, until it fails.
+// write seals what the relays still have of each gap, and then the log from the catalog's end on, until that fails.
 func (h *historian) write(ctx context.Context) error {
-	env, c := h.env, h.catalog
+	for _, gap := range h.catalog.Gaps() {
+		if err := h.writeFrom(ctx, gap.First); !errors.Is(err, errOvertaken) && ctx.Err() == nil {
+			h.env.Log.Warn("can't fill a gap from the relays", "first", gap.First, "last", gap.Last, "error", err)
+		}
+	}
+	return h.writeFrom(ctx, h.catalog.End().LastBlock+1)
+}
+
+// newWriter returns one for the blocks after a sealed one, or after the genesis.
+func (h *historian) newWriter(after uint64) *writer {
+	env := h.env
 	w := &writer{
-		replayer: replayer{log: env.Log, catalog: c, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
-		draft:    segment.NewBuilder(), last: c.End().LastBlock, full: make(chan *segment.Builder),
+		replayer: replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
+		comparer: h.comparer, log: env.Log,
+		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
+	clear(w.comparer.unsettled)
+	return w
+}
+
+// writeFrom seals the blocks that follow the last segment before a block, until it meets one that is sealed already.
+func (h *historian) writeFrom(ctx context.Context, first uint64) error {
+	env, c := h.env, h.catalog
+	w := h.newWriter(c.Before(first).LastBlock)
 	end := new(segment.Block)
 	if w.last > 0 {
 		var err error
@@ -76,17 +100,26 @@ func (w *writer) fill(ctx context.Context, blocks chan *block) error {
 }
 
 func (w *writer) add(ctx context.Context, b *block, behind float64) error {
-	if w.catalog.End().LastBlock > w.last {
-		return errOvertaken
+	if w.catalog.Has(b.Number) {
+		if w.catalog.Has(w.last) { // another node has sealed the draft's blocks too
+			return errOvertaken
+		}
+		return cmp.Or(w.sealAll(ctx), errOvertaken)
+	}
+	if err := w.comparer.compareLate(ctx, b.late); err != nil {
+		return err
 	}
 	records, code, err := w.replay(ctx, b, behind)
-	if errors.Is(err, errInputLost) { // the gap grows by this block
+	if err == nil {
+		err = w.comparer.compareBlock(b, records)
+	}
+	if errors.Is(err, errInputLost) || errors.Is(err, errGivenUp) { // the gap grows by this block
 		return nil
 	} else if err != nil {
 		return err
 	}
 	if b.Number != w.last+1 {
-		w.log.Error("history has a gap: the relays no longer have what it takes to seal these blocks", "first", w.last+1, "last", b.Number-1)
+		w.log.Error("history has a gap: these blocks can't be sealed", "first", w.last+1, "last", b.Number-1)
 		if err := w.seal(ctx); err != nil {
 			return err
 		}

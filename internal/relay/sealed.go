@@ -26,7 +26,7 @@ const (
 	overdueReserves  = 5
 )
 
-// A seal is how far history safely holds the log. Nothing after it may be pruned.
+// A seal is how far history holds the log without a gap. Nothing after it may be pruned.
 type seal struct {
 	block    uint64
 	position entry.Position
@@ -46,13 +46,17 @@ func (m *recent) setSeal(s seal) {
 
 // watchHistory keeps the seal and the reason for refusing up to date.
 func (r *Relay) watchHistory(ctx context.Context) {
-	// A node that is down still has its store, so its last answer stands.
+	shared := r.env.Cluster.History.Store != ""
+	// A node that is down still has its store, so its last answer stands. But of a shared store, those that are up know better.
 	for heard := map[string]*protocol.SealedReply{}; ctx.Err() == nil; wait.For(ctx, sealedInterval) {
 		nodes := r.env.Network.History()
 		replies := make(chan map[string]*protocol.SealedReply, 1)
 		go func() { replies <- health.AskAll(nodes, protocol.Sealed, &protocol.None{}) }()
 		select {
 		case news := <-replies:
+			if shared && len(news) > 0 {
+				clear(heard)
+			}
 			maps.Copy(heard, news)
 		case <-ctx.Done(): // a sequencer whose disk has failed must end at once, whoever is silent
 			return
@@ -63,7 +67,7 @@ func (r *Relay) watchHistory(ctx context.Context) {
 				seals[i] = seal{reply.Block, reply.Position}
 			}
 		}
-		r.recent.setSeal(safeSeal(seals, r.env.Cluster.History.Store != ""))
+		r.recent.setSeal(safeSeal(seals, shared))
 		r.full.Store(new(r.whyFull()))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -80,7 +81,9 @@ func (c *Chain) locate(ctx context.Context, seq uint64, hash common.Hash) (numbe
 func (c *Chain) awaitVoids(ctx context.Context, seq uint64, voids []entry.Position) error {
 	return each(ctx, len(voids), func(ctx context.Context, i int) error {
 		for hash, pause := entry.Voided(voids[i]).Hash, settlementPoll; ; pause = min(2*pause, entry.BlockInterval) {
-			if _, found, err := c.locate(ctx, seq, hash); found || err != nil {
+			// The void is recent, so history, which may be away, is not asked.
+			reply, err := peers.Ask(ctx, c.network.Relays(), protocol.Locate, &protocol.FindRequest{Seq: seq, Hash: hash}, peers.Patience)
+			if err != nil || reply.Found {
 				return err
 			}
 			if !wait.For(ctx, pause) {

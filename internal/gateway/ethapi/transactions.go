@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 type transaction struct {
@@ -88,20 +89,35 @@ func (b *backend) find(ctx context.Context, hash common.Hash) (raw []byte, sende
 	waiting := b.pipeline.Pending(hash) // first, or it could move to the log between the two looks
 	last, outcome, err := b.chain.Transaction(ctx, hash)
 	switch {
-	case err != nil:
 	case outcome != nil:
 		raw, sender, place = last.Raw, last.Sender, &last.Place
 	case last != nil:
 		raw, sender = last.Raw, last.Sender
-	case waiting != nil:
+	case waiting != nil && err == nil:
 		raw, sender = waiting.Raw, waiting.From
 	default:
 		var system *protocol.Summary
-		if system, err = b.chain.SystemTransaction(ctx, hash); system != nil {
+		if system, err = b.system(ctx, hash, err); system != nil {
 			raw, sender, place = system.Raw, system.Sender, &system.Place
 		}
 	}
 	return raw, sender, place, err
+}
+
+// system looks for a system transaction, after the search for a user's has found none or has failed with userErr.
+// If history could not rule out a user's, that error stands unless a system transaction is soon found.
+func (b *backend) system(ctx context.Context, hash common.Hash, userErr error) (*protocol.Summary, error) {
+	if userErr == nil {
+		return b.chain.SystemTransaction(ctx, hash)
+	}
+	if rpc.CodeOf(userErr) == rpc.Pruned {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if found, _ := b.chain.SystemTransaction(ctx, hash); found != nil {
+			return found, nil
+		}
+	}
+	return nil, userErr
 }
 
 func (e eth) GetTransactionByHash(ctx context.Context, hash common.Hash) (*transaction, error) {
@@ -142,10 +158,10 @@ func (b *backend) receipt(ctx context.Context, hash common.Hash) (*receipt, erro
 		}
 		return &receipt{tx, &last.Place, outcome}, nil
 	}
-	if last != nil || err != nil {
-		return nil, err
+	if last != nil {
+		return nil, nil
 	}
-	system, err := b.chain.SystemTransaction(ctx, hash)
+	system, err := b.system(ctx, hash, err)
 	if system == nil {
 		return nil, err
 	}

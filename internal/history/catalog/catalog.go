@@ -6,6 +6,9 @@
 // Each segment has its own index. Merge joins those four at a time, so a search reads a number
 // of indexes that grows with the logarithm of history's size.
 //
+// A read that needs a missing block fails, whether the block was lost or the operator has dropped it. Dropping only
+// tells the catalog to stop reporting the gap and trying to fill it.
+//
 // Errors have the codes of package rpc: NotReady for what is not sealed yet, and Pruned for what is missing.
 package catalog
 
@@ -14,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sort"
 	"sync"
@@ -38,7 +42,7 @@ const (
 // A Catalog is safe for concurrent use. It knows nothing until Refresh.
 type Catalog struct {
 	store   objects.Store
-	from    uint64 // the first block that the operator wants kept
+	from    uint64 // the first block that the operator wants kept; no read may depend on it
 	genesis map[common.Hash][]byte
 
 	update  sync.Mutex
@@ -72,9 +76,9 @@ type Gap struct{ First, Last uint64 }
 // contents is the store at one moment. It never changes.
 type contents struct {
 	segments []segment.Ref // each begins and ends after the one before
-	gaps     []Gap         // before and between those
+	gaps     []Gap         // before and between those, from block 1 on
 	merged   []segment.Ref
-	indexes  []segment.Ref // the fewest of segments and merged that cover the most blocks, in order
+	indexes  []segment.Ref // the fewest of segments and undamaged merged that cover the most blocks, in order
 }
 
 // chain sorts objects, and leaves out those whose blocks an earlier one covers.
@@ -90,14 +94,30 @@ func chain(refs []segment.Ref) []segment.Ref {
 	})
 }
 
-func gapsIn(chained []segment.Ref, from uint64) (gaps []Gap) {
+// gapsIn returns the blocks from first to last that none of some chained objects covers.
+func gapsIn(chained []segment.Ref, first, last uint64) (gaps []Gap) {
 	for _, r := range chained {
-		if r.FirstBlock > from {
-			gaps = append(gaps, Gap{from, r.FirstBlock - 1})
+		if r.FirstBlock > first && first <= last {
+			gaps = append(gaps, Gap{first, min(r.FirstBlock-1, last)})
 		}
-		from = max(from, r.LastBlock+1)
+		first = max(first, r.LastBlock+1)
+	}
+	if first <= last {
+		gaps = append(gaps, Gap{first, last})
 	}
 	return gaps
+}
+
+// unindexed returns the blocks before the end in which no hash can be looked up.
+func (s *contents) unindexed() []Gap { return gapsIn(s.indexes, 1, s.end().LastBlock) }
+
+// before returns the last segment that ends before a block, or zero if there is none.
+func (s *contents) before(block uint64) segment.Ref {
+	earlier := len(s.segments) - len(s.after(block-1))
+	if earlier == 0 {
+		return segment.Ref{}
+	}
+	return s.segments[earlier-1]
 }
 
 func (s *contents) end() segment.Ref {
@@ -118,13 +138,13 @@ func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
 	s := &contents{segments: old.segments, gaps: old.gaps, merged: merged}
 	if added = chain(added); len(added) > 0 && added[0].FirstBlock == old.end().LastBlock+1 {
 		s.segments = append(s.segments, added...) // older contents do not see beyond their own length
-		s.gaps = slices.Concat(s.gaps, gapsIn(added, max(c.from, added[0].FirstBlock)))
+		s.gaps = slices.Concat(s.gaps, gapsIn(added, added[0].FirstBlock, s.end().LastBlock))
 	} else if len(added) > 0 {
 		s.segments = chain(slices.Concat(s.segments, added))
-		s.gaps = gapsIn(s.segments, c.from)
+		s.gaps = gapsIn(s.segments, 1, s.end().LastBlock)
 	}
 	var reached uint64
-	for _, m := range chain(slices.Clone(merged)) {
+	for _, m := range chain(slices.DeleteFunc(slices.Clone(merged), c.isDamaged)) {
 		for _, r := range s.after(reached) {
 			if r.FirstBlock >= m.FirstBlock || reached+1 >= m.FirstBlock {
 				break
@@ -152,10 +172,16 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 		return err
 	}
 	merged, err := c.list(ctx, segment.Indexes, "")
-	if err == nil {
-		c.install(old, added, merged)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, bad := range c.Damaged() { // forget those that have been deleted
+		if bad.Level > 0 && !slices.Contains(merged, bad) || bad.Level == 0 && all && !slices.Contains(added, bad) {
+			c.damaged.Delete(bad)
+		}
+	}
+	c.install(old, added, merged)
+	return nil
 }
 
 func (c *Catalog) list(ctx context.Context, directory, after string) (refs []segment.Ref, err error) {
@@ -177,14 +203,22 @@ func (c *Catalog) explain(err error) error {
 
 // Put stores a segment, or mends a damaged one.
 func (c *Catalog) Put(ctx context.Context, ref segment.Ref, data []byte) error {
-	if err := c.store.Put(ctx, ref.Name(), bytes.NewReader(data), ref.Bytes); err != nil {
+	return c.put(ctx, ref, bytes.NewReader(data))
+}
+
+// put is Put for a segment or a merged index.
+func (c *Catalog) put(ctx context.Context, ref segment.Ref, data io.Reader) error {
+	if err := c.store.Put(ctx, ref.Name(), data, ref.Bytes); err != nil {
 		return c.explain(err)
 	}
 	for _, bad := range c.Damaged() {
 		if bad.Name() == ref.Name() {
-			defer c.damaged.Delete(bad)
+			c.damaged.Delete(bad)
 			return c.Refresh(ctx, true) // its size may have changed
 		}
+	}
+	if ref.Level > 0 {
+		return c.refreshMerged(ctx)
 	}
 	c.update.Lock()
 	defer c.update.Unlock()
@@ -197,7 +231,42 @@ func (c *Catalog) Put(ctx context.Context, ref segment.Ref, data []byte) error {
 func (c *Catalog) End() segment.Ref { return c.current.Load().end() }
 
 // Gaps returns the blocks before the end that are in no segment, but for those that the operator has dropped.
-func (c *Catalog) Gaps() []Gap { return c.current.Load().gaps }
+func (c *Catalog) Gaps() (gaps []Gap) {
+	for _, gap := range c.current.Load().gaps {
+		if gap.Last >= c.from {
+			gaps = append(gaps, Gap{max(gap.First, c.from), gap.Last})
+		}
+	}
+	return gaps
+}
+
+// Unindexed returns the blocks before the end, dropped or not, that no index covers.
+// While there are any, the catalog never says that a hash is unknown.
+func (c *Catalog) Unindexed() []Gap { return c.current.Load().unindexed() }
+
+// Before returns the last segment that ends before a block, or zero if there is none.
+func (c *Catalog) Before(block uint64) segment.Ref { return c.current.Load().before(block) }
+
+// Intact returns the last segment before the first gap or damaged segment, or zero if there is none.
+// What the operator has dropped does not count.
+func (c *Catalog) Intact() segment.Ref {
+	firstFault := c.End().LastBlock + 1
+	if gaps := c.Gaps(); len(gaps) > 0 {
+		firstFault = min(firstFault, gaps[0].First)
+	}
+	for _, bad := range c.Damaged() {
+		if bad.Level == 0 && bad.LastBlock >= c.from {
+			firstFault = min(firstFault, bad.FirstBlock)
+		}
+	}
+	return c.Before(firstFault)
+}
+
+// Has reports whether some segment holds a block.
+func (c *Catalog) Has(block uint64) bool {
+	later := c.Segments(block - 1)
+	return len(later) > 0 && later[0].FirstBlock <= block
+}
 
 // Segments returns those that end after a block, in order. The caller must not change them.
 func (c *Catalog) Segments(afterBlock uint64) []segment.Ref {
@@ -206,6 +275,11 @@ func (c *Catalog) Segments(afterBlock uint64) []segment.Ref {
 
 // Indexes is how many a search reads.
 func (c *Catalog) Indexes() int { return len(c.current.Load().indexes) }
+
+func (c *Catalog) isDamaged(ref segment.Ref) bool {
+	_, bad := c.damaged.Load(ref)
+	return bad
+}
 
 // Damaged returns the objects in which a read has found damage.
 func (c *Catalog) Damaged() (refs []segment.Ref) {

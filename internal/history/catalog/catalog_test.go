@@ -86,8 +86,13 @@ func (l log) check(t *testing.T, c *catalog.Catalog, r *rand.Rand, blocks uint64
 		}
 	}
 	someone := func() common.Hash { return topicOf(account(r.Uint64N(l.senders))) }
+	var many []common.Address // each then gets so small a share of a step that its search is cut short
+	for n := range uint64(600) {
+		many = append(many, contract(n))
+	}
 	for _, filter := range []protocol.Filter{
 		{},
+		{Addresses: many},
 		{Addresses: []common.Address{contract(0), contract(1 + r.Uint64N(l.contracts))}},
 		{Topics: [][]common.Hash{{transferTopic}}},
 		{Topics: [][]common.Hash{{transferTopic}, nil, {someone(), someone()}}},
@@ -106,7 +111,7 @@ func (l log) check(t *testing.T, c *catalog.Catalog, r *rand.Rand, blocks uint64
 			got = append(got, e.Record.Position)
 		}
 		if must(t, err); !slices.Equal(got, want) {
-			t.Fatalf("%+v gives %d events, want %d", request, len(got), len(want))
+			t.Fatalf("%d addresses and topics %v give %d events, want %d", len(filter.Addresses), filter.Topics, len(got), len(want))
 		}
 	}
 }
@@ -242,6 +247,26 @@ func TestDamageIsNeverAnAnswer(t *testing.T) {
 	}
 }
 
+func mergedIndexes(t *testing.T, store objects.Store) (refs []segment.Ref) {
+	listed, err := store.List(t.Context(), segment.Indexes, "")
+	must(t, err)
+	for _, object := range listed {
+		ref, _ := segment.ParseRef(object.Name, object.Bytes)
+		refs = append(refs, ref)
+	}
+	return refs
+}
+
+func copyFrom(t *testing.T, c, source *catalog.Catalog) error {
+	server := new(rpc.Server)
+	source.ServeCopies(server)
+	authority := rpctest.NewAuthority(t)
+	addr, _ := authority.Serve(server, "history-0", cluster.History)
+	peer := rpc.NewPeer("history-0", addr, authority.Config("history-1", cluster.History))
+	defer peer.Close()
+	return c.Copy(t.Context(), peer, func(segment.Ref) {})
+}
+
 func TestACopyFillsGapsAndMendsDamage(t *testing.T) {
 	whole, store := open(t, newStore(t)), newStore(t)
 	var refs []segment.Ref
@@ -251,9 +276,7 @@ func TestACopyFillsGapsAndMendsDamage(t *testing.T) {
 		}
 	}
 	mergeAll(t, open(t, store))
-	indexes, err := store.List(t.Context(), segment.Indexes, "")
-	must(t, err)
-	merged, _ := segment.ParseRef(indexes[0].Name, indexes[0].Bytes)
+	merged := mergedIndexes(t, store)[0]
 	flip(t, store, merged, merged.Bytes-20)
 	flip(t, store, refs[4], 100)
 
@@ -263,13 +286,7 @@ func TestACopyFillsGapsAndMendsDamage(t *testing.T) {
 	if len(c.Damaged()) != 2 {
 		t.Fatalf("the damage found is %v", c.Damaged())
 	}
-	server := new(rpc.Server)
-	whole.ServeCopies(server)
-	authority := rpctest.NewAuthority(t)
-	addr, _ := authority.Serve(server, "history-0", cluster.History)
-	peer := rpc.NewPeer("history-0", addr, authority.Config("history-1", cluster.History))
-	defer peer.Close()
-	must(t, c.Copy(t.Context(), peer, func(segment.Ref) {}))
+	must(t, copyFrom(t, c, whole))
 	mergeAll(t, c)
 	small.check(t, c, rand.New(rand.NewPCG(1, 1)), 100)
 	if c.Damaged() != nil || c.Gaps() != nil {

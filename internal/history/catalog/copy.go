@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -20,16 +22,20 @@ const (
 	listedAtOnce = 1024
 	chunkBytes   = 256 << 10
 	chunksAtOnce = 4
-	copyTimeout  = 2 * time.Minute // for one segment
+	pieceBytes   = 4 << 20         // of an index, which may be too large for memory
+	copyTimeout  = 2 * time.Minute // for one segment, or one piece of an index
 )
 
 // ErrSource means that a copy failed through no fault of this store.
 var ErrSource = errors.New("the source fails")
 
-// ServeCopies lets others copy the store's segments.
+// ServeCopies lets others copy the store's segments and indexes.
 func (c *Catalog) ServeCopies(s *rpc.Server) {
 	protocol.ListSegments.Handle(s, func(_ context.Context, request *protocol.SegmentsRequest) (*protocol.SegmentsReply, error) {
 		reply, refs := &protocol.SegmentsReply{}, c.Segments(request.AfterBlock)
+		if request.Indexes {
+			refs = slices.DeleteFunc(slices.Clone(c.current.Load().indexes), func(r segment.Ref) bool { return r.LastBlock <= request.AfterBlock })
+		}
 		for _, ref := range refs[:min(len(refs), listedAtOnce)] {
 			reply.Segments = append(reply.Segments, protocol.SnapshotFile{Name: ref.Name(), Bytes: ref.Bytes})
 		}
@@ -45,17 +51,17 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 	})
 }
 
-// Copy fetches from a history node what this store lacks: the segments after its end, those in
-// its gaps, and good copies of damaged ones. It calls progress before each.
+// Copy fetches from a history node what this store lacks: the segments after its end, those in its gaps,
+// the indexes of blocks whose segments are gone, and good copies of damaged segments. It calls progress before each.
 func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segment.Ref)) error {
 	wanted := append([]Gap{{max(c.End().LastBlock+1, c.from), math.MaxUint64}}, c.Gaps()...)
 	for _, gap := range wanted {
-		if err := c.copyGap(ctx, from, gap, progress); err != nil {
+		if err := c.copyGap(ctx, from, gap, false, progress); err != nil {
 			return err
 		}
 	}
 	for _, bad := range c.Damaged() {
-		offered, err := listSegments(ctx, from, bad.LastBlock-1)
+		offered, err := listObjects(ctx, from, bad.LastBlock-1, false)
 		if i := slices.IndexFunc(offered, func(r segment.Ref) bool { return r.Name() == bad.Name() }); i >= 0 {
 			err = c.copySegment(ctx, from, offered[i])
 		}
@@ -63,12 +69,18 @@ func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segmen
 			return err
 		}
 	}
+	for _, gap := range c.Unindexed() {
+		if err := c.copyGap(ctx, from, gap, true, progress); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, progress func(segment.Ref)) error {
+// copyGap copies the node's segments that overlap a gap or, with indexes, the objects that its searches use there.
+func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes bool, progress func(segment.Ref)) error {
 	for reached := gap.First - 1; ; {
-		offered, err := listSegments(ctx, from, reached)
+		offered, err := listObjects(ctx, from, reached, indexes)
 		if len(offered) == 0 {
 			return err
 		}
@@ -77,7 +89,12 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, progress
 				return nil
 			}
 			progress(ref)
-			if err := c.copySegment(ctx, from, ref); err != nil {
+			if ref.Level == 0 {
+				err = c.copySegment(ctx, from, ref)
+			} else {
+				err = c.copyIndex(ctx, from, ref)
+			}
+			if err != nil {
 				return err
 			}
 			reached = ref.LastBlock
@@ -85,10 +102,10 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, progress
 	}
 }
 
-func listSegments(ctx context.Context, from *rpc.Peer, afterBlock uint64) (refs []segment.Ref, _ error) {
+func listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes bool) (refs []segment.Ref, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	reply, err := protocol.ListSegments.Call(ctx, from, &protocol.SegmentsRequest{AfterBlock: afterBlock})
+	reply, err := protocol.ListSegments.Call(ctx, from, &protocol.SegmentsRequest{AfterBlock: afterBlock, Indexes: indexes})
 	if err != nil {
 		return nil, fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
 	}
@@ -100,27 +117,83 @@ func listSegments(ctx context.Context, from *rpc.Peer, afterBlock uint64) (refs 
 	return refs, nil
 }
 
-func (c *Catalog) copySegment(ctx context.Context, from *rpc.Peer, ref segment.Ref) error {
+// A remote is an object in another node's store.
+type remote struct {
+	peer *rpc.Peer
+	ref  segment.Ref
+}
+
+func (r remote) Read(ctx context.Context, offset int64, bytes int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	data, name := make([]byte, ref.Bytes), ref.Name()
+	data, name := make([]byte, bytes), r.ref.Name()
 	chunks, reading := errgroup.WithContext(ctx)
 	chunks.SetLimit(chunksAtOnce)
-	for offset := int64(0); offset < ref.Bytes && reading.Err() == nil; offset += chunkBytes {
+	for start := 0; start < bytes && reading.Err() == nil; start += chunkBytes {
 		chunks.Go(func() error {
-			chunk, err := protocol.ReadSegment.Call(reading, from, &protocol.ChunkRequest{Name: name, Offset: offset, Bytes: int(min(chunkBytes, ref.Bytes-offset))})
+			chunk, err := protocol.ReadSegment.Call(reading, r.peer, &protocol.ChunkRequest{Name: name, Offset: offset + int64(start), Bytes: min(chunkBytes, bytes-start)})
 			if err == nil {
-				copy(data[offset:], chunk.Data)
+				copy(data[start:], chunk.Data)
 			}
 			return err
 		})
 	}
-	err := chunks.Wait()
+	return data, cmp.Or(chunks.Wait(), ctx.Err())
+}
+
+func (r remote) explain(err error) error {
+	return fmt.Errorf("copying %s from %s: %w: %w", r.ref.Name(), r.peer.Name, ErrSource, err)
+}
+
+func (c *Catalog) copySegment(ctx context.Context, from *rpc.Peer, ref segment.Ref) error {
+	object := remote{from, ref}
+	data, err := object.Read(ctx, 0, int(ref.Bytes))
 	if err == nil && xxhash.Sum64(data) != ref.ID {
 		err = segment.ErrDamaged
 	}
 	if err != nil {
-		return fmt.Errorf("copying %s from %s: %w: %w", name, from.Name, ErrSource, err)
+		return object.explain(err)
 	}
 	return c.Put(ctx, ref, data)
+}
+
+// copyIndex reads the index twice, because a damaged one must not replace this store's own copy.
+func (c *Catalog) copyIndex(ctx context.Context, from *rpc.Peer, ref segment.Ref) error {
+	object := remote{from, ref}
+	if err := segment.VerifyIndex(ctx, object, ref.Bytes, nil); err != nil {
+		return object.explain(err)
+	}
+	data := &remoteStream{ctx: ctx, object: object}
+	err := c.put(ctx, ref, data)
+	if data.failure != nil {
+		return object.explain(data.failure)
+	}
+	return err
+}
+
+// A remoteStream reads a remote object from its start, a piece at a time.
+type remoteStream struct {
+	ctx     context.Context
+	object  remote
+	fetched int64
+	piece   []byte
+	failure error
+}
+
+func (s *remoteStream) Read(into []byte) (int, error) {
+	if len(s.piece) == 0 {
+		bytes := min(pieceBytes, s.object.ref.Bytes-s.fetched)
+		if bytes == 0 {
+			return 0, io.EOF
+		}
+		piece, err := s.object.Read(s.ctx, s.fetched, int(bytes))
+		if err != nil {
+			s.failure = err
+			return 0, err
+		}
+		s.piece, s.fetched = piece, s.fetched+bytes
+	}
+	n := copy(into, s.piece)
+	s.piece = s.piece[n:]
+	return n, nil
 }

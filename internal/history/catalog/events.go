@@ -104,8 +104,7 @@ func (s *contents) reach(first, last entry.Position) (entry.Position, error) {
 	}
 	for _, gap := range s.gaps {
 		if gap.First > start.LastBlock {
-			before, err := s.withBlock(gap.First - 1)
-			return min(last, before.Last), err
+			return min(last, s.before(gap.First).Last), nil
 		}
 	}
 	return min(last, s.end().Last), nil

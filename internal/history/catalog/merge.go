@@ -22,6 +22,8 @@ const (
 // Levels are those of the indexes that a merge may take.
 type Levels struct{ Lowest, Highest int }
 
+func (l Levels) have(ref segment.Ref) bool { return l.Lowest <= ref.Level && ref.Level <= l.Highest }
+
 // A merge of large indexes may take an hour, so small ones are best merged beside it.
 var (
 	Small = Levels{0, 3}
@@ -30,9 +32,9 @@ var (
 )
 
 // Merge joins a few indexes into one, and reports whether there were any to join.
-// It also deletes those that others have replaced, and damaged ones, which are then made again from the segments.
+// First it deletes the indexes of those levels that are no longer needed.
 func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err error) {
-	if err := c.tidy(ctx); err != nil {
+	if _, err := persist(ctx, c, func(*contents) (bool, error) { return true, c.tidy(ctx, levels) }); err != nil {
 		return false, err
 	}
 	return persist(ctx, c, func(s *contents) (bool, error) {
@@ -47,8 +49,7 @@ func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err er
 // mergeable returns the first few whole indexes of one level with no gap between them.
 func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref {
 	for start, i := 0, 0; i < len(indexes); i++ {
-		_, bad := c.damaged.Load(indexes[i])
-		if r := indexes[i]; bad || r.Level < levels.Lowest || r.Level > levels.Highest || r.Bytes > mostPartBytes {
+		if r := indexes[i]; c.isDamaged(r) || !levels.have(r) || r.Bytes > mostPartBytes {
 			start = i + 1
 		} else if i > start && (indexes[i].Level != indexes[start].Level || indexes[i].FirstBlock > indexes[i-1].LastBlock+1) {
 			start = i
@@ -100,16 +101,39 @@ func (c *Catalog) refreshMerged(ctx context.Context) error {
 	return err
 }
 
-func (c *Catalog) tidy(ctx context.Context) error {
-	s, deleted := c.current.Load(), false
-	for _, ref := range s.merged {
-		if _, bad := c.damaged.Load(ref); bad || !slices.Contains(s.indexes, ref) {
-			if err := c.store.Delete(ctx, ref.Name()); err != nil {
-				return c.explain(err)
-			}
-			c.damaged.Delete(ref)
-			deleted = true
+// tidy deletes the merged indexes that searches no longer use, because they are damaged or part of a larger one.
+// Once segments have been dropped an index may be the only record of their transactions. So it goes only if
+// other objects cover all its blocks, and those have just been read through without finding damage.
+func (c *Catalog) tidy(ctx context.Context, levels Levels) error {
+	s := c.current.Load()
+	if slices.ContainsFunc(s.indexes, func(r segment.Ref) bool { return r.Level > 0 && c.isDamaged(r) }) {
+		if err := c.refreshMerged(ctx); err != nil { // which puts other objects in its place, if there are any
+			return err
 		}
+		s = c.current.Load()
+	}
+	verified, deleted := map[segment.Ref]bool{}, false
+	for _, ref := range s.merged {
+		heirs := slices.DeleteFunc(slices.Clone(s.indexes), func(r segment.Ref) bool {
+			return r == ref || r.LastBlock < ref.FirstBlock || r.FirstBlock > ref.LastBlock || c.isDamaged(r)
+		})
+		if !levels.have(ref) || slices.Contains(s.indexes, ref) || len(gapsIn(heirs, ref.FirstBlock, ref.LastBlock)) > 0 {
+			continue
+		}
+		for _, heir := range heirs {
+			if verified[heir] {
+				continue
+			}
+			if err := c.verifyIndex(ctx, heir, nil); err != nil {
+				return err
+			}
+			verified[heir] = true
+		}
+		if err := c.store.Delete(ctx, ref.Name()); err != nil {
+			return c.explain(err)
+		}
+		c.damaged.Delete(ref)
+		deleted = true
 	}
 	if !deleted {
 		return nil

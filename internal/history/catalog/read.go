@@ -173,10 +173,10 @@ func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, ta
 			}
 			found = found || some
 		}
-		if gaps := gapsIn(s.indexes, c.from); !found && len(gaps) > 0 && gaps[0].First <= through {
-			return false, rpc.Errorf(rpc.Pruned, "pruned history unavailable: history's store lacks blocks %d to %d, which may hold this hash", gaps[0].First, gaps[0].Last)
+		if gaps := s.unindexed(); !found && len(gaps) > 0 && gaps[0].First <= through {
+			return false, rpc.Errorf(rpc.Pruned, "pruned history unavailable: history has no index of blocks %d to %d, which may hold this hash", gaps[0].First, gaps[0].Last)
 		}
-		if !found && s.end().LastBlock < through && through >= c.from {
+		if !found && s.end().LastBlock < through {
 			return false, unsealed("block", through)
 		}
 		return found, nil

@@ -28,10 +28,15 @@ var decoder = sync.OnceValue(func() *zstd.Decoder {
 	return d
 })
 
-// A Source holds one object.
-type Source interface {
+// A Reader reads one object.
+type Reader interface {
 	// Read returns some of its bytes.
 	Read(ctx context.Context, offset int64, bytes int) ([]byte, error)
+}
+
+// A Source is a Reader with a cache.
+type Source interface {
+	Reader
 	// Cached returns the page at an offset, which it has kept or else gets from load.
 	Cached(ctx context.Context, offset int64, load func(context.Context) ([]byte, error)) ([]byte, error)
 }
@@ -44,10 +49,18 @@ type File struct {
 
 // Open reads the footer of an object that has the given size.
 func Open(ctx context.Context, source Source, size int64) (*File, error) {
+	found, err := readFooter(ctx, source, size)
+	if err != nil {
+		return nil, err
+	}
+	return &File{source, *found}, nil
+}
+
+func readFooter(ctx context.Context, source Reader, size int64) (*footer, error) {
 	if size < trailerBytes {
 		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
 	}
-	f, n := &File{source: source}, min(size, tailBytes)
+	f, n := new(footer), min(size, tailBytes)
 	tail, err := source.Read(ctx, size-n, int(n))
 	if err != nil {
 		return nil, err
@@ -66,7 +79,7 @@ func Open(ctx context.Context, source Source, size int64) (*File, error) {
 	}
 	plain, err := decompress(tail[len(tail)-length:])
 	if err == nil {
-		err = decode(plain, &f.footer)
+		err = decode(plain, f)
 	}
 	return f, err
 }
@@ -203,7 +216,7 @@ const readAheadBytes = 4 << 20
 // A scanner walks a whole index, past the cache.
 type scanner struct {
 	cursor
-	source Source
+	source Reader
 	pages  []page
 	ahead  []byte // the next pages, compressed
 }
@@ -213,22 +226,52 @@ func (s *scanner) next(ctx context.Context) (ok bool, err error) {
 		if len(s.pages) == 0 {
 			return false, nil
 		}
-		p := s.pages[0]
-		if len(s.ahead) == 0 {
-			bytes := 0
-			for i := 0; i < len(s.pages) && bytes < readAheadBytes; i++ {
-				bytes += s.pages[i].Bytes
-			}
-			if s.ahead, err = s.source.Read(ctx, p.Offset, bytes); err != nil {
-				return false, err
-			}
-		}
-		if s.rest, err = decompress(s.ahead[:p.Bytes]); err != nil {
+		if err := s.nextPage(ctx); err != nil {
 			return false, err
 		}
-		s.Posting, s.pages, s.ahead = p.start(), s.pages[1:], s.ahead[p.Bytes:]
 	}
 	return true, nil
+}
+
+func (s *scanner) nextPage(ctx context.Context) (err error) {
+	p := s.pages[0]
+	if len(s.ahead) == 0 {
+		bytes := 0
+		for i := 0; i < len(s.pages) && bytes < readAheadBytes; i++ {
+			bytes += s.pages[i].Bytes
+		}
+		if s.ahead, err = s.source.Read(ctx, p.Offset, bytes); err != nil {
+			return err
+		}
+	}
+	if s.rest, err = decompress(s.ahead[:p.Bytes]); err != nil {
+		return err
+	}
+	s.Posting, s.pages, s.ahead = p.start(), s.pages[1:], s.ahead[p.Bytes:]
+	return nil
+}
+
+// VerifyIndex reads an object's footer and its whole index, past any cache, and so checks their checksums.
+// Unless rest is nil it calls that after each megabyte, and ends early if that returns false.
+func VerifyIndex(ctx context.Context, source Reader, size int64, rest func() bool) error {
+	f, err := readFooter(ctx, source, size)
+	if err != nil {
+		return err
+	}
+	s, unrestedBytes := &scanner{source: source, pages: f.Index}, 0
+	for len(s.pages) > 0 {
+		unrestedBytes += s.pages[0].Bytes
+		if err := s.nextPage(ctx); err != nil {
+			return err
+		}
+		if rest != nil && unrestedBytes >= 1<<20 {
+			unrestedBytes = 0
+			if !rest() {
+				break
+			}
+		}
+	}
+	return nil
 }
 
 // A PartError says which of a merge's files could not be read.

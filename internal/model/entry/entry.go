@@ -134,6 +134,8 @@ type Settlement struct {
 	Nonce    uint64
 	Verdict  Verdict
 	GasUsed  uint64
+	// Receipt is the outcome's ReceiptChecksum, so that history can tell that it stores the receipt that was given.
+	Receipt uint64
 	// These are the outcome's, if the gateway was told them.
 	Inputs, Outputs []byte
 }

@@ -1332,13 +1332,14 @@ func (z *Range) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
+	o = msgp.AppendUint64(o, z.Receipt)
 	o = msgp.AppendBytes(o, z.Inputs)
 	o = msgp.AppendBytes(o, z.Outputs)
 	return
@@ -1352,8 +1353,8 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -1389,6 +1390,11 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "GasUsed")
 		return
 	}
+	z.Receipt, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Receipt")
+		return
+	}
 	z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
 	if err != nil {
 		err = msgp.WrapError(err, "Inputs")
@@ -1405,7 +1411,7 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs)
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs)
 	return
 }
 

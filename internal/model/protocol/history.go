@@ -23,10 +23,14 @@ var (
 	RunEntries = rpc.Define[RunRequest, RunReply](134, "RunEntries", history)
 )
 
-// A SealedReply gives the end of a history node's last segment.
+// A SealedReply says how much of the log a history node's store has.
 type SealedReply struct {
+	// Block and Position are the last before the store's first gap or damage, apart from what the operator has
+	// dropped. Nothing after them may be pruned.
 	Block    uint64
 	Position entry.Position
+	// EndBlock is the last block in the store.
+	EndBlock uint64
 	// Able says that the node could seal what follows. The first such node in the list of nodes does.
 	Able bool
 }
@@ -57,6 +61,8 @@ type RunReply struct {
 // A SegmentsRequest asks for those that end after a block.
 type SegmentsRequest struct {
 	AfterBlock uint64
+	// Indexes asks instead for the objects that a search reads: merged indexes, and the segments that are in none.
+	Indexes bool
 }
 
 // A SegmentsReply names segments.

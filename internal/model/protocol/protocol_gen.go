@@ -8433,15 +8433,18 @@ func (z *ScanRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Block"
-	o = append(o, 0x83, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0x84, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.Block)
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "EndBlock"
+	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.EndBlock)
 	// string "Able"
 	o = append(o, 0xa4, 0x41, 0x62, 0x6c, 0x65)
 	o = msgp.AppendBool(o, z.Able)
@@ -8482,6 +8485,12 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Position = entry.Position(zb0002)
 			}
+		case "EndBlock":
+			z.EndBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndBlock")
+				return
+			}
 		case "Able":
 			z.Able, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -8501,8 +8510,8 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SealedReply) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize
+func (z *SealedReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize
 	return
 }
 
@@ -8615,10 +8624,13 @@ func (z *SegmentsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SegmentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "AfterBlock"
-	o = append(o, 0x81, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0x82, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.AfterBlock)
+	// string "Indexes"
+	o = append(o, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
+	o = msgp.AppendBool(o, z.Indexes)
 	return
 }
 
@@ -8646,6 +8658,12 @@ func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AfterBlock")
 				return
 			}
+		case "Indexes":
+			z.Indexes, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Indexes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8660,7 +8678,7 @@ func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SegmentsRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size
+	s = 1 + 11 + msgp.Uint64Size + 8 + msgp.BoolSize
 	return
 }
 

@@ -48,10 +48,10 @@ func (n *Network) NotePruned(p entry.Position) {
 }
 
 // Find returns a transaction's attempts in the log up to a batch, oldest first; of an old one, perhaps only the last few.
-// It returns none only if there are none since the genesis, or since what the operator has dropped.
+// It returns none only if there are none since the genesis. If it can't search all of that, it fails.
 func (n *Network) Find(ctx context.Context, seq uint64, hash common.Hash) ([]*entry.Entry, error) {
 	found, err := Ask(ctx, n.Relays(), protocol.Find, &protocol.FindRequest{Seq: seq, Hash: hash}, Patience)
-	if err == nil && len(found.Entries) == 0 && found.PrunedThrough > 0 && len(n.History()) > 0 {
+	if err == nil && len(found.Entries) == 0 && found.PrunedThrough > 0 {
 		if found, err = AskHistory(ctx, n, protocol.Find, &protocol.FindRequest{Hash: hash, Through: found.PrunedThrough}); err == nil && len(found.Entries) > 0 {
 			n.NotePruned(found.Entries[len(found.Entries)-1].Position)
 		}
@@ -65,7 +65,7 @@ func (n *Network) Find(ctx context.Context, seq uint64, hash common.Hash) ([]*en
 // Locate is Find for the hash of a block or of a system transaction.
 func (n *Network) Locate(ctx context.Context, seq uint64, hash common.Hash) (*protocol.LocateReply, error) {
 	reply, err := Ask(ctx, n.Relays(), protocol.Locate, &protocol.FindRequest{Seq: seq, Hash: hash}, Patience)
-	if err == nil && !reply.Found && reply.PrunedThrough > 0 && len(n.History()) > 0 {
+	if err == nil && !reply.Found && reply.PrunedThrough > 0 {
 		return AskHistory(ctx, n, protocol.Locate, &protocol.FindRequest{Hash: hash, Through: reply.PrunedThrough})
 	}
 	return reply, err

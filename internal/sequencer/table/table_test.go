@@ -116,6 +116,29 @@ func filled(t *testing.T, fs vfs.FS) (*Table, Files) {
 	return table, files
 }
 
+func TestTrimKeepsTheSavedSnapshotThoughItsRunsAreMergedAway(t *testing.T) {
+	fs := vfs.NewMem()
+	table, saved := filled(t, fs)
+	for merged := false; !merged; { // later snapshots are taken, but not saved
+		for n := range 2000 {
+			table.Set(keyOf(n), 2)
+		}
+		files, err := table.Freeze()(t.Context())
+		must(t, err)
+		table.folder.Lock()
+		merged = !slices.Contains(files, saved[0]) && table.busy[saved[0].ID] == 0
+		table.folder.Unlock()
+	}
+	must(t, table.Trim(1, saved))
+
+	restarted := open(t, fs)
+	must(t, restarted.Fetch(t.Context(), 1, saved, nil))
+	must(t, restarted.Restore(saved))
+	if got := restarted.Get(keyOf(40)); got != 1 {
+		t.Errorf("the saved snapshot has %d", got)
+	}
+}
+
 func TestDamageIsNeverAnAnswer(t *testing.T) {
 	fs := vfs.NewMem()
 	table, files := filled(t, fs)
