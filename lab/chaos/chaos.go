@@ -115,7 +115,9 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 			s.round(own, config.Faults)
 		}
 		s.awaitReady()
-		s.awaitVoid()
+		if config.Rounds > 0 && s.counts.VoidsInFaults == 0 {
+			s.strikeVoid(rand.New(rand.NewPCG(config.Seed, 3)), config.Faults)
+		}
 		return s.faults
 	})
 	if failure == nil && config.Retention == 0 { // the audit needs the whole log

@@ -41,7 +41,7 @@ func TestSeeds(t *testing.T) {
 			must(t, err)
 			must(t, result.Err())
 			t.Log(result.Counts)
-			if result.Counts.Voids == 0 || result.Duplicates == 0 || result.Verdicts[checker.P6].Checks == 0 {
+			if result.Counts.VoidsInFaults == 0 || result.Duplicates == 0 || result.Verdicts[checker.P6].Checks == 0 {
 				t.Errorf("the run was too tame: %v, %d duplicates", result.Counts, result.Duplicates)
 			}
 		})

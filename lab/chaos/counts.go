@@ -20,23 +20,31 @@ import (
 // is asked for its own just before it is ended.
 type Counts struct {
 	Voids, Leases, Adopted, Recomputed, LeaderChanges, OldReceipts int
+	// VoidsInFaults are those known to have been in the log, with no new attempt yet, when a fault struck a node that they needed.
+	VoidsInFaults int
 }
 
 // Add adds another run's.
 func (c *Counts) Add(other Counts) {
 	c.Voids, c.Leases, c.Adopted = c.Voids+other.Voids, c.Leases+other.Leases, c.Adopted+other.Adopted
 	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
-	c.OldReceipts += other.OldReceipts
+	c.OldReceipts, c.VoidsInFaults = c.OldReceipts+other.OldReceipts, c.VoidsInFaults+other.VoidsInFaults
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d voids, %d leases, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
-		c.Voids, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
+	return fmt.Sprintf("%d voids (%d held for a fault), %d leases, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
+		c.Voids, c.VoidsInFaults, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
 }
 
 type counter struct {
 	mu sync.Mutex
 	Counts
+}
+
+func (c *counter) add(more Counts) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Add(more)
 }
 
 // A scraper reads nodes' ops ports.
@@ -90,25 +98,12 @@ func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 		}
 		scrapes.Go(func() {
 			m := from.metrics(n)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.Add(Counts{
+			c.add(Counts{
 				Voids: m["weft_gateway_voids_total"], Leases: m["weft_gateway_leases_total"],
 				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
 				OldReceipts: m["weft_history_receipts_total"],
 			})
 		})
-	}
-}
-
-// awaitVoid overtakes mints until some attempt has been void. A short run has so few that it may have had none.
-func (s *stage) awaitVoid() {
-	hasHadOne := func(n cluster.Node) bool { return hasty.metrics(n)["weft_gateway_voids_total"] > 0 }
-	for deadline := time.Now().Add(patience / 2); s.ctx.Err() == nil && time.Now().Before(deadline); s.sleep(100 * time.Millisecond) {
-		if s.counts.Voids > 0 || slices.ContainsFunc(s.File.WithRole(cluster.Gateway), hasHadOne) {
-			return
-		}
-		<-s.overtakeMint(func() {})
 	}
 }
 

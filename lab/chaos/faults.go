@@ -95,6 +95,11 @@ func (s *stage) victims(r *rand.Rand, role cluster.Role, forgets bool) []string 
 	if role == cluster.Host {
 		names = s.group(r.IntN(s.File.Groups))
 	}
+	return s.victimsAmong(r, role, names, forgets)
+}
+
+// victimsAmong is victims for given nodes: all of a role's, or all of one group's hosts.
+func (s *stage) victimsAmong(r *rand.Rand, role cluster.Role, names []string, forgets bool) []string {
 	r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	most := len(names)
 	switch {

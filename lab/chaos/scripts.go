@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/checker"
@@ -174,61 +172,4 @@ func (s *stage) staleHost(r *rand.Rand) {
 	s.sleep(between(r, 200, 700))
 	s.do(launch.Resume, peers...)
 	s.do(launch.Start, peers...)
-}
-
-// overtakeMint makes a void, as gateways seldom do by themselves. The first gateway predicts a mint while it is cut off from
-// the log. Then predicted is called, and another mint is ordered first. The channel is closed when the client has left.
-func (s *stage) overtakeMint(predicted func()) (left chan struct{}) {
-	defer time.AfterFunc(patience, func() { s.fail(errors.New("a mint on a new contract did not run")) }).Stop()
-	owner, victim := s.account(), s.role(cluster.Gateway)[:1]
-	k := crypto.CreateAddress(owner.Address, 0) // a new contract has no lease
-	s.insist(s.ctx, 0, s.sign(&workload.Tx{From: owner, Gas: 2 * probeGas, Data: knot().Deploy()}))
-	s.insist(s.ctx, 0, s.sign(s.callKnot(k, "mint")))
-
-	defer s.note(&checker.Fault{}, "%v is cut off from the log, and has a mint overtaken", victim)()
-	defer s.board.part(victim, s.role(cluster.Sequencer))()
-	left = make(chan struct{})
-	s.spawn(func() {
-		defer close(left)
-		s.send(s.ctx, 0, s.sign(s.callKnot(k, "mint")), time.Second)
-	})
-	s.sleep(100 * time.Millisecond)
-	predicted()
-	s.insist(s.ctx, 1, s.sign(s.callKnot(k, "mint")))
-	return left
-}
-
-// strandVoid kills a gateway that has called a transaction saved, but has not yet heard that its attempt is void.
-// The client has left, so only another gateway can see to it that the transaction runs.
-func (s *stage) strandVoid() {
-	s.calm()
-	victim := s.role(cluster.Gateway)[:1]
-	defer s.note(&checker.Fault{}, "%v hears no outcome of a void, and is killed", victim)()
-	var mendHosts func()
-	<-s.overtakeMint(func() { mendHosts = s.board.cut(s.role(cluster.Host), victim) })
-	s.do(launch.Kill, victim...)
-	mendHosts()
-	s.do(launch.Start, victim...)
-	s.awaitReady()
-}
-
-// ambush makes a void, which also leads to a lease, starts a storm of mints, and ends the first gateway whose metric rises.
-func (s *stage) ambush(r *rand.Rand, what, metric string) {
-	s.calm()
-	gateways, k := s.File.WithRole(cluster.Gateway), pick(r, s.knots)
-	var before []int
-	for _, n := range gateways {
-		before = append(before, hasty.metrics(n)[metric])
-	}
-	s.overtakeMint(func() {})
-	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline) && s.ctx.Err() == nil; s.sleep(5 * time.Millisecond) {
-		s.mintStorm(k, 8)
-		for i, n := range gateways {
-			if hasty.metrics(n)[metric] > before[i] {
-				s.note(&checker.Fault{}, "%s has just had %s", n.Name, what)()
-				mishaps[pick(r, []string{"kill", "kill", "pause"})].do(s, r, []string{n.Name})
-				return
-			}
-		}
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,7 @@ type stage struct {
 	dir      string
 	progress io.Writer
 	counts   counter
+	begun    atomic.Int64 // how many faults have
 
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -69,6 +71,7 @@ func (s *stage) excuse(names []string, excused bool) {
 func (s *stage) note(f *checker.Fault, format string, args ...any) (end func()) {
 	f.What, f.Start = fmt.Sprintf(format, args...), checker.Now()
 	fmt.Fprintf(s.progress, "%v  %s\n", f.Start, f.What)
+	s.begun.Add(1)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
