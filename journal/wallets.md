@@ -29,6 +29,8 @@ The rule is that of package `share`: take more only while you hold less than is 
 - **Only the large users are kept,** since there is no end to addresses. A table of hashed buckets would punish whoever shared a stranger's bucket.
   Keeping just the largest counts would forget a stranger who adds slowly. A Misra-Gries summary errs only downwards, and by a known amount.
 - **Counts of state do not fade with time.** If they did, a patient stranger would take half of what is left again and again.
+- **A hole in the first version,** found by reading: an address was credited for all that it cleared. It could fill a sponsored contract, empty it by way of an
+  unsponsored one, and spend that credit on the anonymous quota, without end. Now it is credited only as far as the same quota is.
 - **The rule alone is not enough for gas.** One transaction may have 16.8M gas, and the default burst is 20M. With an address's whole debt counted against
   the others, a wallet was refused within 1.4 s of such a stranger's start. So it counts for at most 1/32 of the burst.
 - **The bucket drains equally for the large debtors.** Draining in proportion would give the most to whoever sends the largest transactions.

@@ -35,8 +35,12 @@ func (c *charges) add(ip string, u use) {
 	if c.byIP == nil {
 		c.byIP = map[string]protocol.IPUsage{}
 	}
-	before := c.byIP[ip]
-	c.byIP[ip] = protocol.IPUsage{IP: ip, Gas: before.Gas + u.gas, StateBytes: before.StateBytes + u.growth.Bytes()}
+	used := c.byIP[ip]
+	used.IP = ip
+	used.Gas += u.gas
+	used.StateBytes += u.growth.Bytes()
+	used.ClearedBytes += u.clearedBytes
+	c.byIP[ip] = used
 }
 
 // take removes charges for a report that has room for so many more items, and returns the room that is left.

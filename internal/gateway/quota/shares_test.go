@@ -134,3 +134,21 @@ func TestAnAddressGetsItsShareBackWhenItsStateIsCleared(t *testing.T) {
 		}
 	})
 }
+
+// The stranger fills a sponsored contract, and empties it by way of another, which the anonymous team pays for.
+func TestClearingOnAnotherQuotaEarnsAnAddressNothing(t *testing.T) {
+	const quota = 64 << 20
+	n := newNetwork(1, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: quota})
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, Sponsor: []common.Address{dapp}})
+	other := common.Address{1}
+	exchange := storing(-100_000)
+	exchange.growth.Clearable = append(exchange.growth.Clearable, entry.ContractBytes{Contract: other, Bytes: 100_000})
+	for range 1000 {
+		n.runs(stranger, &dapp, storing(100_000))
+		n.runs(stranger, &other, exchange)
+		n.syncAll()
+	}
+	if !n.runs(wallet(1), &other, use{gas: 1, growth: entry.Growth{Permanent: quota / 10}}) {
+		t.Errorf("the stranger has left no room: the account is %+v", n.total(t, cluster.Anonymous))
+	}
+}

@@ -11,6 +11,8 @@ import (
 type use struct {
 	gas    int64
 	growth entry.Growth
+	// clearedBytes is what growth has for the contracts that really shrank. A prediction has none.
+	clearedBytes int64
 }
 
 func predictedUse(r *evm.Result) use { return use{gas: int64(r.GasUsed), growth: r.Growth()} }
@@ -20,7 +22,11 @@ func actualUse(o *entry.Outcome) use {
 	if o == nil || o.Verdict == entry.Void {
 		return use{}
 	}
-	return use{gas: int64(o.GasUsed), growth: o.Growth}
+	actual := use{gas: int64(o.GasUsed), growth: o.Growth}
+	for _, c := range o.Growth.Clearable {
+		actual.clearedBytes += max(-c.Bytes, 0)
+	}
+	return actual
 }
 
 // deposit returns what is charged for a prediction until the outcome is known. Nothing is credited in advance.
@@ -34,7 +40,8 @@ func (u use) deposit() use {
 
 // less returns the difference of two uses. Most predictions are right, and leave nothing to account for.
 func (u use) less(other use) use {
-	difference := use{gas: u.gas - other.gas, growth: entry.Growth{Permanent: u.growth.Permanent - other.growth.Permanent}}
+	difference := use{gas: u.gas - other.gas, clearedBytes: u.clearedBytes - other.clearedBytes}
+	difference.growth.Permanent = u.growth.Permanent - other.growth.Permanent
 	if !slices.Equal(u.growth.Clearable, other.growth.Clearable) {
 		clearable := slices.Clone(u.growth.Clearable)
 		for _, c := range other.growth.Clearable {

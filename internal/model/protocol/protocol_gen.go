@@ -3732,13 +3732,14 @@ func (z HostProgress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z IPUsage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *IPUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.IP)
 	o = msgp.AppendInt64(o, z.Gas)
 	o = msgp.AppendInt64(o, z.StateBytes)
+	o = msgp.AppendInt64(o, z.ClearedBytes)
 	return
 }
 
@@ -3750,8 +3751,8 @@ func (z *IPUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.IP, bts, err = msgp.ReadStringBytes(bts)
@@ -3769,13 +3770,18 @@ func (z *IPUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "StateBytes")
 		return
 	}
+	z.ClearedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ClearedBytes")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z IPUsage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.Int64Size
+func (z *IPUsage) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -11424,11 +11430,11 @@ func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ByIP)))
 	for za0002 := range z.ByIP {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.ByIP[za0002].IP)
-		o = msgp.AppendInt64(o, z.ByIP[za0002].Gas)
-		o = msgp.AppendInt64(o, z.ByIP[za0002].StateBytes)
+		o, err = z.ByIP[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0002)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0003 := range z.Created {
@@ -11489,42 +11495,22 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.ByIP = make([]IPUsage, zb0003)
 	}
 	for za0002 := range z.ByIP {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.ByIP[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ByIP", za0002)
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		z.ByIP[za0002].IP, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0002, "IP")
-			return
-		}
-		z.ByIP[za0002].Gas, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0002, "Gas")
-			return
-		}
-		z.ByIP[za0002].StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0002, "StateBytes")
-			return
-		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Created")
 		return
 	}
-	if cap(z.Created) >= int(zb0005) {
-		z.Created = (z.Created)[:zb0005]
+	if cap(z.Created) >= int(zb0004) {
+		z.Created = (z.Created)[:zb0004]
 	} else {
-		z.Created = make([]common.Address, zb0005)
+		z.Created = make([]common.Address, zb0004)
 	}
 	for za0003 := range z.Created {
 		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
@@ -11545,7 +11531,7 @@ func (z *TeamUsage) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.ByIP {
-		s += 1 + msgp.StringPrefixSize + len(z.ByIP[za0002].IP) + msgp.Int64Size + msgp.Int64Size
+		s += z.ByIP[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize)))
 	return

@@ -115,9 +115,10 @@ type TeamUsage struct {
 
 // An IPUsage is what the clients at one IP address took, without a key, of a quota that they share with others.
 type IPUsage struct {
-	IP         string // as package identity names it
-	Gas        int64
-	StateBytes int64
+	IP           string // as package identity names it
+	Gas          int64
+	StateBytes   int64 // added, less cleared
+	ClearedBytes int64
 }
 
 // BurstSeconds of its gas may be taken by a team at once. It is well above the

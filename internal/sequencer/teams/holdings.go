@@ -94,7 +94,9 @@ func (r *Registry) adjust(h *holder, bytes int64) {
 }
 
 // credit gives back what was cleared. What no holding covers was never charged, as the genesis wasn't, and earns nothing.
-func (r *Registry) credit(cleared []clearing) {
+// It returns, by team, the bytes that it cleared beyond its own holdings.
+func (r *Registry) credit(cleared []clearing) (uncovered map[int]int64) {
+	uncovered = map[int]int64{}
 	// A popular contract has many holders, so they are gone through only once for a report.
 	var contracts []common.Address
 	others := map[common.Address]int64{}
@@ -107,6 +109,7 @@ func (r *Registry) credit(cleared []clearing) {
 				contracts = append(contracts, c.contract)
 			}
 			others[c.contract] += left
+			uncovered[c.team] += left
 		}
 	}
 	var pooled int64
@@ -114,6 +117,7 @@ func (r *Registry) credit(cleared []clearing) {
 		pooled += r.creditAll(address, others[address])
 	}
 	r.creditAll(entry.Pooled, pooled)
+	return uncovered
 }
 
 // creditOwn takes a clearing off its own team's holding, and returns the bytes that this does not cover.

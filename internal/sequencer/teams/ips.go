@@ -21,25 +21,19 @@ const (
 	nearShare = 16
 )
 
-// chargeIPs must be called after advance, and before the report's state is added to the team's total.
+// countStateOfIPs takes a report's part for a team, and the bytes that this cleared which the team had not paid for.
+// Those free none of its quota, so they must earn no IP address any room. It is not known who cleared them, so each that may have goes without.
 //
-// The counts of state are a Misra-Gries summary: when there are too many, all are lowered by the
-// same amount. So a count is never too high, and is too low by at most 1/keptIPs of all that was added.
-func (t *record) chargeIPs(used []protocol.IPUsage) {
-	for _, ip := range used {
-		t.GasDebt.Add(ip.IP, ip.Gas)
-	}
-	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
-
+// The counts are a Misra-Gries summary: when there are too many, all are lowered by the
+// same amount. That makes a count too low by at most 1/keptIPs of all that was added.
+func (t *record) countStateOfIPs(used []protocol.IPUsage, uncoveredBytes int64) {
 	if len(used) == 0 && len(t.StateByIP) == 0 {
 		return
 	}
 	counts := make(map[string]int64, len(t.StateByIP))
-	for ip, bytes := range t.StateByIP {
-		counts[ip] = min(bytes, t.Total.StateBytes) // others may have cleared what it added
-	}
+	maps.Copy(counts, t.StateByIP)
 	for _, ip := range used {
-		counts[ip.IP] += ip.StateBytes
+		counts[ip.IP] += ip.StateBytes + min(ip.ClearedBytes, uncoveredBytes)
 	}
 	var lowering int64
 	if len(counts) > 2*keptIPs {
@@ -54,6 +48,21 @@ func (t *record) chargeIPs(used []protocol.IPUsage) {
 		}
 	}
 	t.StateByIP = counts
+}
+
+// capStateOfIPs lowers the counts that are above the team's total, which happens when others clear what an IP address added.
+// It must be called before the total rises.
+func (t *record) capStateOfIPs() {
+	capped := false
+	for ip, bytes := range t.StateByIP {
+		if bytes <= t.Total.StateBytes {
+			continue
+		}
+		if !capped {
+			t.StateByIP, capped = maps.Clone(t.StateByIP), true
+		}
+		t.StateByIP[ip] = t.Total.StateBytes
+	}
 }
 
 // largeIPs returns the counts of state that a gateway needs. While the quota has much room, there are none.

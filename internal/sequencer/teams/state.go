@@ -25,7 +25,7 @@ type record struct {
 	Changed, Charged uint64 // the versions that last touched Team, and the rest
 	Total            protocol.Usage
 	Holdings         int              // counts the contracts of which it is a holder
-	StateByIP        map[string]int64 // see chargeIPs
+	StateByIP        map[string]int64 // see countStateOfIPs
 	Created          []common.Address // the last contracts that it deployed
 
 	AtMs              int64 // the fields below are as of this time

@@ -168,18 +168,25 @@ func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
 			}
 		}
 	}
-	r.credit(cleared)
+	uncovered := r.credit(cleared)
+	for j := range report.Teams {
+		if i, known := r.byName[report.Teams[j].Team]; known {
+			r.state.Teams[i].countStateOfIPs(report.Teams[j].ByIP, uncovered[i])
+		}
+	}
 }
 
-// charge adds all of a team's part of a report but the clearable state.
+// charge adds all of a team's part of a report but the clearable state, and the state of IP addresses.
 func (t *record) charge(used *protocol.TeamUsage, clockMs int64) {
 	t.advance(clockMs)
-	t.chargeIPs(used.ByIP)
-	t.GasDebt.Add("", used.Usage.Gas)
+	t.capStateOfIPs()
 	sum := used.Usage
 	for _, ip := range used.ByIP {
 		sum.Gas += ip.Gas
+		t.GasDebt.Add(ip.IP, ip.Gas)
 	}
+	t.GasDebt.Add("", used.Usage.Gas)
+	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
 	t.Total.Add(sum)
 	t.Current.Add(sum)
 	t.noteCreated(used.Created)
