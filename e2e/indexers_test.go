@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,8 +49,9 @@ func TestIndexers(t *testing.T) {
 	load, url := startTraffic(t, network), network.URLs()[1]
 	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20)
 	follower := followWithGoEthereum(t, url)
-	ponder := startPonder(t, url)
-	indexers := []indexer{follower, startNode(t, "Subsquid", ".", url, "indexers/subsquid.js"), ponder}
+	env := []string{"WEFT_RPC=" + url}
+	ponder := startPonder(t, "indexers/ponder", ".", env)
+	indexers := []indexer{follower, startNode(t, "Subsquid", ".", env, "indexers/subsquid.js"), ponder}
 	catchUp := func(when string) {
 		t.Helper()
 		began := len(lines(load.sofar()))
@@ -204,23 +206,23 @@ func (i indexer) found(t *testing.T) string {
 	return string(text[:bytes.LastIndexByte(text, '\n')+1])
 }
 
-func startNode(t *testing.T, name, dir, url string, args ...string) indexer {
+func startNode(t *testing.T, name, dir string, env []string, args ...string) indexer {
 	i, remarks := newIndexer(t, name)
 	cmd := exec.CommandContext(t.Context(), "node", args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, remarks, remarks
-	cmd.Env = append(os.Environ(), "WEFT_RPC="+url, "INDEXED="+i.file(), "PONDER_TELEMETRY_DISABLED=1")
+	cmd.Env = slices.Concat(os.Environ(), env, []string{"INDEXED=" + i.file(), "PONDER_TELEMETRY_DISABLED=1"})
 	go func() { i.ended <- cmd.Run(); close(i.ended) }()
 	return i
 }
 
-// startPonder runs a copy of the project, because Ponder keeps its database and generated files there.
-func startPonder(t *testing.T, url string) indexer {
+// startPonder runs a project within a copy of a folder, because Ponder keeps its database and generated files there.
+func startPonder(t *testing.T, folder, project string, env []string) indexer {
 	dir := t.TempDir()
 	modules, err := filepath.Abs("node_modules")
-	if err := errors.Join(err, os.CopyFS(dir, os.DirFS("indexers/ponder")), os.Symlink(modules, filepath.Join(dir, "node_modules"))); err != nil {
+	if err := errors.Join(err, os.CopyFS(dir, os.DirFS(folder)), os.Symlink(modules, filepath.Join(dir, "node_modules"))); err != nil {
 		t.Fatal(err)
 	}
-	return startNode(t, "Ponder", dir, url, "node_modules/.bin/ponder", "start", "--schema", "e2e", "--hostname", "127.0.0.1", "--port", "0")
+	return startNode(t, "Ponder", filepath.Join(dir, project), env, filepath.Join(dir, "node_modules/.bin/ponder"), "start", "--schema", "e2e", "--hostname", "127.0.0.1", "--port", "0")
 }
 
 // followWithGoEthereum does what a hand-written indexer does, and trusts no hash or sender that it can compute.

@@ -151,7 +151,7 @@ func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 		fmt.Printf("\nEach client may make %.0f calls a second (--rate-limit).", rate)
 	}
 	if file.Anonymous != nil {
-		fmt.Print("\nClients without an API key share a small quota, and may not deploy: \"weft team add NAME\" makes a key.")
+		fmt.Print("\nClients without an API key share a small quota, unless a team sponsors the contract that they call, and may not deploy.\n\"weft team add NAME\" makes a key.")
 	}
 	fmt.Printf(`
 JSON-RPC: %s

@@ -22,10 +22,11 @@ type Client struct {
 
 // Dial makes no connection yet.
 func Dial(url string) *Client {
-	return &Client{url, http.Client{Transport: &http.Transport{DialContext: connect, MaxIdleConnsPerHost: 16}}}
+	return &Client{url, http.Client{Transport: &http.Transport{DialContext: Connect, MaxIdleConnsPerHost: 16}}}
 }
 
-func connect(ctx context.Context, network, addr string) (net.Conn, error) {
+// Connect opens a connection as a Client does: on loopback, from an address of its own.
+func Connect(ctx context.Context, network, addr string) (net.Conn, error) {
 	var dialer net.Dialer
 	if strings.HasPrefix(addr, "127.") {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}

@@ -4,7 +4,7 @@ import "errors"
 
 //go:generate go tool msgp -io=false -tests=false
 
-// Anonymous is the team of all the clients that show no API key.
+// Anonymous is the team that pays for clients that show no API key, unless a sponsor does.
 const Anonymous = "anonymous"
 
 // Unlimited is the value of a quota that is never reached.
