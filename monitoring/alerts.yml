@@ -97,6 +97,24 @@ groups:
         annotations:
           summary: "{{ $labels.node }} and another host differ on a result. Keep their logs and disks."
 
+      - alert: WeftNodeInQuarantine
+        expr: max(weft_sequencer_quarantined_nodes) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'A node gave a wrong result and was stopped. Receipts may have been wrong. "weft status" names it; see docs/quarantine.md.'
+
+      - alert: WeftSettlementDiffers
+        expr: increase(weft_host_settlements_differing_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has found a settlement that differs from its own result. See docs/quarantine.md."
+
+      - alert: WeftSettlementsMissed
+        expr: increase(weft_host_settlements_missed_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} did not get some settlements, and so could not check those receipts."
+
       - alert: WeftDamagedDisk
         expr: increase(weft_host_corrupt_total[1h]) > 0
         labels: {severity: ticket}

@@ -99,3 +99,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.'}
+
+  - name: a host finds a wrong settlement, and its source is stopped
+    interval: 1m
+    input_series:
+      - {series: 'weft_host_settlements_differing_total{node="host-0-0"}', values: 0 0 1x20}
+      - {series: 'weft_sequencer_quarantined_nodes{node="sequencer-0"}', values: 0 0 1x20}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WeftNodeInQuarantine, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WeftSettlementDiffers
+        exp_alerts:
+          - exp_labels: {severity: page, node: host-0-0}
+            exp_annotations: {summary: host-0-0 has found a settlement that differs from its own result. See docs/quarantine.md.}
+      - eval_time: 20m
+        alertname: WeftNodeInQuarantine
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'A node gave a wrong result and was stopped. Receipts may have been wrong. "weft status" names it; see docs/quarantine.md.'}

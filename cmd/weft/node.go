@@ -16,11 +16,11 @@ import (
 func nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node",
-		Short: "List, add, remove and replace the nodes of a live network",
+		Short: "List, add, remove, replace and clear the nodes of a live network",
 		Long: "Change a live network's nodes through the log, and bring the cluster file up to date.\n" +
 			"On a dev network, addresses are chosen and processes started and stopped as well.",
 	}
-	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand())
+	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand(), nodeClearCommand())
 	return cmd
 }
 
@@ -96,6 +96,17 @@ func nodeRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Remove a node, unless that would lose a quorum or a last copy", Args: cobra.ExactArgs(1)}
 	force := forceFlag(cmd)
 	return editing(cmd, func(e *membership.Editor, args []string) error { return e.Remove(cmd.Context(), args[0], *force) })
+}
+
+func nodeClearCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "clear NAME",
+		Short: "Let a node work again that is in quarantine for a wrong result",
+		Long: "Let a node work again that is in quarantine for a wrong result.\n" +
+			"First find out why it was wrong, and run weft verify: see docs/quarantine.md.",
+		Args: cobra.ExactArgs(1),
+	}
+	return editing(cmd, func(e *membership.Editor, args []string) error { return e.Clear(cmd.Context(), args[0]) })
 }
 
 func nodeReplaceCommand() *cobra.Command {

@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/host/compare"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
@@ -45,19 +46,20 @@ const (
 // An engine drives a schedule.Graph with sockets, cores and a store.
 type engine struct {
 	*host
-	ctx       context.Context
-	loops     *errgroup.Group
-	store     *store.Store
-	code      *lru.SizeConstrainedCache[common.Hash, []byte]
-	loading   singleflight.Group // of code
-	executors sync.Pool
-	follower  follower
-	fetcher   fetcher
-	pages     pageBudget
-	longRuns  longRuns
-	unstored  signal
-	storeNow  signal
-	shared    atomic.Pointer[sharedOutcome] // a recent one, for the audit
+	ctx         context.Context
+	loops       *errgroup.Group
+	store       *store.Store
+	code        *lru.SizeConstrainedCache[common.Hash, []byte]
+	loading     singleflight.Group // of code
+	executors   sync.Pool
+	follower    follower
+	fetcher     fetcher
+	settlements settlements
+	pages       pageBudget
+	longRuns    longRuns
+	unstored    signal
+	storeNow    signal
+	shared      atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
 	mu       sync.Mutex
 	graph    *schedule.Graph
@@ -87,6 +89,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: schedule.Watchers{},
 	}
+	e.settlements.Comparer = compare.New(h.env.Self.Group)
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
 	return e
@@ -295,9 +298,14 @@ func (e *engine) storeResults() error {
 		for i, t := range tasks {
 			results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
 		}
+		own, err := e.resultsToCompare(tasks)
+		if err != nil {
+			return err
+		}
 		if err := e.store.Apply(results, through); err != nil {
 			return err
 		}
+		e.compareSettlements(nil, own)
 		e.sample(tasks)
 		// In small steps, because the lock is on the hot chain's way.
 		for left := len(tasks); left > 0; left -= 16 {
@@ -324,7 +332,17 @@ func (e *engine) storeResults() error {
 }
 
 func (e *engine) forget() error {
+	ticks, overdue := 0, entry.Position(0)
 	for range wait.Every(e.ctx, forgetEvery) {
+		ticks++
+		if ticks%overdueTicks == 0 {
+			through := overdue
+			overdue = e.watermark()
+			e.loops.Go(func() error {
+				e.lookUpOverdue(through)
+				return nil
+			})
+		}
 		e.change(e.graph.Forget)
 		e.fetcher.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })

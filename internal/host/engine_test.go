@@ -26,7 +26,9 @@ func idleEngine(ctx context.Context, t *testing.T, c *nodetest.Cluster) *engine 
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.Close() })
-	return newEngine(ctx, &host{env: env, metrics: newMetrics(env.Metrics)}, s)
+	h := &host{env: env, metrics: newMetrics(env.Metrics)}
+	h.life = newLifeMetrics(h)
+	return newEngine(ctx, h, s)
 }
 
 func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {

@@ -145,16 +145,18 @@ func (e *engine) watermark() entry.Position {
 
 func (e *engine) followRequest() *protocol.FollowRequest {
 	e.mu.Lock()
-	defer e.mu.Unlock()
 	for (e.graph.Backlog() > maxBacklog || e.graph.Creations() > maxCreations) && e.ctx.Err() == nil {
 		e.mu.Unlock()
 		time.Sleep(storeEvery / 4)
 		e.mu.Lock()
 	}
-	return &protocol.FollowRequest{
+	request := &protocol.FollowRequest{
 		Group: e.env.Self.Group, After: e.graph.Watermark(), Durable: e.store.Durable(),
 		Placements: len(e.env.Network.Placement().Placements()), Unsettled: e.graph.Unsettled(maxUnsettled),
 	}
+	e.mu.Unlock()
+	request.Uncompared = e.uncompared(request.Unsettled)
+	return request
 }
 
 // receive adds a reply's entries, and returns how many were new.
@@ -191,6 +193,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 		for i, en := range entries {
 			messages[i] = message(en)
 		}
+		e.expectSettlements(entries)
 		e.change(func() {
 			for i, en := range entries {
 				t := e.graph.Hold(en, messages[i])
@@ -212,6 +215,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	}
 	e.unlockAndStart()
 	e.unstored.raise()
+	e.compareSettlements(reply.Settled, nil)
 	e.metrics.watermark.Set(float64(reply.Watermark))
 	e.follower.last.Store(uint64(reply.Last))
 	if reply.Watermark >= reply.Last {

@@ -22,12 +22,13 @@ import (
 // A host outlives its replicas, one for each store that it opens. A replica
 // outlives its engines: each runs from where the store ends.
 type host struct {
-	env     *node.Env
-	metrics *metrics
-	life    *lifeMetrics
-	replica atomic.Pointer[replica] // nil while no store is open
-	engine  atomic.Pointer[engine]  // nil while there is nothing to answer from
-	sealed  atomic.Uint64           // the position up to which history has the log
+	env        *node.Env
+	metrics    *metrics
+	life       *lifeMetrics
+	replica    atomic.Pointer[replica] // nil while no store is open
+	engine     atomic.Pointer[engine]  // nil while there is nothing to answer from
+	sealed     atomic.Uint64           // the position up to which history has the log
+	objections objections
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
 }
@@ -41,6 +42,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.reportLargest()
 	h.servePeers()
 	ctx, cancel := context.WithCancel(ctx)
+	h.objections.ctx, h.objections.open = ctx, map[objectionKind]protocol.Objection{}
+	env.OnHealth(h.objections.describe)
 	var snapshots sync.WaitGroup
 	defer snapshots.Wait()
 	defer cancel()

@@ -13,6 +13,8 @@ type lifeMetrics struct {
 	corrupt, diverged, copied, adopted      prometheus.Counter
 	compared, disagreements, contradictions prometheus.Counter
 	bytesLeft, positionsLeft, secondsLeft   prometheus.Gauge
+
+	settlementsCompared, settlementsDiffering, settlementsMissed prometheus.Counter
 }
 
 func newLifeMetrics(h *host) *lifeMetrics {
@@ -45,6 +47,10 @@ func newLifeMetrics(h *host) *lifeMetrics {
 		bytesLeft:      gauge("rebuild_bytes_left", "What remains to copy of a snapshot."),
 		positionsLeft:  gauge("rebuild_positions_left", "How far ahead the replica is whose results are being applied."),
 		secondsLeft:    gauge("rebuild_seconds_left", "About how long the present step of catching up will take."),
+
+		settlementsCompared:  counter("settlements_compared_total", "Settlements compared with this host's own result."),
+		settlementsDiffering: counter("settlements_differing_total", "Those that differed. Any is an alarm."),
+		settlementsMissed:    counter("settlements_missed_total", "Entries run here whose settlements this host gave up waiting for."),
 	}
 }
 

@@ -168,7 +168,9 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			reply(nil, e.lacks(p))
 			return
 		}
-		reply(request.Part.Of(whole), nil)
+		answer := request.Part.Of(whole)
+		answer.Answerer = entry.Answerer{Host: entry.NodeIDOf(e.env.Self.Name), Assumed: request.Assumed.Any()}
+		reply(answer, nil)
 	}
 	w := schedule.Watcher{Tell: tell, Assumed: request.Assumed}
 

@@ -138,15 +138,15 @@ func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowR
 	reply.Sealed = m.sealed.position
 	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
 	size := 0
-	for _, p := range request.Unsettled {
+	for _, p := range slices.Concat(request.Unsettled, request.Uncompared) {
 		if note := m.settled[p]; note != nil && size < limits.PageBytes { // the host asks again for the rest
-			reply.Settled, size = append(reply.Settled, *note), size+note.Msgsize()
+			reply.Settled, size = append(reply.Settled, forHost(note)), size+note.Msgsize()
 		}
 	}
 	for _, e := range reply.Entries {
-		if note := m.settled[e.Position]; note != nil && !e.Exact() {
-			reply.Settled = append(reply.Settled, *note)
-		} else if note == nil && e.Groups[0] == request.Group {
+		if note := m.settled[e.Position]; note != nil {
+			reply.Settled = append(reply.Settled, forHost(note))
+		} else if e.Groups[0] == request.Group {
 			reply.Known = m.appendKnown(reply.Known, e)
 		}
 	}

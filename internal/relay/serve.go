@@ -28,6 +28,7 @@ func (r *Relay) serve() {
 	})
 	protocol.Tail.Handle(s, r.batches)
 	protocol.Entries.Handle(s, r.entries)
+	protocol.Settlements.Handle(s, r.settlements)
 	protocol.Find.Handle(s, r.find)
 	protocol.Holds.Handle(s, r.holds)
 	protocol.Block.Handle(s, r.block)
@@ -51,7 +52,7 @@ func (r *Relay) followOld(p *poll) {
 		entries, watermark, err := v.Follow(p.Group, p.After)
 		reply := &protocol.FollowReply{Entries: entries, Watermark: watermark}
 		for _, e := range entries {
-			if note := v.Settlement(e); note != nil && !e.Exact() {
+			if note := v.Settlement(e); note != nil {
 				reply.Settled = append(reply.Settled, *note)
 			}
 		}

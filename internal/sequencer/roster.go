@@ -61,6 +61,7 @@ func (s *sequencer) serveOperator() {
 	turn := make(chan struct{}, 1)
 	protocol.ChangeNodes.Handle(s.env.Server, inTurn(turn, s.changeNodes))
 	protocol.Upgrade.Handle(s.env.Server, inTurn(turn, s.upgrade))
+	s.serveQuarantines(turn)
 }
 
 // inTurn runs a handler while no other of those that share the turn does.

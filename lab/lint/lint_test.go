@@ -128,7 +128,7 @@ func TestCoresHaveNoIOAndNoClock(t *testing.T) {
 	checked := 0
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
 	for _, s := range sources(t) {
-		if !s.in("sequencer/order", "sequencer/consensus", "sequencer/clock", "host/schedule", "gateway/txpool", "gateway/fair", "evm") {
+		if !s.in("sequencer/order", "sequencer/consensus", "sequencer/clock", "host/schedule", "host/compare", "gateway/txpool", "gateway/fair", "evm") {
 			continue
 		}
 		checked++

@@ -50,7 +50,7 @@ func (w *world) check() {
 	final, positions := w.replayOnOracle(slices.Concat(w.history.told, w.factsInLog()))
 	w.checkAnswers(positions)
 	for _, s := range w.log.settled {
-		if o := w.history.outcomes[s.Position]; s.Verdict != o.Verdict || s.GasUsed != o.GasUsed {
+		if o := w.history.outcomes[s.Position]; s.GasUsed != o.GasUsed || !o.Checksums().Match(&s) {
 			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
 		}
 	}

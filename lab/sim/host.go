@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/host/compare"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
@@ -38,6 +40,7 @@ type host struct {
 	store        *store.Store
 	graph        *schedule.Graph // nil until the host follows the log
 	placement    *placement.Map  // right up to the watermark
+	comparer     *compare.Comparer
 	watchers     schedule.Watchers
 	advancing    []func()                 // requests that wait for the watermark or the store
 	cores        [hostCores]time.Duration // when each is free
@@ -69,7 +72,7 @@ func (h *host) boot() {
 		if h.w.chance(0.5) {
 			h.copyResults()
 		}
-		h.graph = schedule.New(h.group, h.stored())
+		h.graph, h.comparer = schedule.New(h.group, h.stored()), compare.New(h.group)
 		h.every(storeEvery, h.storeResults)
 		h.every(syncEvery, func() { must(h.store.Sync()) })
 		h.every(forgetEvery, h.forget)
@@ -174,8 +177,22 @@ func (h *host) storeResults() {
 	results := make([]protocol.Result, len(tasks))
 	for i, t := range tasks {
 		results[i] = protocol.ResultOf(t.Entry, t.Outcome, h.group)
+		h.comparer.Ran(compare.Result{Outcome: t.Outcome})
 	}
+	h.compareSettlements()
 	must(h.store.Apply(results, through))
 	h.graph.Stored(len(tasks))
 	h.announce()
+}
+
+// compareSettlements takes settlements straight from the ledger. No node here runs an entry wrongly, so none may differ.
+func (h *host) compareSettlements() {
+	for _, p := range h.comparer.Awaited(0, math.MaxInt) {
+		if n, ok := h.w.log.notes[p]; ok {
+			h.comparer.Settled(&n.Settlement)
+		}
+	}
+	if _, differences := h.comparer.Compare(); len(differences) > 0 {
+		failf("P2: %v finds a settlement that differs from its result: %+v", h, differences[0])
+	}
 }

@@ -36,6 +36,7 @@ func (h *host) follow() {
 			if !e.Involves(h.group) {
 				continue
 			}
+			h.comparer.Expect(e)
 			t := h.graph.Hold(e, nil)
 			if !e.Exact() {
 				h.settle(h.w.log.settlement(e.Position, head))

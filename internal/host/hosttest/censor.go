@@ -17,7 +17,7 @@ import (
 
 // A Censor stands between one host and its relay. At first it passes everything on.
 type Censor struct {
-	Settlements atomic.Bool // withhold them all
+	Settlements atomic.Bool // withhold them all, but for the late look-ups that serve only to compare
 	Entries     atomic.Bool // refuse the look-ups that recomputation needs
 }
 
@@ -27,7 +27,7 @@ func (r *Rig) Censor(name string) *Censor {
 	c, server, relay := new(Censor), new(rpc.Server), r.Operator.Relays()[0]
 	protocol.Follow.Handle(server, func(ctx context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
 		if c.Settlements.Load() {
-			request.Unsettled = nil
+			request.Unsettled, request.Uncompared = nil, nil
 		}
 		reply, err := protocol.Follow.Call(ctx, relay.Peer, request)
 		if err == nil && c.Settlements.Load() {
@@ -44,6 +44,9 @@ func (r *Rig) Censor(name string) *Censor {
 			reply.Settled = nil
 		}
 		return reply, err
+	})
+	protocol.Settlements.Handle(server, func(ctx context.Context, request *protocol.SettlementsRequest) (*protocol.SettlementsReply, error) {
+		return protocol.Settlements.Call(ctx, relay.Peer, request)
 	})
 	protocol.Code.Handle(server, func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
 		return protocol.Code.Call(ctx, relay.Peer, request)

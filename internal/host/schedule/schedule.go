@@ -30,6 +30,9 @@ type Task struct {
 	// Computed is set if a ready task need not run: this host has run it on the same inputs before.
 	Computed *entry.Outcome
 	Outcome  *entry.Outcome // nil until Finish
+	// Borrowed are the inputs of a ready task that are values of the group's own keys, and yet came from
+	// another node, because this host's run of their writer was not at hand. The caller checks them.
+	Borrowed []Input
 
 	original    *Task        // if it is speculative
 	speculation *speculation // the latest
@@ -38,6 +41,12 @@ type Task struct {
 	stage       stage
 	noted       bool // its settlement has come, and has decided Doomed
 	since       int  // the generation in which it came
+}
+
+// An Input is the value of one of an entry's claims.
+type Input struct {
+	Claim int
+	Value common.Hash
 }
 
 // Waiters is how many inputs of other tasks wait for this one.

@@ -162,6 +162,23 @@ func (g *Graph) withdraw(t *Task) {
 func (g *Graph) release(t *Task) {
 	if t.missing == 0 {
 		t.useSpeculation()
+		g.noteBorrowed(t)
 		t.stage, g.ready = ready, append(g.ready, t)
+	}
+}
+
+// noteBorrowed fills in Borrowed for one of the group's entries, which has just got its last input.
+func (g *Graph) noteBorrowed(t *Task) {
+	if t.Depth > 0 || t.Speculative() {
+		return
+	}
+	for i := range t.Entry.Claims {
+		c := &t.Entry.Claims[i]
+		if c.Writer == 0 || c.Group != g.group {
+			continue
+		}
+		if own := g.Task(c.Writer); own == nil || own.Outcome == nil || own.Outcome.Find(&c.Key).After != t.Inputs[i] {
+			t.Borrowed = append(t.Borrowed, Input{i, t.Inputs[i]})
+		}
 	}
 }

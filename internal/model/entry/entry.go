@@ -134,10 +134,15 @@ type Settlement struct {
 	Nonce    uint64
 	Verdict  Verdict
 	GasUsed  uint64
-	// Receipt is the outcome's ReceiptChecksum, so that history can tell that it stores the receipt that was given.
+	// Receipt is the outcome's ReceiptChecksum, so that hosts and history can tell whether theirs is the receipt that was given.
 	Receipt uint64
 	// These are the outcome's, if the gateway was told them.
 	Inputs, Outputs []byte
+
+	// Writes is a checksum of Outputs and, if Source had it, of the new code. Hosts get only this, and compare it with their own.
+	Writes   uint64
+	Source   NodeID   // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
+	Answerer Answerer // zero if Source ran the entry itself
 }
 
 // A Batch is one step of the log. All its entries belong to one block.
@@ -197,6 +202,8 @@ type Outcome struct {
 	// Digest covers the whole outcome as it was first computed, so that
 	// participants can compare even the parts that they do not keep.
 	Digest uint64
+	// Answerer is set only in a host's answer.
+	Answerer Answerer
 }
 
 // Find returns the change of k, or nil.

@@ -37,6 +37,52 @@ func (z Ancestry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Answerer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Host))
+	o = msgp.AppendBool(o, z.Assumed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Answerer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		z.Host = NodeID(zb0002)
+	}
+	z.Assumed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Assumed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Answerer) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Assumptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -920,10 +966,38 @@ func (z *Move) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z NodeID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = NodeID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeID) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendUint64(o, z.GasUsed)
@@ -956,6 +1030,10 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Inputs)
 	o = msgp.AppendBytes(o, z.Outputs)
 	o = msgp.AppendUint64(o, z.Digest)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Answerer.Host))
+	o = msgp.AppendBool(o, z.Answerer.Assumed)
 	return
 }
 
@@ -967,8 +1045,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	{
@@ -1073,6 +1151,30 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Answerer")
+		return
+	}
+	if zb0007 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+		return
+	}
+	{
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Answerer", "Host")
+			return
+		}
+		z.Answerer.Host = NodeID(zb0008)
+	}
+	z.Answerer.Assumed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Answerer", "Assumed")
+		return
+	}
 	o = bts
 	return
 }
@@ -1091,7 +1193,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
 	}
-	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size
+	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -1332,8 +1434,8 @@ func (z *Range) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
@@ -1342,6 +1444,12 @@ func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Receipt)
 	o = msgp.AppendBytes(o, z.Inputs)
 	o = msgp.AppendBytes(o, z.Outputs)
+	o = msgp.AppendUint64(o, z.Writes)
+	o = msgp.AppendUint32(o, uint32(z.Source))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Answerer.Host))
+	o = msgp.AppendBool(o, z.Answerer.Assumed)
 	return
 }
 
@@ -1353,8 +1461,8 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -1405,13 +1513,51 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outputs")
 		return
 	}
+	z.Writes, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	{
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		z.Source = NodeID(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Answerer")
+		return
+	}
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+		return
+	}
+	{
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Answerer", "Host")
+			return
+		}
+		z.Answerer.Host = NodeID(zb0006)
+	}
+	z.Answerer.Assumed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Answerer", "Assumed")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs)
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 )
 
@@ -95,35 +94,4 @@ func (e *Entry) Output(packed []byte, k *Key) (value common.Hash, ok bool) {
 		}
 	}
 	return value, false
-}
-
-// ReceiptChecksum covers what a receipt has besides the verdict and the gas: the logs, and what a reverted call returned.
-func (o *Outcome) ReceiptChecksum() uint64 {
-	var sum xxhash.Digest
-	sum.Reset()
-	write := func(data []byte) { // each with its length, so that no two receipts give the same bytes
-		var length [4]byte
-		binary.BigEndian.PutUint32(length[:], uint32(len(data)))
-		_, _ = sum.Write(length[:]) // a hash takes everything
-		_, _ = sum.Write(data)
-	}
-	write(o.Output)
-	for i := range o.Logs {
-		log := &o.Logs[i]
-		write(log.Data)
-		for k := range log.Topics {
-			write(log.Topics[k][:])
-		}
-		write(log.Address[:])
-	}
-	return sum.Sum64()
-}
-
-// Settlement returns the note in the log of the outcome of a sender's attempt.
-// For the log, the outcome must have its receipt: history stops at a settlement that differs from its own run.
-func (o *Outcome) Settlement(sender common.Address, nonce uint64) Settlement {
-	return Settlement{
-		Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed,
-		Receipt: o.ReceiptChecksum(), Inputs: o.Inputs, Outputs: o.Outputs,
-	}
 }

@@ -1387,6 +1387,58 @@ func (z *ChunkRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ClearRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Node"
+	o = append(o, 0x81, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Node)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClearRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ClearRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CodeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -2406,8 +2458,8 @@ func (z *FollowReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -2416,6 +2468,10 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
 	for za0001 := range z.Unsettled {
 		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uncompared)))
+	for za0002 := range z.Uncompared {
+		o = msgp.AppendUint64(o, uint64(z.Uncompared[za0002]))
 	}
 	o = msgp.AppendBool(o, z.Patient)
 	return
@@ -2429,8 +2485,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -2496,6 +2552,28 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Unsettled[za0001] = entry.Position(zb0007)
 		}
 	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Uncompared")
+		return
+	}
+	if cap(z.Uncompared) >= int(zb0008) {
+		z.Uncompared = (z.Uncompared)[:zb0008]
+	} else {
+		z.Uncompared = make([]entry.Position, zb0008)
+	}
+	for za0002 := range z.Uncompared {
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uncompared", za0002)
+				return
+			}
+			z.Uncompared[za0002] = entry.Position(zb0009)
+		}
+	}
 	z.Patient, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Patient")
@@ -2507,7 +2585,7 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -3007,9 +3085,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 22
+	// map header, size 24
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x16, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x18, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -3069,20 +3147,40 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Quarantined"
+	o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantined)))
+	for za0001 := range z.Quarantined {
+		o, err = z.Quarantined[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Quarantined", za0001)
+			return
+		}
+	}
 	// string "Full"
 	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendString(o, z.Full)
 	// string "Largest"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-	for za0001 := range z.Largest {
+	for za0002 := range z.Largest {
 		// map header, size 2
 		// string "Address"
 		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBytes(o, (z.Largest[za0001].Address)[:])
+		o = msgp.AppendBytes(o, (z.Largest[za0002].Address)[:])
 		// string "Bytes"
 		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendUint64(o, z.Largest[za0001].Bytes)
+		o = msgp.AppendUint64(o, z.Largest[za0002].Bytes)
+	}
+	// string "Objections"
+	o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
+	for za0004 := range z.Objections {
+		o, err = z.Objections[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Objections", za0004)
+			return
+		}
 	}
 	// string "TeamsVersion"
 	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -3090,14 +3188,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Waits"
 	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-	for za0003 := range z.Waits {
+	for za0005 := range z.Waits {
 		// map header, size 2
 		// string "UpToMs"
 		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-		o = msgp.AppendFloat64(o, z.Waits[za0003].UpToMs)
+		o = msgp.AppendFloat64(o, z.Waits[za0005].UpToMs)
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendUint64(o, z.Waits[za0003].Count)
+		o = msgp.AppendUint64(o, z.Waits[za0005].Count)
 	}
 	// string "InFlight"
 	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -3108,14 +3206,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0004 := range z.Waiting {
+	for za0006 := range z.Waiting {
 		// map header, size 2
 		// string "Group"
 		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0004].Group))
+		o = msgp.AppendUint16(o, uint16(z.Waiting[za0006].Group))
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0004].Count)
+		o = msgp.AppendInt(o, z.Waiting[za0006].Count)
 	}
 	return
 }
@@ -3243,6 +3341,25 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Quarantined":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quarantined")
+				return
+			}
+			if cap(z.Quarantined) >= int(zb0003) {
+				z.Quarantined = (z.Quarantined)[:zb0003]
+			} else {
+				z.Quarantined = make([]Quarantine, zb0003)
+			}
+			for za0001 := range z.Quarantined {
+				bts, err = z.Quarantined[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quarantined", za0001)
+					return
+				}
+			}
 		case "Full":
 			z.Full, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -3250,51 +3367,70 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Largest":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Largest) >= int(zb0003) {
-				z.Largest = (z.Largest)[:zb0003]
+			if cap(z.Largest) >= int(zb0004) {
+				z.Largest = (z.Largest)[:zb0004]
 			} else {
-				z.Largest = make([]ContractSize, zb0003)
+				z.Largest = make([]ContractSize, zb0004)
 			}
-			for za0001 := range z.Largest {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0002 := range z.Largest {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Largest", za0001)
+					err = msgp.WrapError(err, "Largest", za0002)
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Largest", za0001)
+						err = msgp.WrapError(err, "Largest", za0002)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0001].Address)[:])
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0002].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0001, "Address")
+							err = msgp.WrapError(err, "Largest", za0002, "Address")
 							return
 						}
 					case "Bytes":
-						z.Largest[za0001].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Largest[za0002].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0001, "Bytes")
+							err = msgp.WrapError(err, "Largest", za0002, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0001)
+							err = msgp.WrapError(err, "Largest", za0002)
 							return
 						}
 					}
+				}
+			}
+		case "Objections":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objections")
+				return
+			}
+			if cap(z.Objections) >= int(zb0006) {
+				z.Objections = (z.Objections)[:zb0006]
+			} else {
+				z.Objections = make([]Objection, zb0006)
+			}
+			for za0004 := range z.Objections {
+				bts, err = z.Objections[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Objections", za0004)
+					return
 				}
 			}
 		case "TeamsVersion":
@@ -3304,48 +3440,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0005) {
-				z.Waits = (z.Waits)[:zb0005]
+			if cap(z.Waits) >= int(zb0007) {
+				z.Waits = (z.Waits)[:zb0007]
 			} else {
-				z.Waits = make([]Bucket, zb0005)
+				z.Waits = make([]Bucket, zb0007)
 			}
-			for za0003 := range z.Waits {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0005 := range z.Waits {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0003)
+					err = msgp.WrapError(err, "Waits", za0005)
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0003)
+						err = msgp.WrapError(err, "Waits", za0005)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0003].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0005].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0003, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0005, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0003].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0005].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0003, "Count")
+							err = msgp.WrapError(err, "Waits", za0005, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0003)
+							err = msgp.WrapError(err, "Waits", za0005)
 							return
 						}
 					}
@@ -3364,52 +3500,52 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0007) {
-				z.Waiting = (z.Waiting)[:zb0007]
+			if cap(z.Waiting) >= int(zb0009) {
+				z.Waiting = (z.Waiting)[:zb0009]
 			} else {
-				z.Waiting = make([]GroupCount, zb0007)
+				z.Waiting = make([]GroupCount, zb0009)
 			}
-			for za0004 := range z.Waiting {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Waiting {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0004)
+					err = msgp.WrapError(err, "Waiting", za0006)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0004)
+						err = msgp.WrapError(err, "Waiting", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0009 uint16
-							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0011 uint16
+							zb0011, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0004, "Group")
+								err = msgp.WrapError(err, "Waiting", za0006, "Group")
 								return
 							}
-							z.Waiting[za0004].Group = entry.Group(zb0009)
+							z.Waiting[za0006].Group = entry.Group(zb0011)
 						}
 					case "Count":
-						z.Waiting[za0004].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0006].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0004, "Count")
+							err = msgp.WrapError(err, "Waiting", za0006, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0004)
+							err = msgp.WrapError(err, "Waiting", za0006)
 							return
 						}
 					}
@@ -3435,7 +3571,15 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += z.Log.Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s += 12 + msgp.ArrayHeaderSize
+	for za0001 := range z.Quarantined {
+		s += z.Quarantined[za0001].Msgsize()
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Full) + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
+	for za0004 := range z.Objections {
+		s += z.Objections[za0004].Msgsize()
+	}
+	s += 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
 	return
 }
 
@@ -6319,6 +6463,141 @@ func (z None) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Host"
+	o = append(o, 0x84, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+	o = msgp.AppendString(o, z.Host)
+	// string "Suspect"
+	o = append(o, 0xa7, 0x53, 0x75, 0x73, 0x70, 0x65, 0x63, 0x74)
+	o = msgp.AppendString(o, z.Suspect)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "WrongRun"
+	o = append(o, 0xa8, 0x57, 0x72, 0x6f, 0x6e, 0x67, 0x52, 0x75, 0x6e)
+	o = msgp.AppendBool(o, z.WrongRun)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Host":
+			z.Host, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Host")
+				return
+			}
+		case "Suspect":
+			z.Suspect, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspect")
+				return
+			}
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		case "WrongRun":
+			z.WrongRun, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WrongRun")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Objection) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ObjectionReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Decided"
+	o = append(o, 0x81, 0xa7, 0x44, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Decided)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ObjectionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Decided":
+			z.Decided, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Decided")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ObjectionReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *OrphansReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -6805,6 +7084,173 @@ func (z *Proposal) Msgsize() (s int) {
 		} else {
 			s += z.Requests[za0001].Msgsize()
 		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Quarantine) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Node"
+	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Node)
+	// string "Why"
+	o = append(o, 0xa3, 0x57, 0x68, 0x79)
+	o = msgp.AppendString(o, z.Why)
+	// string "Cleared"
+	o = append(o, 0xa7, 0x43, 0x6c, 0x65, 0x61, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Cleared)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Quarantine) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Why":
+			z.Why, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Why")
+				return
+			}
+		case "Cleared":
+			z.Cleared, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cleared")
+				return
+			}
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Quarantine) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node) + 4 + msgp.StringPrefixSize + len(z.Why) + 8 + msgp.BoolSize + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Quarantines) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Version"
+	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "List"
+	o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
+	for za0001 := range z.List {
+		o, err = z.List[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Quarantines) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "List":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "List")
+				return
+			}
+			if cap(z.List) >= int(zb0002) {
+				z.List = (z.List)[:zb0002]
+			} else {
+				z.List = make([]Quarantine, zb0002)
+			}
+			for za0001 := range z.List {
+				bts, err = z.List[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Quarantines) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.List {
+		s += z.List[za0001].Msgsize()
 	}
 	return
 }
@@ -7836,9 +8282,9 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Log"
-	o = append(o, 0x84, 0xa3, 0x4c, 0x6f, 0x67)
+	o = append(o, 0x85, 0xa3, 0x4c, 0x6f, 0x67)
 	o = msgp.AppendUint64(o, z.Log)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -7858,6 +8304,22 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
 	for za0002 := range z.Retired {
 		o = msgp.AppendString(o, z.Retired[za0002])
+	}
+	// string "Quarantines"
+	o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x73)
+	// map header, size 2
+	// string "Version"
+	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Quarantines.Version)
+	// string "List"
+	o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantines.List)))
+	for za0003 := range z.Quarantines.List {
+		o, err = z.Quarantines.List[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Quarantines", "List", za0003)
+			return
+		}
 	}
 	return
 }
@@ -7930,6 +8392,54 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Quarantines":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quarantines")
+				return
+			}
+			for zb0004 > 0 {
+				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quarantines")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Version":
+					z.Quarantines.Version, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quarantines", "Version")
+						return
+					}
+				case "List":
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quarantines", "List")
+						return
+					}
+					if cap(z.Quarantines.List) >= int(zb0005) {
+						z.Quarantines.List = (z.Quarantines.List)[:zb0005]
+					} else {
+						z.Quarantines.List = make([]Quarantine, zb0005)
+					}
+					for za0003 := range z.Quarantines.List {
+						bts, err = z.Quarantines.List[za0003].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Quarantines", "List", za0003)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quarantines")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7951,6 +8461,10 @@ func (z *Roster) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Retired {
 		s += msgp.StringPrefixSize + len(z.Retired[za0002])
+	}
+	s += 12 + 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Quarantines.List {
+		s += z.Quarantines.List[za0003].Msgsize()
 	}
 	return
 }
@@ -8901,6 +9415,153 @@ func (z *SenderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SenderRequest) Msgsize() (s int) {
 	s = 1 + 4 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 3 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SettlementsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Settled"
+	o = append(o, 0x81, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
+	for za0001 := range z.Settled {
+		o, err = z.Settled[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SettlementsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Settled":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settled")
+				return
+			}
+			if cap(z.Settled) >= int(zb0002) {
+				z.Settled = (z.Settled)[:zb0002]
+			} else {
+				z.Settled = make([]entry.Settlement, zb0002)
+			}
+			for za0001 := range z.Settled {
+				bts, err = z.Settled[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settled", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SettlementsReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Settled {
+		s += z.Settled[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SettlementsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Positions"
+	o = append(o, 0x81, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0001 := range z.Positions {
+		o = msgp.AppendUint64(o, uint64(z.Positions[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SettlementsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Positions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Positions")
+				return
+			}
+			if cap(z.Positions) >= int(zb0002) {
+				z.Positions = (z.Positions)[:zb0002]
+			} else {
+				z.Positions = make([]entry.Position, zb0002)
+			}
+			for za0001 := range z.Positions {
+				{
+					var zb0003 uint64
+					zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Positions", za0001)
+						return
+					}
+					z.Positions[za0001] = entry.Position(zb0003)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SettlementsRequest) Msgsize() (s int) {
+	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size))
 	return
 }
 

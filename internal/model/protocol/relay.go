@@ -53,6 +53,8 @@ type FollowRequest struct {
 	Placements int
 	// Unsettled are entries that the host has, and whose settlements it wants.
 	Unsettled []entry.Position
+	// Uncompared are others whose settlements it wants only to compare with its results. They never cause a reply.
+	Uncompared []entry.Position
 	// Patient lets the relay keep back, for a moment, entries that the host could not run before they are settled.
 	Patient bool
 }
@@ -63,7 +65,7 @@ type FollowReply struct {
 	Watermark  entry.Position     // never below After; below Last if the reply was full
 	Last       entry.Position     // the end of the relay's log
 	Placements []entry.Placement  // those that the caller lacks, up to Last at least
-	Settled    []entry.Settlement // of Unsettled, and of Entries that are not exact
+	Settled    []entry.Settlement // of Unsettled, Uncompared and Entries, without their Outputs
 	// Known has parts of other groups' outcomes that the group needs for the Entries which it leads.
 	Known []*entry.Outcome
 	// Sealed is how far history has the log. The host must keep what comes after.

@@ -24,6 +24,8 @@ type Roster struct {
 	Version uint64 // counts the changes; see cluster.File
 	Nodes   []cluster.Node
 	Retired []string // former nodes, whose names may not be used again
+
+	Quarantines Quarantines
 }
 
 // A ChangeRequest removes a node, adds some, or does both to give a node other addresses.

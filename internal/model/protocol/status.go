@@ -32,14 +32,16 @@ type HealthReply struct {
 	Release     string
 	Rules, Wire compat.Span // the versions that its binary knows
 
-	Position entry.Position // the end of the log; for a host, of its executed prefix
-	Block    uint64         // sequencers and relays: the open block
-	Leads    bool
-	Log      *LogHealth // sequencers only
-	Full     string     // why a relay, if its sequencer leads, has new transactions refused
+	Position    entry.Position // the end of the log; for a host, of its executed prefix
+	Block       uint64         // sequencers and relays: the open block
+	Leads       bool
+	Log         *LogHealth   // sequencers only
+	Quarantined []Quarantine // likewise
+	Full        string       // why a relay, if its sequencer leads, has new transactions refused
 
 	// Hosts only.
-	Largest []ContractSize // as measured lately, largest first
+	Largest    []ContractSize // as measured lately, largest first
+	Objections []Objection    // that the leader has not decided
 
 	// Gateways only.
 	TeamsVersion uint64   // see TeamChanged

@@ -80,10 +80,10 @@ func (w *watched) submit(request *protocol.SubmitRequest) *protocol.SubmitReply 
 
 var contract = common.Address{0xcc}
 
-// attempt saves a transaction, or tries it again.
-func (w *watched) attempt(replaces entry.Position) entry.Position {
+// attempt saves a transaction, or tries it again. Without claims it is void.
+func (w *watched) attempt(replaces entry.Position, claims ...entry.Claim) entry.Position {
 	raw, _ := types.NewTx(&types.LegacyTx{To: &contract, Gas: 100_000}).MarshalBinary()
-	s := protocol.Submission{Attempt: entry.Attempt{Hash: common.Hash{0xaa}, Sender: common.Address{1}, Raw: raw}, Replaces: replaces}
+	s := protocol.Submission{Attempt: entry.Attempt{Hash: common.Hash{0xaa}, Sender: common.Address{1}, Raw: raw, Claims: claims}, Replaces: replaces}
 	return w.submit(&protocol.SubmitRequest{Submissions: []protocol.Submission{s}}).Admissions[0].Place.Position
 }
 
@@ -142,7 +142,9 @@ func TestStatusSaysWhatASavedTransactionWaitsFor(t *testing.T) {
 		p = w.attempt(p)
 	}
 	w.says(false, "0xaa00", "has gone void 8 times", "only an exact attempt", contract.Hex())
-	p = w.attempt(p)
+	p = w.attempt(p, // with the claims that it needs, since the host would object to a wrong verdict
+		entry.Claim{Key: entry.Key{Address: common.Address{1}, Kind: entry.Nonce}, Witness: entry.Witness{Value: common.Hash{31: 1}, AsOf: entry.Forever}},
+		entry.Claim{Key: entry.Key{Address: contract, Kind: entry.Code}, Witness: entry.Witness{AsOf: entry.Forever}})
 	w.says(true, "0xaa00", "has gone void 9 times", "a bug")
 	w.settle(p, entry.Committed)
 	w.until("no problem", func(r *health.Report) bool {

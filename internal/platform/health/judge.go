@@ -59,6 +59,7 @@ func (s *survey) report() *Report {
 		}
 	}
 	r.findProblems()
+	s.judgeSettlements(r)
 	s.judgeProgress(r)
 	r.Versions = s.versions()
 	r.Largest = s.largest()

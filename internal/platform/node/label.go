@@ -53,7 +53,7 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	case found.Roster.Version > roster.Version:
 		return found.Roster, nil
 	}
-	roster.Log = found.Roster.Log
+	roster.Log, roster.Quarantines = found.Roster.Log, found.Roster.Quarantines
 	return roster, nil
 }
 

@@ -57,10 +57,13 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	} else if r.Log != 0 && r.Log != next.Log {
 		return ErrOtherLog
 	}
+	if r.Quarantines.Version > next.Quarantines.Version {
+		next.Quarantines = r.Quarantines
+	}
 	if r.Version > next.Version {
 		next.Version, next.Nodes = r.Version, r.Nodes
 		e.Log.Info("the list of nodes has changed", "version", r.Version, "nodes", len(r.Nodes))
-	} else if next.Log == k.current.Log {
+	} else if next.Log == k.current.Log && next.Quarantines.Version == k.current.Quarantines.Version {
 		return nil
 	}
 	if err := e.saveLabel(next); err != nil {
@@ -78,6 +81,9 @@ func (e *Env) useRoster(r protocol.Roster) {
 	if r.Version != k.current.Version {
 		e.Network.SetNodes(r.Nodes)
 	}
+	if r.Quarantines.Holds(e.Self.Name) != k.current.Quarantines.Holds(e.Self.Name) {
+		k.stop(errQuarantineChanged)
+	}
 	k.current, k.changed = r, make(chan struct{})
 	e.admitMembers()
 	e.Server.Log.Store(r.Log)
@@ -94,7 +100,7 @@ func (e *Env) admitMembers() {
 	if e.Self.Role == cluster.Gateway && !e.roster.heard {
 		e.Server.SetMembers([]cluster.Node{e.Self})
 	} else {
-		e.Server.SetMembers(e.roster.current.Nodes)
+		e.Server.SetMembers(outOfQuarantine(&e.roster.current))
 	}
 }
 
@@ -126,7 +132,7 @@ func (e *Env) AwaitLog(ctx context.Context) error {
 func serveRoster(e *Env) {
 	protocol.WatchRoster.Handle(e.Server, func(ctx context.Context, known *protocol.Roster) (*protocol.Roster, error) {
 		r, changed := e.Roster()
-		if r.Version <= known.Version && (r.Log == 0 || known.Log != 0) {
+		if r.Version <= known.Version && r.Quarantines.Version <= known.Quarantines.Version && (r.Log == 0 || known.Log != 0) {
 			select {
 			case <-changed:
 			case <-time.After(watchTime):
@@ -185,6 +191,7 @@ func (e *Env) rosterSources() []*peers.Member {
 func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int) error {
 	known, _ := e.Roster()
 	question, patience := &protocol.Roster{Log: known.Log, Version: known.Version}, 2*watchTime
+	question.Quarantines.Version = known.Quarantines.Version
 	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only this goroutine changes that
 	if sequencer {
 		question.Log = 1 // it takes that from its own log alone

@@ -72,7 +72,16 @@ type Config struct {
 
 // Serve runs a node without touching anything that belongs to the whole process.
 // When it returns, the node's ports and folder are free again.
+// While the node is in quarantine the role does not run, and afterwards it starts afresh.
 func Serve(ctx context.Context, c Config, role Role) error {
+	for {
+		if err := serveOnce(ctx, c, role); !errors.Is(err, errQuarantineChanged) {
+			return err
+		}
+	}
+}
+
+func serveOnce(ctx context.Context, c Config, role Role) error {
 	identity, err := certs.Load(c.Certs, c.Self.Name, c.Self.Role)
 	if err != nil {
 		return err
@@ -157,6 +166,10 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	member, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	e.roster.stop, e.roster.current.Version = stop, e.Cluster.Version
+	e.roster.current.Quarantines = roster.Quarantines
+	if roster.Quarantines.Holds(e.Self.Name) {
+		role = waitInQuarantine
+	}
 	e.useRoster(roster)
 	serveRoster(e)
 	servers.Go(func() { serve(member) })

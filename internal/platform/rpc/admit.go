@@ -65,7 +65,7 @@ func (a *admission) RequireRules(v compat.Version) {
 // admit is asked before a call runs, and again before its reply leaves.
 func (a *admission) admit(c *caller, anyCertificate bool) error {
 	if members := a.members.Load(); members != nil && !anyCertificate && c.role != cluster.Operator && (*members)[c.name] != c.role {
-		return Errorf(NotMember, "%s %s is not on this node's list of nodes", c.role, c.name)
+		return Errorf(NotMember, "%s %s is not on this node's list of nodes, or is in quarantine", c.role, c.name)
 	}
 	if theirs, ours := c.log.Load(), a.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
 		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)

@@ -22,7 +22,7 @@ const (
 	spared   = 'k' // position → an entry that a stopped group needs; only in the oldest era
 	located  = 'l' // the hash of a block or of a system transaction → the block's number, or 0 and a position in it
 	senders  = 's' // sender, nonce, position
-	verdicts = 'v' // position → verdict, gas used, blocks from the era's start to the settlement
+	verdicts = 'v' // position → verdict, gas used, blocks from the era's start to the settlement, its checksums, source, answerer and inputs
 )
 
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.

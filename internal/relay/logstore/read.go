@@ -231,17 +231,29 @@ func (v *View) verdict(in era, p entry.Position) (entry.Verdict, uint64) {
 
 // Settlement returns an entry's, or nil if it has none or has been spared from pruning.
 func (v *View) Settlement(e *entry.Entry) *entry.Settlement {
-	i := v.eraOf(e.Position)
-	if i < 0 || e.Position <= v.Spared {
+	note := v.SettlementAt(e.Position)
+	if note != nil {
+		note.Sender, note.Nonce = e.Sender, e.Nonce
+	}
+	return note
+}
+
+// SettlementAt is Settlement without the sender and the nonce, which only the entry has.
+func (v *View) SettlementAt(p entry.Position) *entry.Settlement {
+	i := v.eraOf(p)
+	if i < 0 || p <= v.Spared {
 		return nil
 	}
-	value, ok := v.get(v.Eras[i].table(verdicts).position(e.Position))
+	value, ok := v.get(v.Eras[i].table(verdicts).position(p))
 	if !ok {
 		return nil
 	}
-	var verdict, gasUsed, block uint64
-	inputs := bytes.Clone(unpack(value, &verdict, &gasUsed, &block))
-	return &entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: entry.Verdict(verdict), GasUsed: gasUsed, Inputs: inputs}
+	var verdict, gasUsed, block, receipt, writes, source, answerer, assumed uint64
+	inputs := bytes.Clone(unpack(value, &verdict, &gasUsed, &block, &receipt, &writes, &source, &answerer, &assumed))
+	return &entry.Settlement{
+		Position: p, Verdict: entry.Verdict(verdict), GasUsed: gasUsed, Inputs: inputs,
+		Receipt: receipt, Writes: writes, Source: entry.NodeID(source), Answerer: entry.Answerer{Host: entry.NodeID(answerer), Assumed: assumed != 0},
+	}
 }
 
 // A count sums up a sender's pruned attempts.

@@ -131,6 +131,7 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 	m.hear(request)
 	m.addCode(request.Code, batch)
 	for _, s := range request.Settled {
+		s.Source = entry.NodeIDOf(request.Gateway)
 		m.senders.settle(s, batch)
 	}
 	reply := &protocol.SubmitReply{Admissions: make([]protocol.Admission, len(request.Submissions))}
@@ -156,7 +157,7 @@ func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
 func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.SubmitReply, batch *entry.Batch) protocol.Admission {
 	a := &s.Attempt
 	if s.Replaces != 0 {
-		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void}, batch)
+		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void, Source: entry.NodeIDOf(gateway)}, batch)
 	}
 	previous, voids, answer := m.senders.turn(s)
 	if answer.Status != 0 {

@@ -106,7 +106,10 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 		defer close(done)
 		defer close(envs)
 		err := node.Serve(ctx, config, func(ctx context.Context, env *node.Env) error {
-			envs <- env
+			select {
+			case envs <- env:
+			default: // the role starts again after a quarantine, and nobody waits for that
+			}
 			return role(ctx, env)
 		})
 		if err != nil {

@@ -1,0 +1,217 @@
+package host
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/host/compare"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	// overdueTicks of forgetEvery pass between two looks for settlements that the relay's replies have not brought.
+	overdueTicks = 4
+	// An objection is repeated every objectEvery until it is decided, for at most objectFor.
+	objectEvery = time.Second
+	objectFor   = 15 * time.Minute
+	// maxLogged differences that blame nobody are logged by each engine. One wrong result can lead to thousands.
+	maxLogged = 100
+)
+
+// settlements is an engine's comparer. It has a lock of its own, which no run of an entry waits for.
+type settlements struct {
+	mu sync.Mutex
+	*compare.Comparer
+	lookedUp entry.Position // settlements up to here are fetched by lookUpOverdue, and not with the entries
+	logged   int
+}
+
+// expectSettlements is called with entries before the graph has them.
+func (e *engine) expectSettlements(entries []*entry.Entry) {
+	e.settlements.mu.Lock()
+	defer e.settlements.mu.Unlock()
+	for _, en := range entries {
+		if !e.settlements.Expect(en) {
+			e.life.settlementsMissed.Inc()
+		}
+	}
+}
+
+// uncompared returns the positions whose settlements the host wants only to compare them. The others are in unsettled.
+func (e *engine) uncompared(unsettled []entry.Position) []entry.Position {
+	e.settlements.mu.Lock()
+	defer e.settlements.mu.Unlock()
+	return slices.DeleteFunc(e.settlements.Awaited(e.settlements.lookedUp, maxUnsettled), func(p entry.Position) bool {
+		_, found := slices.BinarySearch(unsettled, p)
+		return found
+	})
+}
+
+// compareSettlements takes settlements and results, and acts on whatever differences they show.
+func (e *engine) compareSettlements(notes []entry.Settlement, results []compare.Result) {
+	if len(notes)+len(results) == 0 {
+		return
+	}
+	s := &e.settlements
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range notes {
+		s.Settled(&notes[i])
+	}
+	for _, r := range results {
+		s.Ran(r)
+	}
+	compared, differences := s.Compare()
+	e.life.settlementsCompared.Add(float64(compared))
+	e.life.settlementsDiffering.Add(float64(len(differences)))
+	for _, d := range differences {
+		if suspect := e.nameOf(d.Suspect); suspect != "" {
+			e.object(protocol.Objection{Host: e.env.Self.Name, Suspect: suspect, Position: d.Position, WrongRun: d.WrongRun})
+		} else if s.logged < maxLogged {
+			s.logged++
+			e.env.Log.Error("a settlement differs from this host's result, but the difference began elsewhere", "position", d.Position)
+		}
+	}
+}
+
+// nameOf returns nothing unless the node is on the roster.
+func (h *host) nameOf(id entry.NodeID) string {
+	if id == 0 {
+		return ""
+	}
+	for _, m := range h.env.Network.Members() {
+		if entry.NodeIDOf(m.Name) == id {
+			return m.Name
+		}
+	}
+	return ""
+}
+
+// resultsToCompare checks the inputs that tasks were told for the group's own keys against the host's state.
+// The tasks are the next to be stored: once they are, the store has their word for what those keys held.
+func (e *engine) resultsToCompare(tasks []*schedule.Task) ([]compare.Result, error) {
+	results := make([]compare.Result, len(tasks))
+	stored, _ := e.store.Position()
+	for i, t := range tasks {
+		results[i].Outcome = t.Outcome
+		for _, input := range t.Borrowed {
+			claim := &t.Entry.Claims[input.Claim]
+			if _, since := e.env.Network.Placement().At(claim.Address, t.Entry.Position); since > min(stored, claim.Writer) {
+				continue // a move has brought the key since, and the host's own runs do not tell its value
+			}
+			own, err := e.ownValue(claim, tasks[:i], stored)
+			if err != nil {
+				return nil, err
+			}
+			if own == input.Value {
+				continue
+			}
+			e.contradicted(store.Contradiction{Key: claim.Key, Found: input.Value, Stored: own})
+			if results[i].Corrected == nil {
+				results[i].Corrected = map[int]common.Hash{}
+			}
+			results[i].Corrected[input.Claim] = own
+		}
+	}
+	return results, nil
+}
+
+// ownValue returns what the writer of one of the group's keys left there. It is one of the tasks, or else it is stored.
+func (e *engine) ownValue(claim *entry.Claim, tasks []*schedule.Task, stored entry.Position) (common.Hash, error) {
+	i := sort.Search(len(tasks), func(i int) bool { return tasks[i].Entry.Position >= claim.Writer })
+	if i < len(tasks) && tasks[i].Entry.Position == claim.Writer {
+		return tasks[i].Outcome.Find(&claim.Key).After, nil
+	}
+	return e.store.Get(claim.Key, stored)
+}
+
+// lookUpOverdue fetches the settlements that are missing of the entries up to a position. Replies to Follow
+// bring only those that the relay still has in its memory. If the relays do not answer, the next look tries again.
+func (e *engine) lookUpOverdue(through entry.Position) {
+	ctx, cancel := context.WithTimeout(e.ctx, maxWait)
+	defer cancel()
+	s := &e.settlements
+	for after := entry.Position(0); after < through; {
+		s.mu.Lock()
+		s.lookedUp = max(s.lookedUp, through)
+		e.life.settlementsMissed.Add(float64(s.Forget(e.store.Oldest())))
+		overdue := slices.DeleteFunc(s.Awaited(after, maxUnsettled), func(p entry.Position) bool { return p > through })
+		s.mu.Unlock()
+		if len(overdue) == 0 {
+			break
+		}
+		reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Settlements, &protocol.SettlementsRequest{Positions: overdue}, maxWait/4)
+		if err != nil {
+			break
+		}
+		e.compareSettlements(reply.Settled, nil)
+		after = overdue[len(overdue)-1]
+	}
+}
+
+// objections are those that a host is putting to the leader: one at a time of each kind, for each suspect.
+// They outlast its engines.
+type objections struct {
+	ctx  context.Context // the host's
+	mu   sync.Mutex
+	open map[objectionKind]protocol.Objection
+}
+
+type objectionKind struct {
+	suspect  string
+	wrongRun bool
+}
+
+// object has the leader told, until it has decided. It does not wait.
+func (h *host) object(o protocol.Objection) {
+	all, kind := &h.objections, objectionKind{o.Suspect, o.WrongRun}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	_, underWay := all.open[kind]
+	all.open[kind] = o // the newest, because the leader ignores those from before a node was cleared
+	if underWay {
+		return
+	}
+	h.env.Log.Error("a settlement differs from this host's result", "position", o.Position, "suspect", o.Suspect, "sameInputs", o.WrongRun)
+	go func() {
+		ctx, cancel := context.WithTimeout(all.ctx, objectFor)
+		defer cancel()
+		for !h.putObjection(ctx, kind) {
+			wait.For(ctx, objectEvery)
+		}
+	}()
+}
+
+// putObjection asks the leader once, and reports whether the objection is closed.
+func (h *host) putObjection(ctx context.Context, kind objectionKind) (closed bool) {
+	all := &h.objections
+	all.mu.Lock()
+	sent := all.open[kind]
+	all.mu.Unlock()
+	reply, _, err := peers.AskLeader(ctx, h.env.Network, protocol.Object, &sent)
+
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	closed = ctx.Err() != nil || err == nil && reply.Decided && all.open[kind] == sent
+	if closed {
+		delete(all.open, kind)
+	}
+	return closed
+}
+
+func (o *objections) describe(health *protocol.HealthReply) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	health.Objections = slices.Collect(maps.Values(o.open))
+}
