@@ -52,6 +52,7 @@ are still of use, but not as a guide to the code.
 - [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
 - [Filters behind a load balancer](filters.md); also why a header's bloom stays zero.
 - [Following events once](subscriptions.md), for 20,000 subscriptions.
+- [Draining a gateway](draining.md), for a rolling restart.
 - [A design for EIP-7702](eip-7702.md), which is not built.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)

@@ -44,14 +44,16 @@ func Run(ctx context.Context, env *node.Env) error {
 	if err := ethapi.ServeTeams(api, meter, env.Network); err != nil {
 		return err
 	}
-	api.Pages, api.Keys = console.New(env.Network), meter.Grant
+	api.Pages, api.Keys, api.NotReady = console.New(env.Network), meter.Grant, env.NotReady
 	var metering sync.WaitGroup
 	defer metering.Wait() // for its last report
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	metering.Go(func() { meter.Run(ctx, env) })
 	go readyOnceLed(ctx, env, meter, installed)
-	return jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics).Serve(ctx, listener)
+	server := jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics)
+	env.BeforeStop(func(ctx context.Context) { server.Drain(ctx, env.Cluster.DrainNotice()) })
+	return server.Serve(ctx, listener)
 }
 
 // readyOnceLed waits for the sequencers, without which a gateway can answer next to nothing.

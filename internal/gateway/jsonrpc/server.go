@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -50,6 +51,8 @@ type API struct {
 	Pages http.Handler
 	// Keys may be nil, and then every client is known by its address.
 	Keys Keys
+	// NotReady says why GET /readyz is to fail, or returns nothing. It may be nil.
+	NotReady func() string
 }
 
 // A Server is an http.Handler for an API.
@@ -67,6 +70,15 @@ type Server struct {
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
 
+	http        *http.Server
+	openSockets tally
+	// These mark the steps of Drain.
+	leaving      atomic.Bool
+	closing      context.Context
+	closeSockets context.CancelFunc
+	running      context.Context // of all calls
+	abortCalls   context.CancelFunc
+
 	calls   *prometheus.CounterVec
 	limited *prometheus.CounterVec
 
@@ -80,7 +92,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		api.Pages = http.NotFoundHandler()
 	}
 	api.Reads.SetHTTPBodyLimit(limits.RequestBytes)
-	return &Server{
+	s := &Server{
 		api:            api,
 		limits:         limits,
 		log:            log,
@@ -107,23 +119,29 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 			Name: "weft_rpc_ended_subscriptions_total", Help: "Subscriptions that could not go on, so that their connections were closed.",
 		}),
 	}
+	s.closing, s.closeSockets = context.WithCancel(context.Background())
+	s.running, s.abortCalls = context.WithCancel(context.Background())
+	s.http = &http.Server{
+		Handler:        s,
+		BaseContext:    func(net.Listener) context.Context { return s.running },
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	return s
 }
 
-// Serve answers clients until the context ends.
+// Serve answers clients until the context ends, which cuts off the calls in flight. To avoid that, call Drain first.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{
-		Handler:           s,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: s.stall,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
-	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
+	s.http.ReadHeaderTimeout = s.stall
+	defer s.abortCalls()
+	defer context.AfterFunc(ctx, func() { s.http.Close() })()
 	listener = sharedListener{listener, s, share.NewPool(s.limits.Connections)}
-	if err := server.Serve(netutil.LimitListener(listener, s.limits.Connections)); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(netutil.LimitListener(listener, s.limits.Connections)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
+	<-ctx.Done() // Drain may still be at work
+	s.http.Close()
 	return nil
 }
 
@@ -135,6 +153,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodOptions {
 		w.Header().Set("Access-Control-Allow-Headers", "*, Authorization")
 		w.Header().Set("Access-Control-Max-Age", "600")
+		return
+	}
+	if s.leaving.Load() {
+		// To close an idle connection instead could cross with the client's next request.
+		w.Header().Set("Connection", "close")
+	}
+	if r.URL.Path == "/readyz" && r.Method != http.MethodPost && s.api.NotReady != nil {
+		s.serveHealth(w)
 		return
 	}
 	from, err := s.clients.identify(r)
@@ -156,6 +182,15 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		s.api.Pages.ServeHTTP(w, r)
 	}
+}
+
+// serveHealth is for a load balancer that can only check the port which it forwards to. Anybody may ask, so it gives no reason.
+func (s *Server) serveHealth(w http.ResponseWriter) {
+	if s.api.NotReady() != "" {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n") // the client has left
 }
 
 func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client) {

@@ -29,6 +29,7 @@ type socket struct {
 	hangUp context.CancelFunc
 	conn   *websocket.Conn
 	pinger *time.Timer
+	calls  tally // the requests that have yet to be answered
 
 	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
@@ -42,6 +43,11 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 		return
 	}
 	defer s.sockets.Return(name, 1)
+	if !s.openSockets.begin() {
+		http.Error(w, "this gateway is stopping", http.StatusServiceUnavailable)
+		return
+	}
+	defer s.openSockets.end()
 	conn, err := upgrader.Upgrade(coalescing{w, s, name}, r, nil)
 	if err != nil {
 		return // the upgrader has told the client
@@ -53,6 +59,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	if from.valid != nil {
 		defer context.AfterFunc(from.valid, func() { k.closeWith(websocket.ClosePolicyViolation, errRevoked) })()
 	}
+	defer context.AfterFunc(s.closing, k.leave)()
 	k.pinger = time.AfterFunc(pingInterval, k.ping)
 	defer k.pinger.Stop()
 	for wire := conn.NetConn().(*coalescer); ; {
@@ -69,6 +76,10 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			}
 			return
 		}
+		if !k.calls.begin() {
+			s.release(name, request)
+			continue
+		}
 		s.starting <- struct{}{}
 		workers.Go(func() { s.newExchange(name, from, k).start(request) })
 	}
@@ -82,11 +93,13 @@ func (e *exchange) start(request []byte) {
 		e.send(k.ctx, &c, e.api.Sends[c.method], func(reply []byte) {
 			k.push(reply)
 			e.heldBytes.Return(e.name, held)
+			k.calls.end()
 		})
 		<-e.starting
 		return
 	}
 	<-e.starting
+	defer k.calls.end()
 	defer e.release(e.name, request)
 	e.answer(k.ctx, parsed, k.write)
 }
@@ -106,7 +119,8 @@ func (k *socket) push(message []byte) {
 	}
 	k.writing.Lock()
 	defer k.writing.Unlock()
-	if k.conn.WriteMessage(websocket.TextMessage, message) != nil {
+	// After a close has been sent, whoever sent it hangs up.
+	if err := k.conn.WriteMessage(websocket.TextMessage, message); err != nil && !errors.Is(err, websocket.ErrCloseSent) {
 		k.hangUp()
 	}
 }
@@ -120,10 +134,14 @@ func (k *socket) ping() {
 	k.pinger.Reset(pingInterval)
 }
 
-// closeWith tells the client why, if it still listens.
+// closeWith tells the client why, if it still listens, and hangs up.
 func (k *socket) closeWith(code int, why error) {
-	const room = 123 // of a close frame
-	reason := []byte(why.Error())
-	_ = k.conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(code, string(reason[:min(len(reason), room)])), time.Time{})
+	k.sendClose(code, why.Error())
 	k.hangUp()
+}
+
+// sendClose is the last that the client gets: whatever is written later is dropped.
+func (k *socket) sendClose(code int, reason string) {
+	const room = 123 // of a close frame
+	_ = k.conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(code, reason[:min(len(reason), room)]), time.Time{})
 }

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -53,6 +54,8 @@ type File struct {
 	Anonymous *Quota `json:"anonymous,omitempty"`
 	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else.
 	GatewayTLS *TLS `json:"gatewayTLS,omitempty"`
+	// DrainSeconds is how long a gateway that is told to stop goes on taking calls, while it fails its health check. The default is 5.
+	DrainSeconds float64 `json:"drainSeconds,omitempty"`
 	// OpenProfiles serves /debug/pprof to other machines too.
 	OpenProfiles bool `json:"openProfiles,omitempty"`
 	// DiskWarningPercent is how full a node's disk may be before status calls it a problem; 0 for never.
@@ -84,6 +87,11 @@ type Account struct {
 
 // Retention is RetentionSeconds as a duration.
 func (f *File) Retention() time.Duration { return time.Duration(f.RetentionSeconds) * time.Second }
+
+// DrainNotice is DrainSeconds, or its default, as a duration.
+func (f *File) DrainNotice() time.Duration {
+	return time.Duration(cmp.Or(f.DrainSeconds, 5) * float64(time.Second))
+}
 
 // SimulatedDelay is half of SimulatedRTTMicros.
 func (f *File) SimulatedDelay() time.Duration {

@@ -80,6 +80,8 @@ func (f *File) Validate() error {
 		return fmt.Errorf("groups is %d; it must be from 1 to %d", f.Groups, math.MaxUint16)
 	case f.RetentionSeconds < 1:
 		return errors.New("retentionSeconds must be at least 1")
+	case f.DrainSeconds < 0 || f.DrainSeconds > 50: // systemd kills after 90 s, and the last calls may take 30
+		return errors.New("drainSeconds must be from 0 to 50")
 	case f.Limits.negative():
 		return errors.New("limits must not be negative")
 	case f.SimulatedRTTMicros < 0 || 2*f.SimulatedDelay() > maxSimulatedRTT:

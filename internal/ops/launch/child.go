@@ -17,6 +17,9 @@ import (
 // stopPatience is how long a node gets to stop by itself.
 const stopPatience = 10 * time.Second
 
+// drainPatience is as long as systemd gives a service.
+const drainPatience = 90 * time.Second
+
 // A State is what a node's process is doing.
 type State string
 
@@ -138,14 +141,21 @@ func (c *child) setPaused(paused bool) {
 	}
 }
 
-func (c *child) terminate() {
+// terminate ends a node. Unless drain is set, a gateway does not wait for its clients to turn elsewhere.
+func (c *child) terminate(drain bool) {
 	if !c.alive() {
 		return
 	}
 	c.doomed.Store(true)
+	patience := stopPatience
+	if drain {
+		patience = drainPatience
+	} else {
+		c.signal(syscall.SIGINT)
+	}
 	c.signal(syscall.SIGTERM)
 	c.signal(syscall.SIGCONT)
-	defer time.AfterFunc(stopPatience, c.kill).Stop()
+	defer time.AfterFunc(patience, c.kill).Stop()
 	c.wait()
 }
 

@@ -88,9 +88,10 @@ func (l *Launcher) Stop() {
 		l.control.Close()
 		os.Remove(filepath.Join(l.config.Dir, contactFile))
 	}
+	othersRemain := l.config.Machine != "" // otherwise the whole network stops
 	var stopping sync.WaitGroup
 	for _, c := range l.children {
-		stopping.Go(c.terminate)
+		stopping.Go(func() { c.terminate(othersRemain) })
 	}
 	stopping.Wait()
 	close(l.spawner)

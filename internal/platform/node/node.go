@@ -3,6 +3,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -37,10 +38,12 @@ type Env struct {
 	clockError func() time.Duration
 	roster     rosterKeeper
 	trouble    atomic.Pointer[error] // overrides state
+	draining   atomic.Bool           // overrides trouble and state
 	state      atomic.Pointer[string]
 	mu         sync.Mutex
 	progress   float64
 	describers []func(*protocol.HealthReply)
+	drain      func(context.Context)
 	registry   *prometheus.Registry
 }
 
@@ -59,6 +62,26 @@ func (e *Env) FollowRules(v compat.Version) { e.Server.RequireRules(v) }
 // Stop ends the role's context, as if the role had failed with this error.
 func (e *Env) Stop(why error) { e.roster.stop(why) }
 
+// BeforeStop gives the role a last task, for when the node is asked to stop. While that runs, the node says that it
+// is not ready, and all else goes on. The task must return when its context ends: see Config.Hurry.
+func (e *Env) BeforeStop(drain func(context.Context)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.drain = drain
+}
+
+// runDrain does the task of BeforeStop, if there is one and hurry is not nil.
+func (e *Env) runDrain(hurry context.Context) {
+	e.mu.Lock()
+	drain := e.drain
+	e.mu.Unlock()
+	if drain != nil && hurry != nil {
+		e.draining.Store(true)
+		e.Log.Info(e.NotReady())
+		drain(hurry)
+	}
+}
+
 // SetReady says that the node does its job.
 func (e *Env) SetReady() { e.SetNotReady("") }
 
@@ -74,6 +97,9 @@ func (e *Env) SetBroken(why string) {
 
 // NotReady returns the reason given last, or nothing if the node is ready.
 func (e *Env) NotReady() string {
+	if e.draining.Load() {
+		return "stopping, once it has finished what it has taken"
+	}
 	if err := e.trouble.Load(); err != nil {
 		return (*err).Error()
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"sync"
 	"time"
 
@@ -55,7 +56,8 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	}
 	paceCollector(self.Role)
 	go shrinkWhenQuiet(ctx)
-	return Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log}, nil
+	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
+	return Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log, Hurry: interrupted}, nil
 }
 
 // A Config is what Serve makes an Env from.
@@ -68,6 +70,9 @@ type Config struct {
 	Log     *slog.Logger
 	// ClockError, if set, is added to the wall clock.
 	ClockError func() time.Duration
+	// Hurry cuts the task of Env.BeforeStop short when it ends. If it is nil, there is no such task.
+	// Prepare has it end on SIGINT, so only SIGTERM drains a node.
+	Hurry context.Context
 }
 
 // Serve runs a node without touching anything that belongs to the whole process.
@@ -116,7 +121,12 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	started := time.Now()
 	serveHealth(env, env.Server, started)
 
-	ctx, cancel := context.WithCancel(ctx)
+	askedToStop := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(askedToStop, func() {
+		env.runDrain(c.Hurry)
+		cancel()
+	})()
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer cancel()

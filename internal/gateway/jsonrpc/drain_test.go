@@ -1,0 +1,75 @@
+package jsonrpc
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/gorilla/websocket"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+func TestADrainAnswersWhatWasTaken(t *testing.T) {
+	taken := make(chan func(Result, error), 2)
+	s := newServer(t, cluster.Limits{}, map[string]Send{"slow": func(_ context.Context, _ []gjson.Result, done func(Result, error)) { taken <- done }})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.Serve(t.Context(), listener)
+	address := listener.Addr().String()
+
+	conn, _, err := websocket.DefaultDialer.Dial("ws://"+address, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.WriteMessage(websocket.TextMessage, []byte(request(1, "slow", "")))
+	overSocket := <-taken
+	posted := make(chan string)
+	go func() {
+		response, err := http.Post("http://"+address, "application/json", strings.NewReader(request(2, "slow", "")))
+		if err != nil {
+			posted <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		posted <- string(body)
+	}()
+	overHTTP := <-taken
+
+	drained := make(chan struct{})
+	go func() {
+		s.Drain(t.Context(), 0)
+		close(drained)
+	}()
+	for refused := false; !refused; {
+		probe, err := net.Dial("tcp", address)
+		if refused = err != nil; !refused {
+			probe.Close()
+		}
+	}
+	overHTTP(raw("2"), nil)
+	if reply := <-posted; gjson.Get(reply, "result").Int() != 2 {
+		t.Errorf("over HTTP: %s", reply)
+	}
+	select {
+	case <-drained:
+		t.Fatal("the drain ended with a call in flight")
+	default:
+	}
+	overSocket(raw("1"), nil)
+	if reply := exchangeOn(t, conn, ""); reply.Get("result").Int() != 1 {
+		t.Errorf("over WebSocket: %s", reply.Raw)
+	}
+	if _, _, err := conn.ReadMessage(); !websocket.IsCloseError(err, websocket.CloseGoingAway) {
+		t.Errorf("after the last reply: %v", err)
+	}
+	<-drained
+}
