@@ -27,6 +27,7 @@ are still of use, but not as a guide to the code.
 - [History](history.md): a receipt is for ever, in segments in object storage.
 - [Gaps in history](history-gaps.md): a gap is always an error, and history stops at a receipt that differs.
 - [Rebuilding, voting and backups](rebuild.md)
+- [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
 

@@ -12,6 +12,8 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
@@ -29,7 +31,7 @@ func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup --cluster FILE --to FOLDER [--every DURATION]",
 		Short: "Take snapshots of the groups, and copy history",
-		Long: "Take snapshots of the groups, and copy history's segments unless they are in S3.\n\n" +
+		Long: "Take snapshots of the groups, save the nonces, the nodes and the teams, and copy history's segments unless they are in S3.\n\n" +
 			"A group is restored from its snapshot and the segments since. If this has not been running\n" +
 			"with --every, run it once more before a restore, to fetch the newest segments.",
 		Args: cobra.NoArgs,
@@ -63,37 +65,58 @@ func backupCommand() *cobra.Command {
 }
 
 func restoreCommand() *cobra.Command {
-	var clusterFile, from, name, dir string
+	var clusterFile, from, name, machine, dir string
 	cmd := &cobra.Command{
-		Use:   "restore --cluster FILE --from FOLDER --name HOST --dir FOLDER",
-		Short: "Give a stopped host its group's state from a backup",
-		Args:  cobra.NoArgs,
+		Use:   "restore --cluster FILE --from FOLDER (--name NODE | --machine ADDRESS) --dir FOLDER",
+		Short: "Fill the folders of stopped nodes from a backup",
+		Long: "Fill the folder of one stopped node from a backup, or those of all of a machine's nodes.\n\n" +
+			"For a group that has lost all its disks, restore one of its hosts: the others copy it.\n" +
+			"For a whole network, run \"weft recover\" first, and then restore every machine.",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			b, err := openBackup(clusterFile, from)
 			if err != nil {
 				return err
 			}
-			self, err := b.Cluster.Node(name)
-			if err != nil {
-				return err
+			if name != "" {
+				self, err := b.Cluster.Node(name)
+				if err != nil {
+					return err
+				}
+				return restoreNode(cmd.Context(), b, clusterFile, self, dir)
 			}
-			if self.Role != cluster.Host {
-				return fmt.Errorf("%s is a %s, and only hosts are restored", name, self.Role)
+			nodes := deploy.ByMachine(b.Cluster.Nodes)[machine]
+			if len(nodes) == 0 {
+				return fmt.Errorf("the cluster file has no node on %q", machine)
 			}
-			if identity, err := certs.Load(certs.Beside(clusterFile), name, cluster.Host); err == nil { // it is seldom needed
-				b.Network = peers.New(b.Cluster, name, identity)
-				defer b.Network.Close()
+			for _, self := range nodes {
+				if err := restoreNode(cmd.Context(), b, clusterFile, self, launch.NodeFolder(dir, self.Name)); err != nil {
+					return err
+				}
 			}
-			position, err := b.Restore(cmd.Context(), self.Group, vfs.Default, dir)
-			if err == nil {
-				fmt.Printf("%s has group %d up to position %d. Start it: the other replicas will copy it.\n", name, self.Group, position)
-			}
-			return err
+			return nil
 		},
 	}
 	clusterFlag(cmd, &clusterFile)
 	requiredFlag(cmd, &from, "from", "the backup's folder")
-	requiredFlag(cmd, &name, "name", "the host's name in the cluster file")
-	requiredFlag(cmd, &dir, "dir", "the host's own folder")
+	cmd.Flags().StringVar(&name, "name", "", "one node's name in the cluster file")
+	cmd.Flags().StringVar(&machine, "machine", "", "a machine, as the cluster file's addresses name it")
+	cmd.MarkFlagsOneRequired("name", "machine")
+	cmd.MarkFlagsMutuallyExclusive("name", "machine")
+	requiredFlag(cmd, &dir, "dir", "with --name the node's own folder, and with --machine the one that has nodes/NAME, such as /var/lib/weft")
 	return cmd
+}
+
+func restoreNode(ctx context.Context, b *backup.Backup, clusterFile string, self cluster.Node, dir string) error {
+	b.Network = nil
+	if identity, err := certs.Load(certs.Beside(clusterFile), self.Name, cluster.Host); err == nil { // it is seldom needed
+		b.Network = peers.New(b.Cluster, self.Name, identity)
+		defer b.Network.Close()
+	}
+	result, err := b.RestoreNode(ctx, self, vfs.Default, dir)
+	if err != nil {
+		return fmt.Errorf("%s: %w", self.Name, err)
+	}
+	fmt.Printf("%s %s.\n", self.Name, result)
+	return nil
 }

@@ -53,8 +53,7 @@ func initCommand() *cobra.Command {
 	flags.Lookup("history").DefValue = "3, if there are that many machines; with 0 the past is dropped after the retention"
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
-	flags.IntVar(&ports.Base, "base-port", 7100, "each machine's first port; every node takes two")
-	flags.IntVar(&ports.RPC, "port", 8545, "each machine's first port for clients")
+	portFlags(cmd, &ports)
 	flags.Uint64Var(&file.ChainID, "chain-id", cluster.DevChainID, "the chain ID; give a real network one of its own")
 	flags.StringToInt64Var(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
 	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
@@ -106,6 +105,11 @@ func initCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+func portFlags(cmd *cobra.Command, ports *deploy.Ports) {
+	cmd.Flags().IntVar(&ports.Base, "base-port", 7100, "each machine's first port; every node takes two")
+	cmd.Flags().IntVar(&ports.RPC, "port", 8545, "each machine's first port for clients")
 }
 
 // parseNetworks takes a lone address as a network of one.

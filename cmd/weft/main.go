@@ -19,8 +19,8 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(benchCommand(), verifyCommand())
-	root.AddCommand(devCommand(), initCommand(), certsCommand(), upCommand(), runCommand(), statusCommand())
-	root.AddCommand(backupCommand(), restoreCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), versionCommand())
+	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand())
+	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), versionCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {

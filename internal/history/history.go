@@ -93,12 +93,9 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	h := &historian{env: env, shared: env.Cluster.History.Store != "", round: min(sealInterval(env.Cluster)/2, longestRound)}
-	h.store = objects.Folder(env.FS, env.FS.PathJoin(env.Dir, OwnStore))
-	if h.shared {
-		var err error
-		if h.store, err = objects.Open(env.Cluster.HistoryStore()); err != nil {
-			return fmt.Errorf("history's store: %w", err)
-		}
+	var err error
+	if h.store, err = OpenStore(env); err != nil {
+		return err
 	}
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
@@ -119,6 +116,18 @@ func Run(ctx context.Context, env *node.Env) error {
 			return nil
 		}
 	}
+}
+
+// OpenStore returns the store that a history node uses: the shared one, or else its own.
+func OpenStore(env *node.Env) (objects.Store, error) {
+	if env.Cluster.History.Store == "" {
+		return objects.Folder(env.FS, env.FS.PathJoin(env.Dir, OwnStore)), nil
+	}
+	store, err := objects.Open(env.Cluster.HistoryStore())
+	if err != nil {
+		return nil, fmt.Errorf("history's store: %w", err)
+	}
+	return store, nil
 }
 
 // step brings the catalog up to date, and starts or stops the writer.

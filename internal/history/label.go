@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -31,4 +32,15 @@ func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
 		}
 	}
 	return logs, nil
+}
+
+// RemoveOtherLabels leaves a store to the history nodes of one log.
+func RemoveOtherLabels(ctx context.Context, store objects.Store, log uint64) error {
+	logs, err := Labels(ctx, store)
+	for _, other := range logs {
+		if other != log {
+			err = errors.Join(err, store.Delete(ctx, labelOf(other)))
+		}
+	}
+	return err
 }

@@ -27,6 +27,9 @@ const (
 // A Library finds code in history, which has what contracts have created, and else
 // at the relays, which have all that has been witnessed. It is safe for concurrent use.
 type Library struct {
+	// Known is more code by its hash, such as what came in blocks that history has dropped. Set it before the first use.
+	Known map[common.Hash][]byte
+
 	sealed  *catalog.Catalog
 	network *peers.Network
 	cached  *lru.SizeConstrainedCache[common.Hash, []byte]
@@ -34,7 +37,7 @@ type Library struct {
 
 // NewLibrary returns a library. The network may be nil.
 func NewLibrary(sealed *catalog.Catalog, network *peers.Network) *Library {
-	return &Library{sealed, network, lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes)}
+	return &Library{sealed: sealed, network: network, cached: lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes)}
 }
 
 // add saves looking for code that is about to be needed.
@@ -45,6 +48,9 @@ func (l *Library) add(code [][]byte) {
 }
 
 func (l *Library) code(ctx context.Context, hash common.Hash) ([]byte, error) {
+	if code, ok := l.Known[hash]; ok {
+		return code, nil
+	}
 	if code, ok := l.cached.Get(hash); ok {
 		return code, nil
 	}

@@ -113,7 +113,12 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	if err != nil {
 		return nil, err
 	}
-	c, err := plan(s.env.Cluster, now.roster, request)
+	var c *change
+	if request.RevokeOperators {
+		c = planRevocation(now.roster, rpc.OperatorSerial(ctx))
+	} else {
+		c, err = plan(s.env.Cluster, now.roster, request)
+	}
 	if err == nil && c == nil {
 		return &now.roster, nil
 	}
@@ -151,6 +156,16 @@ type change struct {
 	leaving *cluster.Node
 	kind    pb.ConfChangeType
 	id      uint64
+}
+
+// planRevocation returns nil if the certificates before that with the serial number are revoked already.
+func planRevocation(old protocol.Roster, serial uint64) *change {
+	if serial <= old.OldestOperator {
+		return nil
+	}
+	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
+	c.roster.OldestOperator = serial
+	return c
 }
 
 // plan returns nil if the request is in effect already.

@@ -13,14 +13,20 @@ import (
 	"weft.dev/weft/internal/sequencer/table"
 )
 
+// The folders in a sequencer's own, beside its relay's.
+const (
+	raftFolder  = "raft"
+	tableFolder = "table"
+)
+
 // openDisk opens the Raft log, and the files of the table that its snapshot lists.
 // Damage to one of those is damage to the snapshot: the other sequencers will supply both.
 func openDisk(ctx context.Context, env *node.Env) (*raftlog.Log, *table.Table, consensus.Stored, error) {
-	t, err := table.Open(env.FS, env.FS.PathJoin(env.Dir, "table"))
+	t, err := table.Open(env.FS, env.FS.PathJoin(env.Dir, tableFolder))
 	if err != nil {
 		return nil, nil, consensus.Stored{}, err
 	}
-	log, stored, err := raftlog.OpenChecked(env.FS, env.FS.PathJoin(env.Dir, "raft"), env.Log, func(s *pb.Snapshot) error {
+	log, stored, err := raftlog.OpenChecked(env.FS, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
 		env.SetNotReady("reading the table of nonces")
 		err := fetchTable(ctx, t, s, nil)
 		if errors.Is(err, table.ErrDamaged) {

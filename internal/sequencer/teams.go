@@ -15,6 +15,16 @@ import (
 
 func (s *sequencer) serveTeams() {
 	serveRead(s, protocol.Teams, (*order.Machine).Teams)
+	protocol.ExportTeams.HandleInline(s.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.TeamsExport, error)) {
+		s.inbox.addRead(func(m *order.Machine, err error) {
+			if err != nil {
+				reply(nil, err)
+				return
+			}
+			encode := m.ExportTeams()
+			go func() { reply(encode(), nil) }() // the log must not wait for that
+		})
+	})
 	protocol.ChangeTeam.HandleInline(s.env.Server, s.changeTeam)
 	protocol.ChangeSponsorship.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.Sponsorship, reply func(*protocol.TeamChanged, error)) {
 		s.changeTeam(ctx, request.Change(), reply)

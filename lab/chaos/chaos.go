@@ -120,7 +120,7 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 		}
 		return s.faults
 	})
-	if failure == nil && config.Retention == 0 { // the audit needs the whole log
+	if failure == nil {
 		failure = s.audit()
 	}
 	if cause := context.Cause(s.ctx); cause != nil {

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -55,6 +56,7 @@ type Rig struct {
 	mu      sync.Mutex
 	counted [][]entry.Position // by counter: the receipts that it counts
 	answers []answer
+	senders []common.Address
 }
 
 // An answer is what a host said of a counter.
@@ -133,6 +135,9 @@ func (r *Rig) load(pipeline *submit.Pipeline) {
 
 func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline, g int) {
 	key, _ := crypto.GenerateKey()
+	r.mu.Lock()
+	r.senders = append(r.senders, crypto.PubkeyToAddress(key.PublicKey))
+	r.mu.Unlock()
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(r.File.ChainID))
 	for nonce := uint64(0); sending.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		callee := rand.IntN(len(r.Counters))
@@ -209,6 +214,13 @@ func (r *Rig) Last() (p entry.Position) {
 		}
 	}
 	return p
+}
+
+// Senders returns the accounts that send the load.
+func (r *Rig) Senders() []common.Address {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.senders)
 }
 
 // StartHost starts a host on the disk that it has.

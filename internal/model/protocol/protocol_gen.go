@@ -1113,9 +1113,9 @@ func (z Bucket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Remove"
-	o = append(o, 0x83, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
+	o = append(o, 0x84, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendString(o, z.Remove)
 	// string "Add"
 	o = append(o, 0xa3, 0x41, 0x64, 0x64)
@@ -1130,6 +1130,9 @@ func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Force"
 	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
 	o = msgp.AppendBool(o, z.Force)
+	// string "RevokeOperators"
+	o = append(o, 0xaf, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72, 0x73)
+	o = msgp.AppendBool(o, z.RevokeOperators)
 	return
 }
 
@@ -1182,6 +1185,12 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Force")
 				return
 			}
+		case "RevokeOperators":
+			z.RevokeOperators, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokeOperators")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1200,7 +1209,7 @@ func (z *ChangeRequest) Msgsize() (s int) {
 	for za0001 := range z.Add {
 		s += z.Add[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 16 + msgp.BoolSize
 	return
 }
 
@@ -8282,9 +8291,9 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Log"
-	o = append(o, 0x85, 0xa3, 0x4c, 0x6f, 0x67)
+	o = append(o, 0x86, 0xa3, 0x4c, 0x6f, 0x67)
 	o = msgp.AppendUint64(o, z.Log)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -8305,6 +8314,9 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Retired {
 		o = msgp.AppendString(o, z.Retired[za0002])
 	}
+	// string "OldestOperator"
+	o = append(o, 0xae, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
+	o = msgp.AppendUint64(o, z.OldestOperator)
 	// string "Quarantines"
 	o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x73)
 	// map header, size 2
@@ -8392,6 +8404,12 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OldestOperator":
+			z.OldestOperator, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestOperator")
+				return
+			}
 		case "Quarantines":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
@@ -8462,7 +8480,7 @@ func (z *Roster) Msgsize() (s int) {
 	for za0002 := range z.Retired {
 		s += msgp.StringPrefixSize + len(z.Retired[za0002])
 	}
-	s += 12 + 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	s += 15 + msgp.Uint64Size + 12 + 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Quarantines.List {
 		s += z.Quarantines.List[za0003].Msgsize()
 	}
@@ -12195,6 +12213,80 @@ func (z *TeamUsage) Msgsize() (s int) {
 		s += z.ByIP[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TeamsExport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Format"
+	o = append(o, 0x83, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+	o = msgp.AppendUint8(o, uint8(z.Format))
+	// string "ClockMs"
+	o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.ClockMs)
+	// string "State"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+	o = msgp.AppendBytes(o, z.State)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamsExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Format":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Format")
+					return
+				}
+				z.Format = compat.Version(zb0002)
+			}
+		case "ClockMs":
+			z.ClockMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClockMs")
+				return
+			}
+		case "State":
+			z.State, bts, err = msgp.ReadBytesBytes(bts, z.State)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TeamsExport) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint8Size + 8 + msgp.Int64Size + 6 + msgp.BytesPrefixSize + len(z.State)
 	return
 }
 

@@ -24,6 +24,8 @@ type Roster struct {
 	Version uint64 // counts the changes; see cluster.File
 	Nodes   []cluster.Node
 	Retired []string // former nodes, whose names may not be used again
+	// OldestOperator revokes the operator's certificates with lower serial numbers. It only grows, and Version does not count it.
+	OldestOperator uint64
 
 	Quarantines Quarantines
 }
@@ -34,6 +36,9 @@ type ChangeRequest struct {
 	Remove string
 	Add    []cluster.Node
 	Force  bool // remove a host or a history node even though no other that could replace it is ready
+	// RevokeOperators comes alone. It revokes every operator's certificate that is older than the caller's own,
+	// so whoever has stolen one can't shut out the holder of the authority's key.
+	RevokeOperators bool
 }
 
 // An UpgradeRequest names a version of the log's rules.

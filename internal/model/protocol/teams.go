@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -20,6 +21,8 @@ var (
 	ReportUsage = rpc.Define[UsageReport, None](26, "ReportUsage", gateway)
 	// Teams reads from a state that holds all that was saved before the call.
 	Teams = rpc.Define[TeamsRequest, TeamsReply](27, "Teams", gateway, operator)
+	// ExportTeams is Teams for a backup: it gives all that the sequencers know of them.
+	ExportTeams = rpc.Define[None, TeamsExport](29, "ExportTeams", operator)
 	// ChangeSponsorship is ChangeTeam for what a team may ask for itself.
 	ChangeSponsorship = rpc.Define[Sponsorship, TeamChanged](28, "ChangeSponsorship", gateway)
 )
@@ -151,4 +154,11 @@ type TeamsReply struct {
 	Count    int // of all teams, the anonymous one included
 	Teams    []Team
 	Accounts []Account
+}
+
+// A TeamsExport is the teams' part of a sequencer's snapshot. Only a sequencer can read it.
+type TeamsExport struct {
+	Format  compat.Version // of such snapshots
+	ClockMs int64          // the log's clock, to which the times in State refer
+	State   []byte
 }

@@ -110,6 +110,7 @@ func TestAGroupComesBackWithNothingLost(t *testing.T) {
 func TestAGroupComesBackFromOneSnapshotAndABucket(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
 	b := newBackup(t, r)
+	r.Ready("history-0")
 	r.Run(100)
 	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
 		t.Fatal(err)
@@ -250,9 +251,6 @@ func TestRestoreRefusesToDoHarm(t *testing.T) {
 	r.Stop(replicas[0])
 	refused(b, 0, "already has position")
 	refused(b, 1, "holds group 0")
-	if _, err := b.Restore(t.Context(), 1, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "no snapshot of group 1") {
-		t.Errorf("without a snapshot: %v", err)
-	}
 	foreign, file := *b, *r.File
 	file.ChainID++
 	foreign.Cluster = &file
@@ -261,13 +259,18 @@ func TestRestoreRefusesToDoHarm(t *testing.T) {
 	r.Check()
 }
 
-// sealedBeyond runs the backup until its copy of history has a position.
-func sealedBeyond(t *testing.T, r *hosttest.Rig, b *backup.Backup, p entry.Position) {
+func awaitSealed(t *testing.T, r *hosttest.Rig, p entry.Position) {
 	t.Helper()
 	r.Until("history has the position", func() bool {
 		sealed, err := protocol.Sealed.Call(t.Context(), r.Operator.History()[0].Peer, &protocol.None{})
 		return err == nil && sealed.Position >= p
 	})
+}
+
+// sealedBeyond runs the backup once history has a position.
+func sealedBeyond(t *testing.T, r *hosttest.Rig, b *backup.Backup, p entry.Position) {
+	t.Helper()
+	awaitSealed(t, r, p)
 	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{1}}); err != nil {
 		t.Fatal(err)
 	}
@@ -342,6 +345,7 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 func TestRestoreRefusesTheBucketOfAnotherLog(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
 	b := newBackup(t, r)
+	r.Ready("history-0")
 	if err := b.Keep(t.Context(), r.Operator, once); err != nil {
 		t.Fatal(err)
 	}

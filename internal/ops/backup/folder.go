@@ -1,20 +1,24 @@
-// Package backup keeps what brings a group back after all its disks are lost: a snapshot of its
-// state, and history's segments, which have the entries since then with all their inputs.
+// Package backup keeps what brings a group, or a whole network, back after all its disks are lost:
+// snapshots, and history's segments, which have the entries since then with all their inputs.
 //
 //	network         which log the backup is of
 //	group-7-81234   group 7's store as of position 81234
+//	ledger          nonces, code and placements as of the end of some segment: see package ledger
+//	cluster.json    the cluster file, with the nodes that the network had lately
+//	teams           the teams, with their quotas, their accounts and the digests of their keys
 //	history         a copy of the segments, unless the network keeps them in S3
 //	work            whatever is still changing
 //
-// A snapshot or a segment appears whole and never changes, so Restore can run beside Keep.
+// Keep fills the folder. For one group, Restore fills a host's folder from it. For a whole network, Recover
+// comes first, and then RestoreNode for each node. Every file appears whole, so Restore can run beside Keep.
 package backup
 
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -42,27 +46,6 @@ func (f folder) exists() bool {
 }
 
 func (f folder) remove() error { return f.fs.RemoveAll(f.path) }
-
-// read passes the file at the path to a function.
-func (f folder) read(decode func(io.Reader) error) error {
-	file, err := f.fs.Open(f.path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := decode(file); err != nil {
-		return fmt.Errorf("reading %s: %w", f.path, err)
-	}
-	return nil
-}
-
-// write replaces the file at the path, whole and durably.
-func (f folder) write(encode func(io.Writer) error) error {
-	if err := snapshot.WriteFile(f.fs, f.path, encode); err != nil {
-		return err
-	}
-	return snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path))
-}
 
 func (f folder) make() error {
 	return errors.Join(f.fs.MkdirAll(f.path, 0o755), snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path)))
@@ -102,13 +85,25 @@ func (f folder) newest(prefix string) (n uint64, ok bool, err error) {
 	return numbers[0], true, err
 }
 
-// keepNewest removes all but the highest few of the folders with a prefix.
-func (f folder) keepNewest(prefix string, few int) error {
-	numbers, err := f.numbers(prefix)
-	for _, n := range numbers[min(few, len(numbers)):] {
+// firstUpTo returns the index of the first of some positions, highest first, that is not after end. It is their count if all are.
+func firstUpTo(positions []uint64, end entry.Position) int {
+	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
+}
+
+// removeNeedless leaves a group's newest snapshot, and those just before and just after the end of history.
+// A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
+// The one just after it will be the next to serve, however often snapshots are taken.
+func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
+	prefix := groupPrefix(g)
+	positions, err := f.numbers(prefix)
+	covered := firstUpTo(positions, end)
+	for i, position := range positions {
+		if i == 0 || i == covered-1 || i == covered {
+			continue
+		}
 		// Renamed first, so that nobody takes what is left of it for the whole.
 		doomed := f.in(prefix + "removed")
-		err = errors.Join(err, doomed.remove(), f.numbered(prefix, n).moveTo(doomed), doomed.remove())
+		err = errors.Join(err, doomed.remove(), f.numbered(prefix, position).moveTo(doomed), doomed.remove())
 	}
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math"
 	"slices"
@@ -29,6 +28,8 @@ const identityFile = "network"
 type identity struct {
 	Settings common.Hash // of the chain ID, the number of groups and the genesis
 	Log      uint64
+	// FirstBlock is 0 unless Recover has made the log. The blocks before it are those of the log that it was made from.
+	FirstBlock uint64
 }
 
 func (b *Backup) settings() common.Hash {
@@ -47,7 +48,7 @@ func (b *Backup) identity() (id identity, _ error) {
 	if err := cmp.Or(err, compat.Backup.Check(version)); err != nil {
 		return id, fmt.Errorf("%s: %w", b.Dir, err)
 	}
-	if err := stored.read(func(r io.Reader) error { return json.NewDecoder(r).Decode(&id) }); err != nil {
+	if err := stored.readJSON(&id); err != nil {
 		return id, err
 	}
 	if id.Settings != b.settings() {
@@ -57,7 +58,7 @@ func (b *Backup) identity() (id identity, _ error) {
 }
 
 func (b *Backup) saveIdentity(id identity) error {
-	return b.root().in(identityFile).write(func(w io.Writer) error { return json.NewEncoder(w).Encode(id) })
+	return b.root().in(identityFile).writeJSON(id)
 }
 
 // claim ties a new folder to the log that the network follows, or makes sure that an old one is of that log.

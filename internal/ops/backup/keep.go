@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
@@ -24,8 +25,12 @@ import (
 const (
 	// copyEvery is how far the backup's segments trail history's. Relays keep the rest.
 	copyEvery = 5 * time.Second
-	showEvery = 5 * time.Second
-	patience  = 30 * time.Second
+	// settingsEvery is how old the list of nodes and the teams may be. The leader copies the teams for it, as for a snapshot of its own.
+	settingsEvery = 20 * time.Second
+	// ledgerEvery bounds how much history Recover has to read for the nonces.
+	ledgerEvery = 10 * time.Minute
+	showEvery   = 5 * time.Second
+	patience    = 30 * time.Second
 )
 
 // A Backup is a folder, and the network that it is of.
@@ -34,14 +39,20 @@ type Backup struct {
 	Dir     string
 	Cluster *cluster.File
 	Log     *slog.Logger
-	// Network, if any, lets Restore ask the relays for code that came in blocks which history has dropped.
+	// Network, if any, is asked for code that came in blocks which history has dropped, if the ledger lacks it.
 	Network *peers.Network
 }
 
 func (b *Backup) root() folder { return folder{b.FS, b.Dir} }
 
-// beganEmpty reports whether a group was added after the genesis. Until its first snapshot, history alone restores it.
-func (b *Backup) beganEmpty(g entry.Group) bool { return int(g) >= b.Cluster.Groups }
+// lock keeps a second writer out of the folder.
+func (b *Backup) lock() (io.Closer, error) {
+	lock, err := b.FS.Lock(b.root().in("lock").path)
+	if err != nil {
+		return nil, fmt.Errorf("is another backup using %s? %w", b.Dir, err)
+	}
+	return lock, nil
+}
 
 // copiesHistory is false for a bucket, which is safer than the backup's folder and may be far larger.
 func (b *Backup) copiesHistory() bool { return !strings.HasPrefix(b.Cluster.History.Store, "s3://") }
@@ -65,11 +76,14 @@ type keeper struct {
 	*Backup
 	Schedule
 	net     *peers.Network
+	id      identity
+	store   objects.Store
+	sealed  *catalog.Catalog
 	work    folder
 	results map[entry.Group]uint64 // how many each snapshot of this run has
 }
 
-// Keep takes snapshots and copies history. It goes on from what the folder has, however old that is.
+// Keep takes snapshots, copies history, and saves the ledger and the settings. It goes on from what the folder has, however old that is.
 func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule) error {
 	if len(net.History()) == 0 {
 		return errors.New("a backup needs the network's history, and it has no history node")
@@ -78,41 +92,90 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if err := root.make(); err != nil {
 		return err
 	}
-	lock, err := b.FS.Lock(root.in("lock").path)
+	lock, err := b.lock()
 	if err != nil {
-		return fmt.Errorf("is another backup using %s? %w", b.Dir, err)
+		return err
 	}
 	defer lock.Close()
-	k := &keeper{Backup: b, Schedule: schedule, net: net, work: root.in("work"), results: map[entry.Group]uint64{}}
 	id, err := b.claim(ctx, net)
 	if err != nil {
 		return err
 	}
+	store, err := b.segments()
+	if err != nil {
+		return err
+	}
+	k := &keeper{
+		Backup: b, Schedule: schedule, id: id, net: net, store: store, sealed: catalog.New(store, b.Cluster),
+		work: root.in("work"), results: map[entry.Group]uint64{},
+	}
 	if err := k.work.make(); err != nil {
 		return err
 	}
-	if !b.copiesHistory() {
-		return k.rounds(ctx)
-	}
-	store, _ := b.segments() // a folder always opens
-	copied := catalog.New(store, b.Cluster)
-	if err := errors.Join(store.Create(ctx), history.AddLabel(ctx, store, id.Log), copied.Refresh(ctx, true)); err != nil {
-		return err
+	if b.copiesHistory() {
+		if err := errors.Join(store.Create(ctx), history.AddLabel(ctx, store, id.Log), k.sealed.Refresh(ctx, true)); err != nil {
+			return err
+		}
 	}
 	if k.Every == 0 {
-		return errors.Join(k.rounds(ctx), k.copyHistory(ctx, copied))
+		return errors.Join(k.snapshots(ctx), k.follow(ctx), k.saveSettings(ctx), k.keepLedger(ctx))
 	}
-	var copier sync.WaitGroup
-	defer copier.Wait()
-	copier.Go(func() {
-		for ctx.Err() == nil {
-			if err := k.copyHistory(ctx, copied); err != nil && ctx.Err() == nil {
-				k.Log.Error("the copy of history is falling behind", "error", err)
-			}
-			wait.For(ctx, min(copyEvery, k.Cluster.Retention()/4))
-		}
+	var tasks sync.WaitGroup
+	soon := k.Cluster.Retention() / 4
+	tasks.Go(func() { k.repeat(ctx, k.Every, k.snapshots, "some groups have no new snapshot") })
+	tasks.Go(func() {
+		k.repeat(ctx, min(settingsEvery, soon), k.saveSettings, "the nodes and the teams are not saved")
 	})
-	return k.rounds(ctx)
+	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.follow, "the copy of history is falling behind") })
+	tasks.Go(func() { k.repeat(ctx, min(k.Every, ledgerEvery), k.keepLedger, "the ledger is falling behind") })
+	tasks.Wait()
+	return ctx.Err()
+}
+
+// repeat starts a task at an interval until the context ends. One that has failed is tried again soon.
+func (k *keeper) repeat(ctx context.Context, every time.Duration, task func(context.Context) error, complaint string) {
+	for ctx.Err() == nil {
+		next := time.Now().Add(every)
+		if err := task(ctx); err != nil && ctx.Err() == nil {
+			k.Log.Error(complaint, "error", err)
+			next = time.Now().Add(min(every, patience))
+		}
+		wait.For(ctx, time.Until(next))
+	}
+}
+
+// follow catches up with history, and removes the snapshots that this has made needless.
+func (k *keeper) follow(ctx context.Context) error {
+	var err error
+	if k.copiesHistory() {
+		err = k.copyHistory(ctx, k.sealed)
+	} else {
+		err = k.listBucket(ctx)
+	}
+	if end := k.sealed.End(); end.LastBlock > 0 { // otherwise the bucket may not have been listed yet
+		for g := range entry.Group(k.net.Groups()) {
+			err = errors.Join(err, k.root().removeNeedless(g, end.Last))
+		}
+	}
+	return err
+}
+
+// listBucket learns of the segments that history's writer has added.
+func (k *keeper) listBucket(ctx context.Context) error {
+	if err := k.id.checkLabel(ctx, k.store); err != nil {
+		return err
+	}
+	return k.sealed.Refresh(ctx, false)
+}
+
+func (k *keeper) keepLedger(ctx context.Context) error {
+	if !k.copiesHistory() {
+		if err := k.listBucket(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := k.updateLedger(ctx, k.sealed)
+	return err
 }
 
 // copyHistory takes from each history node what the copy lacks. It fails if none would give that.
@@ -142,37 +205,25 @@ func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error
 	}
 }
 
-// rounds takes snapshots on schedule. A group that fails is tried again in the next round.
-func (k *keeper) rounds(ctx context.Context) error {
-	for ctx.Err() == nil {
-		next := time.Now().Add(k.Every)
-		groups, err := k.groups(ctx)
-		var failures []error
-		if err != nil {
-			k.Log.Error("can't tell whether groups have been added", "error", err)
-			failures = append(failures, err)
-		}
-		for _, g := range groups {
-			if err := k.snapshot(ctx, g); ctx.Err() != nil {
-				return ctx.Err()
-			} else if err != nil {
-				k.Log.Error("no new snapshot", "group", g, "error", err)
-				failures = append(failures, fmt.Errorf("group %d: %w", g, err))
-			}
-		}
-		if k.Every == 0 {
-			return errors.Join(failures...)
-		}
-		if len(failures) > 0 {
-			next = time.Now().Add(min(k.Every, patience))
-		}
-		wait.For(ctx, time.Until(next))
+// snapshots takes one of each group. A group that fails does not keep it from the others.
+func (k *keeper) snapshots(ctx context.Context) error {
+	groups, err := k.scheduled(ctx)
+	var failures []error
+	if err != nil {
+		failures = append(failures, fmt.Errorf("can't tell whether groups have been added: %w", err))
 	}
-	return ctx.Err()
+	for _, g := range groups {
+		if err := k.snapshot(ctx, g); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("group %d: %w", g, err))
+		}
+	}
+	return errors.Join(failures...)
 }
 
-// groups returns those to take snapshots of. With an error, they are the ones known so far.
-func (k *keeper) groups(ctx context.Context) (groups []entry.Group, err error) {
+// scheduled returns the groups to take snapshots of. With an error, they are the ones known so far.
+func (k *keeper) scheduled(ctx context.Context) (groups []entry.Group, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err = k.net.UpdateNodes(ctx); k.Groups != nil {

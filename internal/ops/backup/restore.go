@@ -19,19 +19,13 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/node"
 )
 
 // Restore gives the folder of a stopped host its group's state as of the end of
 // the history that the backup has, which it returns. The host takes it from there, and the other
 // replicas copy it. It will follow no other log than the backup's. The backup is only read.
 func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir string) (entry.Position, error) {
-	id, err := b.identity()
-	if err != nil {
-		return 0, err
-	}
-	self := cluster.Node{Role: cluster.Host, Group: g}
-	own, err := node.OpenFolder(node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}, id.Log)
+	id, own, err := b.openFolder(cluster.Node{Role: cluster.Host, Group: g}, disk, dir)
 	if err != nil {
 		return 0, err
 	}
@@ -100,7 +94,14 @@ func checkWhole(sealed *catalog.Catalog, after entry.Position) error {
 	return nil
 }
 
-// takeOut copies the group's newest snapshot.
+func checkGroupFrom(sealed *catalog.Catalog, g entry.Group, start entry.Position) error {
+	if err := checkWhole(sealed, start); err != nil {
+		return fmt.Errorf("the backup has the state of group %d only as of position %d, and %w", g, start, err)
+	}
+	return nil
+}
+
+// takeOut copies the group's newest snapshot, or else makes its store at the genesis.
 func (b *Backup) takeOut(g entry.Group, state folder) error {
 	root := b.root()
 	position, had, err := root.newest(groupPrefix(g))
@@ -110,8 +111,6 @@ func (b *Backup) takeOut(g entry.Group, state folder) error {
 	case had:
 		b.Log.Info("copying the snapshot", "group", g, "position", position)
 		return root.numbered(groupPrefix(g), position).copyTo(state)
-	case !b.beganEmpty(g):
-		return fmt.Errorf("%s has no snapshot of group %d", b.Dir, g)
 	}
 	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	if err := state.remove(); err != nil {
@@ -129,8 +128,8 @@ func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Gr
 	if position, _, err = inspect(ctx, state); err != nil {
 		return 0, err
 	}
-	if err := checkWhole(sealed, position); err != nil {
-		return 0, fmt.Errorf("group %d can't be restored from its snapshot at position %d: %w", g, position, err)
+	if err := checkGroupFrom(sealed, g, position); err != nil {
+		return 0, err
 	}
 	s, err := store.Open(state.fs, state.path, store.Options{Log: b.Log, Group: g})
 	if err != nil {
@@ -138,6 +137,7 @@ func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Gr
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	runners, code := make([]*history.Runner, runtime.GOMAXPROCS(0)), history.NewLibrary(sealed, b.Network)
+	code.Known = b.loadLedger().Code
 	for i := range runners {
 		runners[i] = history.NewRunner(b.Cluster.ChainID, code)
 	}

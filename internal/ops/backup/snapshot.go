@@ -16,7 +16,7 @@ import (
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
-// snapshot replaces a group's snapshot, but only with one that is newer and whole.
+// snapshot adds a snapshot of a group, but only one that is newer than the last, and whole.
 func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	old, had, err := k.root().newest(groupPrefix(g))
 	if err != nil {
@@ -52,7 +52,7 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	}
 	k.results[g] = results
 	k.Log.Info("took a snapshot", "group", g, "position", position)
-	return k.root().keepNewest(groupPrefix(g), 1)
+	return nil
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.

@@ -22,17 +22,23 @@ var serviceUnit []byte
 //	prometheus.json        every node, for Prometheus's file_sd_configs
 //	machines/ADDRESS/      one machine's /etc/weft: only its own keys, and its systemd units
 func Write(dir string, file *cluster.File) error {
-	path := filepath.Join(dir, cluster.FileName)
-	if _, err := os.Stat(path); err == nil {
-		return fmt.Errorf("%s exists, and may be a live network's: choose another folder", path)
-	}
-	if err := errors.Join(file.Validate(), os.MkdirAll(dir, 0o700)); err != nil {
+	if err := Prepare(dir, file); err != nil {
 		return err
 	}
+	path := filepath.Join(dir, cluster.FileName)
 	if err := file.Save(path); err != nil {
 		return err
 	}
 	return Refresh(path)
+}
+
+// Prepare is the first step of Write: it checks the file, and makes a folder that holds no other network.
+func Prepare(dir string, file *cluster.File) error {
+	path := filepath.Join(dir, cluster.FileName)
+	if _, err := os.Stat(path); err == nil {
+		return fmt.Errorf("%s exists, and may be a live network's: choose another folder", path)
+	}
+	return errors.Join(file.Validate(), os.MkdirAll(dir, 0o700))
 }
 
 // Refresh brings the files beside a cluster file up to date with it.

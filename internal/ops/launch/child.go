@@ -62,7 +62,7 @@ type child struct {
 func (l *Launcher) describe(n cluster.Node, c *child) Process {
 	p := Process{
 		Name: n.Name, Role: n.Role, State: Stopped, Ops: n.Ops, RPC: n.RPC,
-		Dir: filepath.Join(l.config.Dir, "nodes", n.Name), Log: filepath.Join(l.config.Dir, "logs", n.Name+".log"),
+		Dir: NodeFolder(l.config.Dir, n.Name), Log: filepath.Join(l.config.Dir, "logs", n.Name+".log"),
 	}
 	if n.Role == cluster.Host {
 		p.Group = &n.Group

@@ -32,6 +32,9 @@ type Config struct {
 	OnCrash func(Process)
 }
 
+// NodeFolder returns a node's own folder within a launcher's. The systemd units use the same.
+func NodeFolder(dir, name string) string { return filepath.Join(dir, "nodes", name) }
+
 // A Launcher is the parent of the nodes' processes.
 type Launcher struct {
 	config  Config

@@ -21,9 +21,6 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// A host that was rebuilt from a snapshot lacks older outcomes. Its cursor skips this far and asks again.
-const prunedStride = 4096
-
 // cursor reads one host's outcomes in log order, a page ahead.
 type cursor struct {
 	host  *peers.Member
@@ -38,15 +35,15 @@ type outcomePage struct {
 	err     error // the last page
 }
 
-func openCursor(ctx context.Context, host *peers.Member, last entry.Position) *cursor {
+func openCursor(ctx context.Context, host *peers.Member, after, last entry.Position) *cursor {
 	c := &cursor{host: host, pages: make(chan outcomePage)}
 	go func() {
 		defer close(c.pages)
-		for page := (outcomePage{}); page.through < last && page.err == nil; {
+		for page := (outcomePage{through: after}); page.through < last && page.err == nil; {
 			after := page.through
 			switch reply, err := ask(ctx, []*peers.Member{host}, protocol.Outcomes, &protocol.OutcomesRequest{After: after, Last: last}); {
 			case rpc.CodeOf(err) == rpc.Pruned:
-				page = outcomePage{through: after + prunedStride, pruned: true}
+				page = skipPruned(ctx, host, after, last)
 			case err != nil:
 				page = outcomePage{through: last, err: err}
 			default:
@@ -60,6 +57,16 @@ func openCursor(ctx context.Context, host *peers.Member, last entry.Position) *c
 		}
 	}()
 	return c
+}
+
+// skipPruned returns a page without outcomes that ends where the host's begin.
+func skipPruned(ctx context.Context, host *peers.Member, after, last entry.Position) outcomePage {
+	stock, err := ask(ctx, []*peers.Member{host}, protocol.Stock, &protocol.StockRequest{At: after})
+	if err != nil {
+		return outcomePage{through: last, err: err}
+	}
+	first := max(stock.Oldest, after+2) // the next position is pruned, whatever the host says now
+	return outcomePage{through: first - 1, pruned: true}
 }
 
 // take returns the outcome at a position, or nil if the host cannot say. Positions must be
@@ -104,16 +111,18 @@ func (a *auditor) outcomesOf(e *entry.Entry) (outcomes []hostOutcome) {
 	return outcomes
 }
 
-// silence says why the groups' hosts have no outcome to give.
+// silence says why the groups' hosts have no outcome to give. It is nil if one of them has pruned it, so that history must have it.
 func (a *auditor) silence(groups []entry.Group) error {
+	why := errors.New("there is no such host")
 	for _, g := range groups {
 		for _, c := range a.cursors[g] {
-			if !c.page.pruned {
-				return fmt.Errorf("%s: %w", c.host.Name, cmp.Or(c.page.err, errors.New("it skipped the position")))
+			if c.page.pruned {
+				return nil
 			}
+			why = fmt.Errorf("%s: %w", c.host.Name, cmp.Or(c.page.err, errors.New("it skipped the position")))
 		}
 	}
-	return ErrPruned
+	return why
 }
 
 // fact is a key that is not zero.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
-	"runtime"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,9 +15,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/remote"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -25,15 +27,17 @@ import (
 // patience is how long a node may give no useful answer before it counts as down.
 const patience = 30 * time.Second
 
-// ErrPruned means that a network has run for longer than its retention, and cannot be replayed from genesis.
-var ErrPruned = errors.New("the network no longer has its whole past; give it a longer retention")
+// ErrPruned means that a network can't be replayed from genesis: relays or hosts have pruned
+// something that history does not give, because it is away, was dropped, or is not kept at all.
+var ErrPruned = errors.New("the network does not give its whole past")
 
 // Audit is what Network compared and found.
 type Audit struct {
-	Position entry.Position `json:"position"` // the end of the log when the audit began
+	Position entry.Position `json:"position"` // at which the hosts' state was compared
 	Replayed int            `json:"replayed"`
 	Void     int            `json:"void"`
-	Inputs   int            `json:"inputs"`   // settlements that had some
+	Sealed   int            `json:"sealed"`   // entries whose receipts came from history
+	Inputs   int            `json:"inputs"`   // settlements and records that had some
 	Outcomes int            `json:"outcomes"` // over all hosts
 	Hosts    int            `json:"hosts"`    // whose whole state was compared
 	Values   int            `json:"values"`   // over all of those
@@ -43,8 +47,8 @@ type Audit struct {
 }
 
 func (a *Audit) String() string {
-	return fmt.Sprintf("up to position %d: %d replayed, %d void, the inputs of %d checked, %d outcomes and %d values compared on %d hosts, %d hosts unchecked, %d mismatches",
-		a.Position, a.Replayed, a.Void, a.Inputs, a.Outcomes, a.Values, a.Hosts, len(a.Unchecked), a.Mismatches.Count)
+	return fmt.Sprintf("up to position %d: %d replayed, %d void, %d read from history, the inputs of %d checked, %d outcomes and %d values compared on %d hosts, %d hosts unchecked, %d mismatches",
+		a.Position, a.Replayed, a.Void, a.Sealed, a.Inputs, a.Outcomes, a.Values, a.Hosts, len(a.Unchecked), a.Mismatches.Count)
 }
 
 // Err is nil if every host was checked and nothing differed.
@@ -57,31 +61,29 @@ func (a *Audit) Err() error {
 
 type auditor struct {
 	Audit
-	net       *peers.Network
-	oracle    *Oracle
-	chain     *Chain
-	block     Block
-	index     uint32 // of the block's last entry so far
-	cursors   map[entry.Group][]*cursor
-	unsettled map[entry.Position]entry.Settlement // what the log should come to say
-	senders   map[common.Address]struct{}
-	moving    map[entry.Range]bool // other groups than their hosts may have state there
+	net        *peers.Network
+	log        *logReader
+	oracle     *Oracle
+	chain      *Chain
+	block      Block
+	index      uint32 // of the block's last entry so far
+	cursors    map[entry.Group][]*cursor
+	unsettled  map[entry.Position]entry.Settlement // what the log should come to say
+	lastSealed entry.Position                      // the last that was read from history, whose record stands in for its settlement
+	senders    map[common.Address]struct{}
+	moving     map[entry.Range]bool // other groups than their hosts may have state there
 }
 
 // Network replays a running network's log from genesis, leaving out the void entries, and compares every
-// host's outcomes, the verdicts and inputs noted in the log, and at the end every host's whole state. The network may be
-// under load. It fails if the start of the log has been pruned, or no participant of some entry answers.
+// host's outcomes, the verdicts and inputs noted in the log, and at the end every host's whole state. Where relays
+// or hosts have pruned, it reads history, and compares that one's receipts and inputs. The network may be under load.
+// It fails if nobody has some part of the log, or the outcome of some entry.
 func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audit, error) {
-	headCtx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	head, err := net.Latest(headCtx)
-	if err != nil {
-		return nil, fmt.Errorf("asking the sequencers for the end of the log: %w", err)
-	}
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(file.ChainID))
 	a := &auditor{
-		Audit: Audit{Position: head.Position}, net: net, oracle: New(file.ChainID), chain: NewChain(),
-		cursors: map[entry.Group][]*cursor{}, unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{},
-		moving: map[entry.Range]bool{},
+		net: net, log: &logReader{net: net, sealed: catalog.New(remote.Store(net), file), signer: signer},
+		oracle: New(file.ChainID), chain: NewChain(),
+		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Range]bool{},
 	}
 	genesis := types.GenesisAlloc{}
 	for address, account := range file.Genesis {
@@ -93,81 +95,53 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 	a.oracle.Load(genesis)
 	a.oracle.SetBlockHashes(a.chain.Hash)
 
-	tasks, taskCtx := errgroup.WithContext(ctx)
-	for _, host := range net.WithRole(cluster.Host) {
-		a.cursors[host.Group] = append(a.cursors[host.Group], openCursor(taskCtx, host, head.Position))
+	// Hosts keep old state only for their retention. So after a long pass it makes another over
+	// what has been added meanwhile, for as long as that brings it nearer to the end of the log.
+	for before := time.Duration(math.MaxInt64); ; {
+		began := time.Now()
+		if err := a.replayToEnd(ctx); err != nil {
+			return nil, err
+		}
+		took := time.Since(began)
+		if took < file.Retention()/4 || took >= before {
+			break
+		}
+		before = took
 	}
+	a.compareState(ctx)
+	return &a.Audit, ctx.Err()
+}
+
+// replayToEnd goes on to where the log ends now.
+func (a *auditor) replayToEnd(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	head, err := a.net.Latest(asking)
+	if err != nil {
+		return fmt.Errorf("asking the sequencers for the end of the log: %w", err)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	a.cursors = map[entry.Group][]*cursor{}
+	for _, host := range a.net.WithRole(cluster.Host) {
+		a.cursors[host.Group] = append(a.cursors[host.Group], openCursor(ctx, host, a.Position, head.Position))
+	}
+	a.Position = head.Position
 	pages := make(chan []batch, 2)
 	tasks.Go(func() error {
 		defer close(pages)
-		return readLog(taskCtx, net, head.Seq, types.LatestSignerForChainID(new(big.Int).SetUint64(file.ChainID)), pages)
+		return a.log.read(ctx, head, pages)
 	})
 	tasks.Go(func() error {
 		for page := range pages {
 			for _, b := range page {
-				if err := a.replay(b); err != nil {
+				if err := a.replay(ctx, b); err != nil {
 					return err
 				}
 			}
 		}
 		return nil
 	})
-	if err := tasks.Wait(); err != nil {
-		return nil, err
-	}
-	a.compareState(ctx)
-	return &a.Audit, ctx.Err()
-}
-
-// batch is a step of the log with its transactions decoded: nil where one is not what its entry says.
-type batch struct {
-	*entry.Batch
-	messages []*core.Message
-}
-
-func readLog(ctx context.Context, net *peers.Network, last uint64, signer types.Signer, pages chan<- []batch) error {
-	for seq := uint64(0); seq < last; {
-		reply, err := ask(ctx, net.Relays(), protocol.Tail, &protocol.TailRequest{After: seq})
-		if rpc.CodeOf(err) == rpc.Pruned {
-			return fmt.Errorf("reading the log: %w", ErrPruned)
-		} else if err != nil {
-			return fmt.Errorf("reading the log: %w", err)
-		}
-		var page []batch
-		var decoders errgroup.Group
-		decoders.SetLimit(runtime.GOMAXPROCS(0))
-		for _, b := range reply.Batches[:min(uint64(len(reply.Batches)), last-seq)] {
-			if seq++; b.Seq != seq {
-				return fmt.Errorf("the log has batch %d where %d belongs", b.Seq, seq)
-			}
-			messages := make([]*core.Message, len(b.Entries))
-			page = append(page, batch{b, messages})
-			decoders.Go(func() error {
-				for i, e := range b.Entries {
-					messages[i] = decode(e, signer)
-				}
-				return nil
-			})
-		}
-		decoders.Wait()
-		select {
-		case pages <- page:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-func decode(e *entry.Entry, signer types.Signer) *core.Message {
-	tx := new(types.Transaction)
-	if tx.UnmarshalBinary(e.Raw) != nil || tx.Hash() != e.Hash || tx.Nonce() != e.Nonce {
-		return nil
-	}
-	if msg, err := core.TransactionToMessage(tx, signer, nil); err == nil && msg.From == e.Sender {
-		return msg
-	}
-	return nil
+	return tasks.Wait()
 }
 
 func ask[Request, Reply any](ctx context.Context, members []*peers.Member, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
@@ -176,18 +150,39 @@ func ask[Request, Reply any](ctx context.Context, members []*peers.Member, metho
 	return peers.Ask(ctx, members, method, request, 2*time.Second)
 }
 
-func (a *auditor) replay(b batch) error {
+func (a *auditor) replay(ctx context.Context, b batch) error {
 	if err := a.checkPlaces(b.Batch); err != nil {
 		return err
 	}
 	for i, e := range b.Entries {
 		outcomes := a.outcomesOf(e)
-		if len(outcomes) == 0 {
-			return fmt.Errorf("no host of groups %v has the outcome of position %d: %w", e.Groups, e.Position, a.silence(e.Groups))
+		var record *segment.Record
+		if b.records != nil {
+			record, a.lastSealed = b.records[i], e.Position
+		} else if len(outcomes) == 0 {
+			err := a.silence(e.Groups)
+			if err == nil {
+				record, err = a.log.record(ctx, e.Position)
+			}
+			if err != nil {
+				return fmt.Errorf("no host of groups %v has the outcome of position %d: %w", e.Groups, e.Position, err)
+			}
+		}
+		a.compareHosts(e, outcomes)
+		inputs := a.inputsOf(e)
+		if record != nil {
+			a.compareRecord(record, inputs, outcomes)
+			outcomes = append(outcomes, hostOutcome{"history", record.Receipt()})
+		}
+		if first := outcomes[0]; b.records == nil {
+			a.unsettled[e.Position] = entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: first.Verdict, GasUsed: first.GasUsed, Inputs: inputs}
 		}
 		a.replayEntry(e, b.messages[i], outcomes)
 	}
 	for _, got := range b.Settled {
+		if got.Position <= a.lastSealed {
+			continue
+		}
 		want := a.unsettled[got.Position]
 		if got.Sender != want.Sender || got.Nonce != want.Nonce || got.Verdict != want.Verdict || got.GasUsed != want.GasUsed {
 			a.Mismatches.Addf("the log notes %+v, but the hosts' outcome is %+v", got, want)
@@ -221,24 +216,40 @@ func (a *auditor) checkPlaces(b *entry.Batch) error {
 	return nil
 }
 
-// replayEntry takes the hosts' word for it that an entry is void, as long as they all say so.
-// If it had an effect all the same, their state will differ.
-func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []hostOutcome) {
-	first := outcomes[0]
-	for _, other := range outcomes[1:] {
-		if other.Verdict != first.Verdict || other.Digest != first.Digest {
+func (a *auditor) compareHosts(e *entry.Entry, outcomes []hostOutcome) {
+	for _, other := range outcomes {
+		if first := outcomes[0]; other.Verdict != first.Verdict || other.Digest != first.Digest {
 			a.Mismatches.Addf("position %d: %s and %s have different outcomes", e.Position, first.host, other.host)
 		}
 	}
 	a.Outcomes += len(outcomes)
-	a.unsettled[e.Position] = entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: first.Verdict, GasUsed: first.GasUsed, Inputs: a.inputsOf(e)}
+}
+
+// compareRecord holds history's inputs to the replay's, and its verdict to the hosts'. replayEntry checks its receipt.
+func (a *auditor) compareRecord(record *segment.Record, inputs []byte, outcomes []hostOutcome) {
+	e := record.Entry
+	a.Sealed++
+	if len(outcomes) > 0 && outcomes[0].Verdict != record.Verdict {
+		a.Mismatches.Addf("position %d: %s and history have different verdicts", e.Position, outcomes[0].host)
+	}
+	if got := e.PackInputs(record.Work().Inputs); len(got) > 0 {
+		a.Inputs++
+		if !bytes.Equal(got, inputs) {
+			a.Mismatches.Addf("position %d: history has the inputs %x; the replay has %x", e.Position, got, inputs)
+		}
+	}
+}
+
+// replayEntry takes the hosts' or history's word for it that an entry is void.
+// If it had an effect all the same, the hosts' state will differ.
+func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []hostOutcome) {
 	if e.IsStep() {
 		if a.moving[e.Moves[0].Range] = true; e.Moves[0].Step == entry.End {
 			delete(a.moving, e.Moves[0].Range)
 		}
 		return
 	}
-	if first.Verdict == entry.Void {
+	if outcomes[0].Verdict == entry.Void {
 		a.Void++
 		return
 	}

@@ -4,6 +4,8 @@
 // its organizational unit is the role. They live in the folder "certs" beside the
 // cluster file, as NAME.crt and NAME.key. A node needs its own two and ca.crt;
 // ca.key is needed only to make more.
+//
+// An operator's certificates have serial numbers that grow, so that one number in the log revokes all the earlier ones.
 package certs
 
 import (
@@ -16,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"os"
 	"path/filepath"
 	"time"
@@ -51,24 +54,62 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 			return err
 		}
 	}
+	if !exists(dir, Operator) {
+		if err := RenewOperator(dir, 0); err != nil {
+			return err
+		}
+	}
 	var ca tls.Certificate
-	for _, n := range append([]cluster.Node{{Name: Operator, Role: cluster.Operator}}, nodes...) {
+	for _, n := range nodes {
 		if exists(dir, n.Name) {
 			continue
 		}
 		if ca.Leaf == nil {
-			if ca, err = loadPair(dir, authority); err != nil {
-				return fmt.Errorf("signing for %s needs the authority's key: %w", n.Name, err)
+			if ca, err = loadAuthority(dir, n.Name); err != nil {
+				return err
 			}
 		}
-		leaf := template(pkix.Name{CommonName: n.Name, OrganizationalUnit: []string{string(n.Role)}})
-		leaf.DNSNames, leaf.KeyUsage = []string{n.Name}, x509.KeyUsageDigitalSignature
-		leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-		if err := issue(dir, n.Name, leaf, &ca); err != nil {
+		if err := issue(dir, n.Name, leaf(n.Name, n.Role), &ca); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// RenewOperator replaces the operator's key and certificate. The new serial number is the time, or if a
+// clock has gone back, the next after the given one. The old certificate works until the log has revoked it.
+func RenewOperator(dir string, after uint64) error {
+	ca, err := loadAuthority(dir, Operator)
+	if err != nil {
+		return err
+	}
+	certificate := leaf(Operator, cluster.Operator)
+	certificate.SerialNumber = new(big.Int).SetUint64(max(uint64(time.Now().UnixNano()), after+1))
+	return issue(dir, Operator, certificate, &ca)
+}
+
+// OperatorSerial returns the serial number of the operator's certificate in a folder.
+func OperatorSerial(dir string) (uint64, error) {
+	own, err := loadPair(dir, Operator)
+	if err != nil {
+		return 0, err
+	}
+	return own.Leaf.SerialNumber.Uint64(), nil
+}
+
+func loadAuthority(dir, signingFor string) (tls.Certificate, error) {
+	ca, err := loadPair(dir, authority)
+	if err != nil {
+		err = fmt.Errorf("signing for %s needs the authority's key: %w", signingFor, err)
+	}
+	return ca, err
+}
+
+func leaf(name string, role cluster.Role) *x509.Certificate {
+	c := template(pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}})
+	c.DNSNames, c.KeyUsage = []string{name}, x509.KeyUsageDigitalSignature
+	c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	return c
 }
 
 // Load returns the named node's configuration, for serving and for calling alike.

@@ -53,13 +53,17 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	case found.Roster.Version > roster.Version:
 		return found.Roster, nil
 	}
-	roster.Log, roster.Quarantines = found.Roster.Log, found.Roster.Quarantines
+	roster.Log, roster.Quarantines, roster.OldestOperator = found.Roster.Log, found.Roster.Quarantines, found.Roster.OldestOperator
 	return roster, nil
 }
 
 // A Folder is that of a stopped node, for a tool that puts data into it.
 type Folder struct {
-	env  *Env
+	// Env has the node's disk, cluster file and roster, but no sockets and no metrics.
+	Env *Env
+	// WasBound says that the folder was labelled with the log before it was opened.
+	WasBound bool
+
 	lock io.Closer
 }
 
@@ -81,14 +85,15 @@ func OpenFolder(c Config, log uint64) (*Folder, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	own := &Folder{Env: env, WasBound: roster.Log == log, lock: lock}
 	roster.Log = log
 	env.roster.current = roster
-	return &Folder{env, lock}, nil
+	return own, nil
 }
 
 // Bind labels the folder with the log that it was opened for, so that its node will follow no other.
-// Call it before the first of that log's data is in place.
-func (f *Folder) Bind() error { return f.env.saveLabel(f.env.roster.current) }
+// Data that does not name its log must not be in place before that.
+func (f *Folder) Bind() error { return f.Env.saveLabel(f.Env.roster.current) }
 
 // Close lets the node start.
 func (f *Folder) Close() error { return f.lock.Close() }

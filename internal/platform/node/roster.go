@@ -57,13 +57,14 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	} else if r.Log != 0 && r.Log != next.Log {
 		return ErrOtherLog
 	}
+	next.OldestOperator = max(next.OldestOperator, r.OldestOperator)
 	if r.Quarantines.Version > next.Quarantines.Version {
 		next.Quarantines = r.Quarantines
 	}
 	if r.Version > next.Version {
 		next.Version, next.Nodes = r.Version, r.Nodes
 		e.Log.Info("the list of nodes has changed", "version", r.Version, "nodes", len(r.Nodes))
-	} else if next.Log == k.current.Log && next.Quarantines.Version == k.current.Quarantines.Version {
+	} else if next.Log == k.current.Log && !isNewer(&next, &k.current) {
 		return nil
 	}
 	if err := e.saveLabel(next); err != nil {
@@ -71,6 +72,11 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	}
 	e.useRoster(next)
 	return nil
+}
+
+// isNewer reports whether any part of a roster is newer than that of another of the same log.
+func isNewer(r, other *protocol.Roster) bool {
+	return r.Version > other.Version || r.Quarantines.Version > other.Quarantines.Version || r.OldestOperator > other.OldestOperator
 }
 
 func (e *Env) useRoster(r protocol.Roster) {
@@ -86,6 +92,7 @@ func (e *Env) useRoster(r protocol.Roster) {
 	}
 	k.current, k.changed = r, make(chan struct{})
 	e.admitMembers()
+	e.Server.OldestOperator.Store(r.OldestOperator)
 	e.Server.Log.Store(r.Log)
 	e.Network.SetLog(r.Log)
 	if r.Version > e.Cluster.Version && !slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Name == e.Self.Name && n.Addr == e.Self.Addr }) {
@@ -132,7 +139,7 @@ func (e *Env) AwaitLog(ctx context.Context) error {
 func serveRoster(e *Env) {
 	protocol.WatchRoster.Handle(e.Server, func(ctx context.Context, known *protocol.Roster) (*protocol.Roster, error) {
 		r, changed := e.Roster()
-		if r.Version <= known.Version && r.Quarantines.Version <= known.Quarantines.Version && (r.Log == 0 || known.Log != 0) {
+		if !isNewer(&r, known) && (r.Log == 0 || known.Log != 0) {
 			select {
 			case <-changed:
 			case <-time.After(watchTime):
@@ -190,7 +197,7 @@ func (e *Env) rosterSources() []*peers.Member {
 
 func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int) error {
 	known, _ := e.Roster()
-	question, patience := &protocol.Roster{Log: known.Log, Version: known.Version}, 2*watchTime
+	question, patience := &protocol.Roster{Log: known.Log, Version: known.Version, OldestOperator: known.OldestOperator}, 2*watchTime
 	question.Quarantines.Version = known.Quarantines.Version
 	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only this goroutine changes that
 	if sequencer {

@@ -40,6 +40,8 @@ func checkWire(caller, server hello) error {
 type admission struct {
 	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
 	Log atomic.Uint64
+	// OldestOperator is the lowest serial number of an operator's certificate that has not been revoked.
+	OldestOperator atomic.Uint64
 
 	members atomic.Pointer[map[string]cluster.Role]
 	rules   atomic.Uint32
@@ -66,6 +68,9 @@ func (a *admission) RequireRules(v compat.Version) {
 func (a *admission) admit(c *caller, anyCertificate bool) error {
 	if members := a.members.Load(); members != nil && !anyCertificate && c.role != cluster.Operator && (*members)[c.name] != c.role {
 		return Errorf(NotMember, "%s %s is not on this node's list of nodes, or is in quarantine", c.role, c.name)
+	}
+	if c.role == cluster.Operator && c.serial < a.OldestOperator.Load() {
+		return Errorf(Denied, "this operator's certificate has been revoked")
 	}
 	if theirs, ours := c.log.Load(), a.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
 		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)

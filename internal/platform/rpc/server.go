@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -61,13 +62,18 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	name, role, ok := handshake(ctx, conn)
+	certificate, ok := handshake(ctx, conn)
 	if !ok {
 		return
 	}
 	s.connections.Add(1)
 	defer s.connections.Add(-1)
-	c := &caller{ctx: ctx, name: name, role: role, out: out, hangUp: cancel}
+	c := &caller{name: certificate.DNSNames[0], role: cluster.Role(certificate.Subject.OrganizationalUnit[0]), out: out, hangUp: cancel}
+	if c.role == cluster.Operator {
+		c.serial = certificate.SerialNumber.Uint64()
+		ctx = context.WithValue(ctx, serialKey{}, c.serial)
+	}
+	c.ctx = ctx
 	c.out.attach(conn)
 	_ = c.out.put(noReply, helloTag, ownHello()) // an empty outbox has room
 	var greeted bool
@@ -96,17 +102,26 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	})
 }
 
-func handshake(ctx context.Context, conn *tls.Conn) (name string, role cluster.Role, ok bool) {
+type serialKey struct{}
+
+// OperatorSerial tells a handler the serial number of its caller's certificate. It is 0 unless that is an operator's.
+func OperatorSerial(ctx context.Context) uint64 {
+	serial, _ := ctx.Value(serialKey{}).(uint64)
+	return serial
+}
+
+// handshake returns the caller's certificate, if that has one name and one role.
+func handshake(ctx context.Context, conn *tls.Conn) (_ *x509.Certificate, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if conn.HandshakeContext(ctx) != nil {
-		return "", "", false
+		return nil, false
 	}
 	chains := conn.ConnectionState().VerifiedChains
 	if len(chains) == 0 || len(chains[0][0].Subject.OrganizationalUnit) != 1 || len(chains[0][0].DNSNames) != 1 {
-		return "", "", false
+		return nil, false
 	}
-	return chains[0][0].DNSNames[0], cluster.Role(chains[0][0].Subject.OrganizationalUnit[0]), true
+	return chains[0][0], true
 }
 
 // A caller is the far end of one connection.
@@ -114,7 +129,8 @@ type caller struct {
 	ctx    context.Context
 	name   string
 	role   cluster.Role
-	hello  hello // set before its first call
+	serial uint64 // of an operator's certificate
+	hello  hello  // set before its first call
 	out    *outbox
 	hangUp context.CancelFunc
 	log    atomic.Uint64

@@ -1,0 +1,129 @@
+// Package ledger sums up a log's entries into what sequencers and relays remember for ever: each sender's
+// nonce, all code, and where contracts are placed. With that and the hosts' state,
+// a log can go on from the end of a block although every sequencer has lost its disk.
+//
+// Make one with New. Add every entry in order, and all code, and call EndBlock at the end of a block before using it.
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// A Ledger describes the log up to its Head.
+type Ledger struct {
+	Head   protocol.Head
+	Groups int // that share addresses by hash
+
+	// Nonces has each sender's first nonce that has not run, and protocol.ContractNonce for a contract.
+	Nonces map[common.Address]uint64
+	// Unfinished has the last attempts of transactions that are saved, but have only been void so far.
+	// A sender's have consecutive nonces, from its entry in Nonces on.
+	Unfinished map[common.Address][]*entry.Entry
+	// Code has all that blocks have brought or created, by its hash.
+	Code map[common.Hash][]byte
+	// LastEntries has the last position in which each group took part.
+	LastEntries map[entry.Group]entry.Position
+
+	Placements []entry.Placement
+	// Moves are those under way. How far each has come within its phase is not in the log's entries.
+	Moves []protocol.MoveState
+}
+
+// New returns the ledger at the genesis.
+func New(file *cluster.File) *Ledger {
+	return &Ledger{
+		Groups:      file.Groups,
+		Nonces:      file.GenesisNonces(),
+		Unfinished:  map[common.Address][]*entry.Entry{},
+		Code:        map[common.Hash][]byte{},
+		LastEntries: map[entry.Group]entry.Position{},
+	}
+}
+
+// AddCode takes the code that a block has brought to the log or created.
+func (l *Ledger) AddCode(codes [][]byte) {
+	for _, code := range codes {
+		l.Code[crypto.Keccak256Hash(code)] = code
+	}
+}
+
+// Add takes the next entry with its verdict.
+func (l *Ledger) Add(e *entry.Entry, verdict entry.Verdict) {
+	if e.Rules > l.Head.Rules {
+		l.Head.Rules, l.Head.RulesFrom = e.Rules, e.Position
+	}
+	for _, g := range e.Groups {
+		l.LastEntries[g] = e.Position
+	}
+	if e.IsStep() {
+		l.addStep(e)
+	} else {
+		l.addAttempt(e, verdict)
+	}
+}
+
+func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
+	unfinished := l.Unfinished[e.Sender]
+	earlier := slices.IndexFunc(unfinished, func(other *entry.Entry) bool { return other.Nonce == e.Nonce })
+	switch {
+	case verdict != entry.Void:
+		l.Nonces[e.Sender] = e.Nonce + 1
+		unfinished = slices.DeleteFunc(unfinished, func(other *entry.Entry) bool { return other.Nonce <= e.Nonce })
+	case earlier >= 0:
+		unfinished[earlier] = e
+	default:
+		unfinished = append(unfinished, e)
+	}
+	if len(unfinished) == 0 {
+		delete(l.Unfinished, e.Sender)
+	} else {
+		l.Unfinished[e.Sender] = unfinished
+	}
+
+	// As in the sequencers' rules, an address at which an attempt may create a contract can never send.
+	for _, c := range e.Claims {
+		if c.Write && c.Kind == entry.Code && l.Nonces[c.Address] == 0 && l.Unfinished[c.Address] == nil {
+			l.Nonces[c.Address] = protocol.ContractNonce
+		}
+	}
+}
+
+func (l *Ledger) addStep(e *entry.Entry) {
+	step := e.Moves[0]
+	if step.Step == entry.Begin {
+		hosts := placement.New(l.Groups).With(l.Placements...).GroupsOf(step.Range)
+		from := slices.DeleteFunc(hosts, func(g entry.Group) bool { return g == step.To })
+		l.Moves = append(l.Moves, protocol.MoveState{Range: step.Range, To: step.To, Phase: protocol.Copying, Groups: from})
+	}
+	i := slices.IndexFunc(l.Moves, func(m protocol.MoveState) bool { return m.Range == step.Range })
+	move := &l.Moves[i]
+	move.Last = e.Position
+	switch {
+	case step.Step == entry.Switch:
+		placed, _ := e.Placement()
+		l.Placements, move.Phase = append(l.Placements, placed), protocol.Dropping
+	case step.Step == entry.Drop && move.Phase == protocol.Copying:
+		move.Phase, move.Groups = protocol.Cancelling, []entry.Group{move.To}
+	case step.Step == entry.End:
+		l.Moves = slices.Delete(l.Moves, i, i+1)
+	}
+}
+
+// EndBlock takes the head of the log at the end of the block whose last entry has just been added.
+// The ledger fills in the head's rules and its count of placements.
+func (l *Ledger) EndBlock(head protocol.Head) {
+	head.Rules, head.RulesFrom, head.Placements = l.Head.Rules, l.Head.RulesFrom, len(l.Placements)
+	if head.Rules == 0 { // the log has no entry yet
+		head.Rules, head.RulesFrom = compat.Rules.Oldest, 1
+	}
+	l.Head = head
+}

@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"weft.dev/weft/internal/platform/snapshot"
+)
+
+// read passes the file at the path to a function.
+func (f folder) read(decode func(io.Reader) error) error {
+	file, err := f.fs.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := decode(file); err != nil {
+		return fmt.Errorf("reading %s: %w", f.path, err)
+	}
+	return nil
+}
+
+// write replaces the file at the path, whole and durably.
+func (f folder) write(encode func(io.Writer) error) error {
+	if err := snapshot.WriteFile(f.fs, f.path, encode); err != nil {
+		return err
+	}
+	return snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path))
+}
+
+// writeJSON is for what an operator may want to read or edit.
+func (f folder) writeJSON(value any) error {
+	return f.write(func(w io.Writer) error {
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	})
+}
+
+func (f folder) readJSON(value any) error {
+	return f.read(func(r io.Reader) error { return json.NewDecoder(r).Decode(value) })
+}
+
+// writeChecked is for data in which damage must not go unnoticed. It has gzip's checksum.
+func (f folder) writeChecked(value any) error {
+	return f.write(func(w io.Writer) error {
+		plain, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
+		return errors.Join(gob.NewEncoder(plain).Encode(value), plain.Close())
+	})
+}
+
+func (f folder) readChecked(value any) error {
+	return f.read(func(r io.Reader) error {
+		plain, err := gzip.NewReader(r)
+		if err != nil {
+			return err
+		}
+		if err := gob.NewDecoder(plain).Decode(value); err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, plain) // the checksum is at the end
+		return err
+	})
+}

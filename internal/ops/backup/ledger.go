@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	ledgerFile = "ledger"
+	// saveProgressEvery bounds the work that is lost if the first reading of a long history is interrupted.
+	saveProgressEvery = time.Minute
+)
+
+// loadLedger returns the backup's ledger, or that of the genesis if it has none that can be read.
+func (b *Backup) loadLedger() *ledger.Ledger {
+	l := ledger.New(b.Cluster)
+	err := b.root().in(ledgerFile).readChecked(l)
+	if err == nil {
+		return l
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		b.Log.Warn("the backup's ledger is damaged, so history has to be read from the genesis", "error", err)
+	}
+	return ledger.New(b.Cluster)
+}
+
+func (b *Backup) saveLedger(l *ledger.Ledger) error { return b.root().in(ledgerFile).writeChecked(l) }
+
+// updateLedger brings the backup's ledger to the end of history, and saves it.
+func (b *Backup) updateLedger(ctx context.Context, sealed *catalog.Catalog) (*ledger.Ledger, error) {
+	l := b.loadLedger()
+	if end := sealed.End(); l.Head.Block > end.LastBlock {
+		return nil, fmt.Errorf("the backup's ledger is of block %d, but history ends at block %d: put its newest segments back, "+
+			"or delete the file %q to have it made again from the genesis", l.Head.Block, end.LastBlock, ledgerFile)
+	}
+	if err := checkWhole(sealed, l.Head.Position); err != nil {
+		return nil, fmt.Errorf("the backup can't bring back a whole network: it has the nonces only as of position %d, and %w", l.Head.Position, err)
+	}
+	store, err := b.segments()
+	if err != nil {
+		return nil, err
+	}
+	segments, saved := sealed.Segments(l.Head.Block), time.Now()
+	for i, ref := range segments {
+		if err := advance(ctx, l, store, ref); err != nil {
+			return nil, fmt.Errorf("reading the nonces from %s: %w", ref.Name(), err)
+		}
+		if i == len(segments)-1 {
+			return l, b.saveLedger(l)
+		}
+		if time.Since(saved) > saveProgressEvery {
+			b.Log.Info("reading the nonces from history", "position", ref.Last, "of", sealed.End().Last)
+			if err := b.saveLedger(l); err != nil {
+				return nil, err
+			}
+			saved = time.Now()
+		}
+	}
+	return l, nil
+}
+
+// advance adds those of a segment's blocks that the ledger lacks. If it fails, the ledger is of no more use.
+func advance(ctx context.Context, l *ledger.Ledger, store objects.Store, ref segment.Ref) error {
+	data, err := readSegment(ctx, store, ref)
+	if err != nil {
+		return err
+	}
+	file, err := segment.Open(ctx, &wholeSegment{data: data, pages: map[int64][]byte{}}, ref.Bytes)
+	if err != nil {
+		return err
+	}
+	for number := max(l.Head.Block+1, ref.FirstBlock); number <= ref.LastBlock; number++ {
+		code, err := file.Code(ctx, number)
+		if err != nil {
+			return err
+		}
+		l.AddCode(code)
+	}
+	for p := l.Head.Position + 1; p <= ref.Last; p++ {
+		record, err := file.Record(ctx, p)
+		if err != nil {
+			return err
+		}
+		l.Add(record.Entry, record.Verdict)
+	}
+	last, err := file.Block(ctx, ref.LastBlock)
+	if err != nil {
+		return err
+	}
+	l.EndBlock(protocol.Head{
+		Seq: last.Seq, Hash: last.Hash, Position: last.Last, Sealed: last.First - 1,
+		Block: last.Number, Time: last.Time, Ancestry: last.Ancestry,
+	})
+	return nil
+}
+
+// A wholeSegment is a segment.Source in memory. One goroutine uses it.
+type wholeSegment struct {
+	data  []byte
+	pages map[int64][]byte
+}
+
+func (s *wholeSegment) Read(_ context.Context, offset int64, bytes int) ([]byte, error) {
+	return s.data[offset:][:bytes], nil
+}
+
+func (s *wholeSegment) Cached(ctx context.Context, offset int64, load func(context.Context) ([]byte, error)) (_ []byte, err error) {
+	if s.pages[offset] == nil {
+		s.pages[offset], err = load(ctx)
+	}
+	return s.pages[offset], err
+}

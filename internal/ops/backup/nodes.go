@@ -1,0 +1,198 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// RestoreNode fills the folder of any stopped node, and says in a few words what the node then has.
+// A sequencer can be restored only between Recover and the start of the recovered network.
+func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS, dir string) (string, error) {
+	if self.Role == cluster.Host {
+		position, err := b.Restore(ctx, self.Group, disk, dir)
+		return fmt.Sprintf("has group %d up to position %d", self.Group, position), err
+	}
+	id, own, err := b.openFolder(self, disk, dir)
+	if err != nil {
+		return "", err
+	}
+	defer own.Close()
+	result := "needs nothing from the backup" // a relay copies from the sequencers, and a gateway stores nothing
+	switch self.Role {
+	case cluster.Sequencer:
+		result, err = b.restoreSequencer(ctx, id, own)
+	case cluster.History:
+		result, err = b.restoreHistory(ctx, id, own)
+	}
+	if err != nil {
+		return "", err
+	}
+	return result, own.Bind()
+}
+
+// openFolder locks a node's folder, unless that is of another log than the backup.
+func (b *Backup) openFolder(self cluster.Node, disk vfs.FS, dir string) (identity, *node.Folder, error) {
+	id, err := b.identity()
+	if err != nil {
+		return id, nil, err
+	}
+	own, err := node.OpenFolder(node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}, id.Log)
+	return id, own, err
+}
+
+func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Folder) (string, error) {
+	if own.WasBound { // it may have saved transactions since
+		return "has this log already, and was left as it is", nil
+	}
+	sealed, err := b.history(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	end := sealed.End().LastBlock
+	if shared := b.sharedFolder(ctx, id); shared != nil {
+		live := catalog.New(shared, b.Cluster)
+		if err := live.Refresh(ctx, true); err != nil {
+			return "", err
+		}
+		end = max(end, live.End().LastBlock)
+	}
+	// To begin again from an earlier block under the same name would give positions a second meaning.
+	if end+1 != id.FirstBlock {
+		return "", errors.New(`a sequencer is restored only right after "weft recover", and this log has run since. ` +
+			`If most sequencers have their disks, start this one on an empty folder; otherwise run "weft recover"`)
+	}
+	l, err := b.updateLedger(ctx, sealed)
+	if err != nil {
+		return "", err
+	}
+	teams, err := b.loadTeams()
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("has the log up to position %d", l.Head.Position), sequencer.Seed(ctx, own, l, teams.Export)
+}
+
+// restoreHistory gives a history node's store, its own or a shared folder, what it lacks of the backup's copy.
+func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Folder) (string, error) {
+	sealed, err := b.history(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	result := fmt.Sprintf("has history up to position %d", sealed.End().Last)
+	if !b.copiesHistory() {
+		return result, nil
+	}
+	store, err := history.OpenStore(own.Env)
+	if err != nil {
+		return "", err
+	}
+	if err := store.Create(ctx); err != nil {
+		return "", err
+	}
+	logs, err := history.Labels(ctx, store)
+	if err != nil {
+		return "", err
+	}
+	if slices.ContainsFunc(logs, func(log uint64) bool { return log != id.Log }) {
+		return "", fmt.Errorf("history's store, %v, holds another log than the backup's: move it away first", store)
+	}
+	if err := history.AddLabel(ctx, store, id.Log); err != nil {
+		return "", err
+	}
+	copied, _ := b.segments() // a folder always opens
+	return result, b.copyObjects(ctx, copied, store, segment.Segments, segment.Indexes)
+}
+
+// copyObjects copies those of some directories that a store lacks.
+func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, directories ...string) error {
+	shown := time.Now()
+	for _, directory := range directories {
+		offered, err := from.List(ctx, directory, "")
+		if err != nil {
+			return err
+		}
+		present, err := to.List(ctx, directory, "")
+		if err != nil {
+			return err
+		}
+		has := map[objects.Object]bool{}
+		for _, object := range present {
+			has[object] = true
+		}
+		for _, object := range offered {
+			ref, ok := segment.ParseRef(object.Name, object.Bytes)
+			if !ok || has[object] {
+				continue
+			}
+			if err := copyObject(ctx, from, to, ref); err != nil {
+				return fmt.Errorf("copying %s from %v: %w", object.Name, from, err)
+			}
+			if time.Since(shown) > showEvery {
+				b.Log.Info("copying history", "from", from, "block", ref.LastBlock)
+				shown = time.Now()
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func copyObject(ctx context.Context, from, to objects.Store, ref segment.Ref) error {
+	if ref.Level > 0 { // it may be too large for memory, and only its pages have checksums
+		return to.Put(ctx, ref.Name(), &objectReader{ctx: ctx, store: from, ref: ref}, ref.Bytes)
+	}
+	data, err := readSegment(ctx, from, ref)
+	if err != nil {
+		return err
+	}
+	return to.Put(ctx, ref.Name(), bytes.NewReader(data), ref.Bytes)
+}
+
+// readSegment returns a whole one, unless it is damaged.
+func readSegment(ctx context.Context, store objects.Store, ref segment.Ref) ([]byte, error) {
+	data, err := store.Read(ctx, ref.Name(), 0, int(ref.Bytes))
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	if xxhash.Sum64(data) != ref.ID {
+		return nil, segment.ErrDamaged
+	}
+	return data, nil
+}
+
+// An objectReader reads one object from its start.
+type objectReader struct {
+	ctx    context.Context
+	store  objects.Store
+	ref    segment.Ref
+	offset int64
+}
+
+func (r *objectReader) Read(into []byte) (int, error) {
+	left := r.ref.Bytes - r.offset
+	if left == 0 {
+		return 0, io.EOF
+	}
+	data, err := r.store.Read(r.ctx, r.ref.Name(), r.offset, int(min(left, int64(len(into)))))
+	if err != nil {
+		return 0, err
+	}
+	r.offset += int64(len(data))
+	return copy(into, data), nil
+}

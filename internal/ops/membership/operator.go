@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+// confirmTime is how long the nodes get to hear of a revocation.
+const confirmTime = 3 * time.Second
+
+// ReplaceOperator makes a new certificate for the operator beside a cluster file, and revokes all the earlier ones.
+// It needs the authority's key, but not the old certificate.
+func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
+	dir := certs.Beside(path)
+	old, _ := certs.OperatorSerial(dir) // it may be lost
+	if err := certs.RenewOperator(dir, old); err != nil {
+		return err
+	}
+	notRevoked := func(err error) error {
+		return fmt.Errorf("%s has a new certificate, but the old ones may still work: run this again. %w", dir, err)
+	}
+	e, err := Open(ctx, path, out)
+	if err != nil {
+		return notRevoked(err)
+	}
+	defer e.Close()
+	roster, err := ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{RevokeOperators: true})
+	if err != nil {
+		return notRevoked(err)
+	}
+	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
+	if late := e.unaware(ctx, roster.OldestOperator); len(late) > 0 {
+		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
+	}
+	return nil
+}
+
+// unaware returns the nodes that do not confirm in time that they refuse the certificates before a serial number.
+func (e *Editor) unaware(ctx context.Context, serial uint64) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, confirmTime)
+	defer cancel()
+	late := slices.Clone(e.network.Members())
+	for len(late) > 0 && wait.For(ctx, pollInterval) {
+		known := health.AskAll(late, protocol.WatchRoster, &protocol.Roster{Version: math.MaxUint64})
+		late = slices.DeleteFunc(late, func(m *peers.Member) bool { return known[m.Name] != nil && known[m.Name].OldestOperator >= serial })
+	}
+	for _, m := range late {
+		names = append(names, m.Name)
+	}
+	return names
+}
