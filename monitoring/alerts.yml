@@ -84,6 +84,14 @@ groups:
         annotations:
           summary: The p99 from send to receipt is {{ $value | humanizeDuration }}.
 
+      # A pause leaves a backlog too, which must then drain. A few transactions with a gap in their nonces are no news.
+      - alert: WeftBacklogDoesNotShrink
+        expr: sum(weft_gateway_backlog) > 100 and sum(weft_gateway_backlog) > 0.9 * sum(weft_gateway_backlog offset 30s)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} transactions have waited for over a second, and their number does not fall. "weft status" says what they wait for.'
+
       - alert: WeftGroupBehind
         expr: min by (group) (weft_host_backlog) > 5000
         for: 1m
@@ -162,7 +170,7 @@ groups:
           summary: Hosts keep running other groups' entries, so some group is slow or hard to reach.
 
       - alert: WeftManyVoids
-        expr: sum(rate(weft_gateway_voids_total[5m])) > 0.1 * sum(rate(weft_gateway_transactions_total[5m])) + 1
+        expr: sum(rate(weft_gateway_voids_total[5m])) + sum(rate(weft_lane_voids_total[5m])) > 0.1 * sum(rate(weft_gateway_transactions_total[5m])) + 1
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -100,6 +100,19 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.'}
 
+  - name: a backlog that drains is no news, nor is a small one; one that stays pages
+    interval: 10s
+    input_series:
+      - {series: 'weft_gateway_backlog{node="gateway-0"}', values: 0x3 90000-5000x17 0x9 4000x12}
+      - {series: 'weft_gateway_backlog{node="gateway-1"}', values: 50x44}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WeftBacklogDoesNotShrink, exp_alerts: []}
+      - {eval_time: 5m, alertname: WeftBacklogDoesNotShrink, exp_alerts: []}
+      - eval_time: 7m
+        alertname: WeftBacklogDoesNotShrink
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: '4050 transactions have waited for over a second, and their number does not fall. "weft status" says what they wait for.'}
   - name: a host finds a wrong settlement, and its source is stopped
     interval: 1m
     input_series:

@@ -16,7 +16,7 @@ import (
 )
 
 func TestEveryMetricExists(t *testing.T) {
-	c := rolestest.Start(t, cluster.Shape{Gateways: 1, History: 1})
+	c := rolestest.Start(t, cluster.Shape{Gateways: 1, Lanes: 1, History: 1})
 	// One limit has to be met for its counter to appear.
 	if response, err := http.Post(c.File.URLs()[0], "application/json", strings.NewReader(strings.Repeat(" ", 6<<20))); err == nil {
 		response.Body.Close()

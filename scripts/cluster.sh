@@ -3,10 +3,10 @@
 #
 # Where there is Go and npm, before the tree is copied:
 #   cluster.sh build                          bin/weft, and the workloads' bytecode
-#   cluster.sh lay-out sequencers HOST... gateways HOST... hosts HOST... [relays HOST...] [-- FLAGS of weft init]
+#   cluster.sh lay-out sequencers HOST... gateways HOST... hosts HOST... [lanes HOST...] [relays HOST...] [-- FLAGS of weft init]
 # On each machine that was laid out; HOST is its own name, and DATA a folder of its own:
 #   cluster.sh start HOST DATA                starts its nodes, or those of them that are down, and waits until they are ready
-#   cluster.sh restart DATA TARGET            such as role:gateway, for a cold start
+#   cluster.sh restart DATA TARGET            such as role:gateway,role:lane for a cold start
 #   cluster.sh profile DATA OUT [SECONDS]     CPU and heap profiles, goroutines, metrics and logs of its busiest nodes
 #   cluster.sh stop DATA [wipe]
 # On a machine that makes load:
@@ -41,10 +41,10 @@ do_build() {
 
 do_lay-out() {
 	local role='' word names=()
-	local -A roles count=([relay]=0)
+	local -A roles count=([relay]=0 [lane]=0)
 	while [ $# -gt 0 ] && word=$1 && shift && [ "$word" != -- ]; do
 		case $word in
-		sequencers | relays | gateways | hosts) role=${word%s} ;;
+		sequencers | relays | gateways | lanes | hosts) role=${word%s} ;;
 		*)
 			[ -n "$role" ] || usage
 			[ -n "${roles[$word]:-}" ] || names+=("$word")
@@ -56,7 +56,8 @@ do_lay-out() {
 	[ ! -f "$file" ] || rm -r "$conf" # an earlier layout
 	for word in "${names[@]}"; do echo "$word${roles[$word]}"; done |
 		"$weft" init - --out "$conf" --dev-accounts --retention 2m \
-			--sequencers "${count[sequencer]}" --relays "${count[relay]}" --gateways "${count[gateway]}" "$@" | sed -n '1,/^JSON-RPC/p'
+			--sequencers "${count[sequencer]}" --relays "${count[relay]}" --gateways "${count[gateway]}" --lanes "${count[lane]}" "$@" |
+		sed -n '1,/^JSON-RPC/p'
 	sed -i '1a\  "openProfiles": true,' "$file" # for do_profile
 }
 

@@ -81,8 +81,8 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.IntVar(&load.Contracts, "contracts", load.Contracts, "how many tokens, pools, fee contracts and apps to deploy")
 	f.IntVar(&load.OldSlots, "old-slots", load.OldSlots, "on real bytecode: how many balances and approvals to set up; fewer means fewer senders too")
 	f.StringVar(&load.Cache, "cache", "", "where real bytecode is kept once npm has fetched it (default: $WEFT_CACHE, else weft in the user's cache folder)")
-	f.BoolVar(&b.cold, "cold", false, "restart the gateways of the dev network in --dir after the setup, so that they have seen none of the state")
-	f.StringVar(&b.afterSetup, "after-setup", "", "a shell command to run between the setup and the load, such as one that restarts the gateways")
+	f.BoolVar(&b.cold, "cold", false, "restart the gateways and lanes of the dev network in --dir after the setup, so that they have seen none of the state")
+	f.StringVar(&b.afterSetup, "after-setup", "", "a shell command to run between the setup and the load, such as one that restarts the gateways and lanes")
 	cmd.MarkFlagsMutuallyExclusive("cold", "after-setup")
 	f.StringVar(&load.Uniswap, "uniswap", "", "use the real Uniswap V2, from the folder in which npm installed @uniswap/v2-core and v2-periphery")
 	f.Float64Var(&b.Calls, "calls", 0, "eth_calls a second, across the hot pool, its tokens and their fee contract")
@@ -233,7 +233,7 @@ func (b *benchFlags) completeAfterSetup() error {
 	}
 	dev, err := devnet.Attach(b.dir)
 	if err == nil {
-		b.AfterSetup = bench.RestartGateways(dev.Control)
+		b.AfterSetup = bench.RestartPredictors(dev.Control)
 	}
 	return err
 }

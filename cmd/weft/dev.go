@@ -56,7 +56,7 @@ func devCommand() *cobra.Command {
 			s := &config.Shape
 			for name, value := range map[string]*int{
 				"groups": &s.Groups, "replicas": &s.Replicas, "sequencers": &s.Sequencers,
-				"relays": &s.Relays, "gateways": &s.Gateways, "history": &s.History, "port": &config.Port,
+				"relays": &s.Relays, "gateways": &s.Gateways, "lanes": &s.Lanes, "history": &s.History, "port": &config.Port,
 			} {
 				if !flags.Changed(name) {
 					*value = 0
@@ -78,6 +78,7 @@ func shapeFlags(cmd *cobra.Command, shape *cluster.Shape) {
 	flags.IntVar(&shape.Sequencers, "sequencers", shape.Sequencers, "sequencers")
 	flags.IntVar(&shape.Relays, "relays", shape.Relays, "relays, besides the one in each sequencer")
 	flags.IntVar(&shape.Gateways, "gateways", shape.Gateways, "gateways")
+	flags.IntVar(&shape.Lanes, "lanes", shape.Lanes, "lanes, which predict the transactions of hot keys; without one, a gateway does that too")
 	flags.IntVar(&shape.History, "history", shape.History, "history nodes, which keep blocks, receipts and logs from the genesis on")
 }
 

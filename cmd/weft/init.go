@@ -21,7 +21,7 @@ const initHelp = `Turn a list of machines into a cluster file, certificates and 
 
 MACHINES is a file, or - for standard input, with a line for each machine:
 
-  ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [host] [history]
+  ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [lane] [host] [history]
 
 A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smaller
 share. Replicas never share a machine, and are spread over the zones. If no machine
@@ -141,14 +141,18 @@ func readMachines(path string) ([]deploy.Machine, error) {
 
 func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tHOSTS\tHISTORY")
+	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tLANES\tHOSTS\tHISTORY")
 	placed := deploy.ByMachine(file.Nodes)
 	for _, m := range machines {
 		count := map[cluster.Role]int{}
 		for _, n := range placed[m.Address] {
 			count[n.Role]++
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%d\n", m.Address, m.Zone, count[cluster.Sequencer], count[cluster.Relay], count[cluster.Gateway], count[cluster.Host], count[cluster.History])
+		fmt.Fprintf(table, "%s\t%s", m.Address, m.Zone)
+		for _, role := range cluster.NodeRoles {
+			fmt.Fprintf(table, "\t%d", count[role])
+		}
+		fmt.Fprintln(table)
 	}
 	table.Flush()
 	if rate := file.Limits.CallsPerSecond; rate > 0 {

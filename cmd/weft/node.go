@@ -77,7 +77,7 @@ func nodeAddCommand() *cobra.Command {
 	}
 	var like cluster.Node
 	machine := placeFlags(cmd, &like)
-	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway or history")
+	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway, lane or history")
 	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
 	wait := cmd.Flags().Bool("wait", true, "wait until the nodes are ready")
 	return editing(cmd, func(e *membership.Editor, names []string) error {
@@ -114,7 +114,7 @@ func nodeReplaceCommand() *cobra.Command {
 		Use:   "replace OLD NEW",
 		Short: "Add a node like an old one, wait until it is ready, and remove the old one",
 		Long: "Add a node like an old one, wait until it is ready, and remove the old one.\n" +
-			"With the same name twice, a host, relay or gateway just gets other addresses.\n" +
+			"With the same name twice, a host, relay, gateway or lane just gets other addresses.\n" +
 			"A node that has only lost its disk needs no command: start it again.",
 		Args: cobra.ExactArgs(2),
 	}

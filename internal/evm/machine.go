@@ -170,6 +170,10 @@ func (m *Machine) aborted(env Env, msg *Message, compiledGasLeft uint64) *Result
 // Spent returns about how much gas the last aborted run had used, if it had a budget. It is for sharing cores, and decides no outcome.
 func (m *Machine) Spent() uint64 { return m.spent }
 
+// Verified reports whether the last run, if it had a budget, checked a signature or a proof. The process
+// remembers their results, so a run that is made beforehand on another core takes that work off a later one.
+func (m *Machine) Verified() bool { return m.world.verifies }
+
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)
 }

@@ -31,6 +31,11 @@ func precompileAt(a common.Address) vm.PrecompiledContract {
 
 func isPrecompile(a common.Address) bool { return precompileAt(a) != nil }
 
+// isHashOrCopy reports whether a precompile is SHA-256, RIPEMD-160 or the identity, which are cheap.
+func isHashOrCopy(precompile common.Address) bool {
+	return precompile[18] == 0 && precompile[19] >= 2 && precompile[19] <= 4
+}
+
 // A remembered precompile keeps its recent outputs. A gateway runs a transaction more than
 // once, and checking its signatures or proofs can take far longer than all its opcodes.
 type remembered struct {

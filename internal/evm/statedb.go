@@ -190,7 +190,11 @@ func (w *world) Log(from common.Address, topics []common.Hash, data []byte) {
 	w.logs = append(w.logs, entry.Log{Address: from, Topics: topics, Data: data})
 }
 
-func (w *world) Precompile(a common.Address) vm.PrecompiledContract { return precompileAt(a) }
+func (w *world) Precompile(a common.Address) vm.PrecompiledContract {
+	p := precompileAt(a)
+	w.verifies = w.verifies || p != nil && !isHashOrCopy(a)
+	return p
+}
 
 // The rest serves tries, blocks and later forks.
 

@@ -15,6 +15,8 @@ import (
 // fetched on first use into accesses, whose After is its current value. A
 // journal undoes the changes of reverted frames; the accesses themselves stay.
 type world struct {
+	verifies bool // see Machine.Verified
+
 	state State
 	hooks *tracing.Hooks
 
@@ -94,7 +96,7 @@ func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.accounts.reset()
 	w.slots.reset()
 	w.accesses, w.journal, w.snapshots = emptied(w.accesses), emptied(w.journal), emptied(w.snapshots)
-	w.logs, w.refund, w.codes = emptied(w.logs), 0, codeCount{}
+	w.logs, w.refund, w.codes, w.verifies = emptied(w.logs), 0, codeCount{}, false
 }
 
 func (w *world) findAccount(a common.Address) int32 {

@@ -180,11 +180,11 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	a.relay.Append(batch)
 	a.moving.Store(a.machine.Moving())
 	if r != nil {
+		a.s.feed.Add(proposal, batch, a.machine.IsHot) // before anybody hears of the batch, and asks for its outputs
 		for i, call := range r.submits {
 			call.reply(replies[i], nil)
 		}
 		a.s.inbox.release(r)
-		a.s.feed.Add(proposal, batch, replies, a.machine.Moved())
 		a.s.metrics.commit.Observe(time.Since(r.started).Seconds())
 	}
 	a.noteProgress(proposal)

@@ -145,6 +145,7 @@ func (s *sequencer) serveClients() {
 	serveRead(s, protocol.Nonces, s.nonces)
 	protocol.PeekNonces.HandleInline(s.env.Server, s.peekNonces)
 	protocol.Updates.Handle(s.env.Server, s.updates)
+	protocol.Outputs.HandleInline(s.env.Server, s.outputs)
 }
 
 // submit calls reply once the request is saved and applied.
@@ -181,7 +182,7 @@ func (s *sequencer) updates(_ context.Context, request *protocol.UpdatesRequest)
 	defer deadline.Stop()
 	for s.leads.Load() {
 		grown, reply := s.feed.Grown(), s.feed.Read(request)
-		if !reply.IsEmpty() {
+		if len(reply.Updates) > 0 {
 			return reply, nil
 		}
 		select {
@@ -192,6 +193,15 @@ func (s *sequencer) updates(_ context.Context, request *protocol.UpdatesRequest)
 		}
 	}
 	return nil, errNotLeader
+}
+
+// outputs needs no quorum, since a settlement that has been applied never changes.
+func (s *sequencer) outputs(_ context.Context, request *protocol.OutputsRequest, reply func(*protocol.OutputsReply, error)) {
+	if s.leads.Load() {
+		reply(s.feed.Outputs(request), nil)
+	} else {
+		reply(nil, errNotLeader)
+	}
 }
 
 // serveRead answers a method from a state that holds all that was saved before the call.

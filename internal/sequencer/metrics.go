@@ -14,7 +14,7 @@ import (
 
 var statusNames = map[protocol.Status]string{
 	protocol.Placed: "placed", protocol.Duplicate: "duplicate", protocol.NonceUsed: "nonce_used", protocol.NonceGap: "nonce_gap",
-	protocol.Stale: "stale", protocol.UnknownCode: "unknown_code", protocol.Leased: "leased", protocol.Spoiled: "spoiled",
+	protocol.Stale: "stale", protocol.UnknownCode: "unknown_code", protocol.Spoiled: "spoiled",
 	protocol.OtherBlock: "other_block", protocol.Inexact: "inexact", protocol.Full: "full",
 }
 

@@ -9,17 +9,17 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 )
 
-// RestartGateways is an AfterSetup for a dev network. The setup passes through the gateways, which remember much of
-// what it writes. Afterwards they have seen none of it, as they would not have seen most of a real network's state.
-func RestartGateways(control *launch.Control) func(context.Context) error {
+// RestartPredictors is an AfterSetup for a dev network. The setup passes through the gateways and lanes, which remember
+// much of what it writes. Afterwards they have seen none of it, as they would not have seen most of a real network's state.
+func RestartPredictors(control *launch.Control) func(context.Context) error {
 	return func(ctx context.Context) error {
-		const gateways = "role:gateway"
+		const predictors = "role:gateway,role:lane"
 		for _, action := range []launch.Action{launch.Kill, launch.Start} {
-			if _, err := control.Do(ctx, action, gateways); err != nil {
+			if _, err := control.Do(ctx, action, predictors); err != nil {
 				return err
 			}
 		}
-		return control.WaitReady(ctx, gateways)
+		return control.WaitReady(ctx, predictors)
 	}
 }
 

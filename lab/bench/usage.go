@@ -37,7 +37,7 @@ type Usage struct {
 	Counters map[string]float64 `json:"counters"`
 }
 
-// PerTx is what the gateways counted for each transaction sent. A figure is nil if they have no such counter.
+// PerTx is what the gateways and lanes counted for each transaction sent. A figure is nil if they have no such counter.
 type PerTx struct {
 	EVMRuns    *float64 `json:"evmRuns,omitempty"`
 	RoundTrips *float64 `json:"roundTrips,omitempty"` // waits for the network, one after another
@@ -45,13 +45,13 @@ type PerTx struct {
 }
 
 func perTx(counters map[string]float64, txs int) PerTx {
-	each := func(counter string) *float64 {
-		if total, ok := counters[counter]; ok {
-			return new(total / float64(txs))
+	each := func(name string) *float64 {
+		if total, ok := counters["weft_gateway_"+name]; ok {
+			return new((total + counters["weft_lane_"+name]) / float64(txs))
 		}
 		return nil
 	}
-	return PerTx{each("weft_gateway_evm_runs_total"), each("weft_gateway_round_trips_total"), each("weft_gateway_voids_total")}
+	return PerTx{each("evm_runs_total"), each("round_trips_total"), each("voids_total")}
 }
 
 // Figure formats one of PerTx's figures, times a factor.
@@ -137,7 +137,8 @@ func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
 	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(ownTxs), memory}
 	elapsed, before, after := time.Since(m.began), m.before, scrapeAll(ctx, m.nodes)
 	r.Machines = measureMachines(m.nodes, before, after)
-	for _, role := range []cluster.Role{cluster.Gateway, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
+	counters := map[string]float64{} // of all roles, since a lane may be a node or part of a gateway
+	for _, role := range []cluster.Role{cluster.Gateway, cluster.Lane, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
 		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Counters: map[string]float64{}}
 		for i, node := range m.nodes {
 			if node.Role != role {
@@ -175,10 +176,11 @@ func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
 		if u.Nodes > 0 {
 			r.Usage = append(r.Usage, u)
 		}
-		if role == cluster.Gateway {
-			r.PerTx = perTx(u.Counters, txs)
+		for name, grown := range u.Counters {
+			counters[name] += grown
 		}
 	}
+	r.PerTx = perTx(counters, txs)
 }
 
 func (r *Report) printUsage(w io.Writer) {
@@ -195,7 +197,8 @@ func (r *Report) printUsage(w io.Writer) {
 	table.Flush()
 	labelled(w)("machines", "%v", r.Machines)
 	labelled(w)("each tx", "%v", r.PerTx)
-	labelled(w)("counted", "%.0f void attempts, %.0f entries recomputed", r.counted("weft_gateway_voids_total"), r.counted("weft_host_recomputed_total"))
+	voids := r.counted("weft_gateway_voids_total") + r.counted("weft_lane_voids_total")
+	labelled(w)("counted", "%.0f void attempts, %.0f entries recomputed", voids, r.counted("weft_host_recomputed_total"))
 }
 
 func (r *Report) counted(counter string) (sum float64) {

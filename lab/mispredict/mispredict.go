@@ -40,7 +40,7 @@ func Submit(ctx context.Context, clusterFile string, raw []byte) error {
 	defer network.Close()
 
 	attempt := entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw}
-	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{{Attempt: attempt, Outside: true}}}
+	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{{Attempt: attempt}}}
 	reply, _, err := peers.AskLeader(ctx, network, protocol.Submit, request)
 	if err != nil {
 		return err

@@ -132,11 +132,19 @@ func TestTheDemoInABrowser(t *testing.T) {
 
 func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 	b := newBrowser(t)
-	c := nodetest.New(t, cluster.Shape{Groups: 400})
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Lanes: 1, Groups: 400})
 	for _, n := range c.File.Nodes {
 		c.Start(n.Name, func(ctx context.Context, env *node.Env) error {
 			protocol.Moves.Handle(env.Server, func(context.Context, *protocol.MovesRequest) (*protocol.MovesReply, error) {
 				return &protocol.MovesReply{Moves: []protocol.MoveState{{To: 9, Phase: protocol.Copying, Groups: []entry.Group{6}}}}, nil
+			})
+			env.OnHealth(func(reply *protocol.HealthReply) {
+				switch n.Role {
+				case cluster.Gateway:
+					reply.States, reply.Backlog = map[string]int{"credit": 1200}, 300
+				case cluster.Lane:
+					reply.Lane = &protocol.LaneHealth{Named: true, Term: 7, BusyPermille: 950, Queued: 64}
+				}
 			})
 			if env.SetReady(); n.Group == 321 {
 				env.SetNotReady("copying from a peer")
@@ -152,6 +160,8 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 	b.do(chromedp.Navigate(server.URL))
 	b.until("document.querySelectorAll('.cell.ok').length === 399")
 	b.until("document.getElementById('map').offsetHeight < 600 && [...document.querySelectorAll('.cell')].every(cell => cell.scrollWidth <= cell.clientWidth)")
+	b.sees("#lanes", "lane-0", "term 7", "95%", "64 queued")
+	b.sees("#waiting", "credit from a lane", "1,200", "300 have waited")
 	b.sees("#moves", "group 9", "copying from group 6")
 	b.sees("#rebuilds", "host-321-0", "42%", "copying from a peer")
 	b.until("document.querySelector('.cell.down').click() ?? true")

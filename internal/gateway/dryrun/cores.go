@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/gateway/fair"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 // A client's calls may have hosts read a key every keyCost, after a burst. Calls that

@@ -15,12 +15,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-const (
-	// stragglers is how long keys that a run may not really need are waited for.
-	stragglers = 25 * time.Millisecond
-	// codePatience is short, because the next node is as likely to have the code.
-	codePatience = 5 * time.Millisecond
-)
+// stragglers is how long keys that a run may not really need are waited for.
+const stragglers = 25 * time.Millisecond
 
 // hosts is the Source of a running network.
 type hosts struct{ network *peers.Network }
@@ -107,22 +103,10 @@ func (h hosts) gather(parent context.Context, at entry.Position, keys int, parts
 	return answers, nil
 }
 
-// Code rarely depends on the address's own group, since relays have all code that was ever called.
 func (h hosts) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
-	g := h.network.Placement().GroupOf(address)
-	for {
-		try, cancel := context.WithTimeout(ctx, 4*stragglers)
-		relays := h.network.Relays() // none once the network is closed
-		members := slices.Concat(h.network.Hosts(g), relays[:min(len(relays), 1)])
-		reply, err := peers.Ask(try, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, codePatience)
-		cancel()
-		switch {
-		case err == nil:
-			return reply.Code, nil
-		case ctx.Err() != nil || len(members) == 0:
-			return nil, err
-		case h.network.GroupSuspected(g):
-			return nil, Blocked{g}
-		}
+	code, err := h.network.Code(ctx, address, hash)
+	if errors.Is(err, peers.ErrNoCode) {
+		err = Blocked{h.network.Placement().GroupOf(address)}
 	}
+	return code, err
 }

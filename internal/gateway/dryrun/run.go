@@ -7,9 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 const (

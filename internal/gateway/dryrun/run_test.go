@@ -15,9 +15,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/lab/hostile"
 )
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -30,7 +31,7 @@ import (
 
 // A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
 type Pipeline interface {
-	Receive(ctx context.Context, raw []byte, done func(txpool.Result, error))
+	Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error))
 	Pending(common.Hash) *evm.Tx
 }
 

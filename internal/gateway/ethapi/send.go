@@ -38,7 +38,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		done(nil, err)
 		return
 	}
-	b.send(ctx, raw, sendWait, func(result txpool.Result, err error) {
+	b.pipeline.Receive(ctx, raw, sendWait, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, err)
@@ -68,7 +68,7 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		done(nil, err)
 		return
 	}
-	b.send(ctx, raw, wait, func(result txpool.Result, err error) {
+	b.pipeline.Receive(ctx, raw, wait, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
@@ -87,14 +87,6 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 func isInvalid(err error) bool {
 	_, invalid := errors.AsType[txpool.Invalid](err)
 	return invalid
-}
-
-func (b *backend) send(ctx context.Context, raw []byte, wait time.Duration, done func(txpool.Result, error)) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	b.pipeline.Receive(ctx, raw, func(result txpool.Result, err error) {
-		cancel()
-		done(result, err)
-	})
 }
 
 // patience reads the optional time-out of eth_sendRawTransactionSync.

@@ -29,7 +29,8 @@ type stats struct {
 	pipeline *Pipeline
 	waits    [waitBuckets]atomic.Uint64
 
-	predict, hold, order, execute, total prometheus.Observer
+	steps [2][len(stepNames)]prometheus.Observer // of those that it submitted itself, and of the lane's
+	total prometheus.Observer
 
 	// Only the loop uses these.
 	timelines []keptTimeline // a ring
@@ -45,12 +46,19 @@ func newStats(p *Pipeline) *stats {
 	steps := p.env.Metrics.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from a client's arrival to its outcome.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
-	}, []string{"step"})
-	return &stats{
-		pipeline: p,
-		predict:  steps.WithLabelValues("predict"), hold: steps.WithLabelValues("hold"), order: steps.WithLabelValues("order"),
-		execute: steps.WithLabelValues("execute"), total: steps.WithLabelValues("total"),
+	}, []string{"step", "route"})
+	s := &stats{pipeline: p, total: steps.WithLabelValues("total", "any")}
+	for i, name := range stepNames {
+		s.steps[0][i], s.steps[1][i] = steps.WithLabelValues(name, "direct"), steps.WithLabelValues(name, "lane")
 	}
+	return s
+}
+
+var stepNames = [...]string{"prepare", "predict", "hold", "order", "execute"}
+
+// stepsOf returns how long each of stepNames took.
+func stepsOf(t *txpool.Timeline) [len(stepNames)]time.Duration {
+	return [...]time.Duration{t.Prepared, t.Predicted - t.Prepared, t.Submitted - t.Predicted, t.Placed - t.Submitted, t.Ended - t.Placed}
 }
 
 // answered takes a client's wait for its receipt.
@@ -59,20 +67,23 @@ func (s *stats) answered(wait time.Duration) {
 	s.waits[min(int(math.Ceil(bucketsToTwice*math.Log2(max(1, wait.Seconds()*1000/shortestWaitMs)))), waitBuckets-1)].Add(1)
 }
 
-func (s *stats) ended(hash common.Hash, t txpool.Timeline) {
+func (s *stats) ended(hash common.Hash, t *txpool.Timeline) {
 	if len(s.timelines) < keptTimelines {
 		s.timelines = append(s.timelines, keptTimeline{})
 	}
-	s.timelines[s.finished%keptTimelines] = keptTimeline{hash, t}
+	s.timelines[s.finished%keptTimelines] = keptTimeline{hash, *t}
 	s.finished++
-	s.predict.Observe(t.Predicted.Seconds())
-	s.hold.Observe((t.Submitted - t.Predicted).Seconds())
-	s.order.Observe((t.Placed - t.Submitted).Seconds())
-	s.execute.Observe((t.Ended - t.Placed).Seconds())
+	observers := &s.steps[0]
+	if t.InLane {
+		observers = &s.steps[1]
+	}
+	for i, took := range stepsOf(t) {
+		observers[i].Observe(took.Seconds())
+	}
 }
 
 func (s *stats) timeline(hash common.Hash) (t txpool.Timeline, found bool) {
-	s.pipeline.await(func() {
+	s.pipeline.world.Await(func() {
 		for i := 0; i < len(s.timelines) && !found; i++ {
 			t, found = s.timelines[i].Timeline, s.timelines[i].hash == hash
 		}
@@ -80,7 +91,7 @@ func (s *stats) timeline(hash common.Hash) (t txpool.Timeline, found bool) {
 	return t, found
 }
 
-func (s *stats) steps(_ context.Context, request *protocol.FindRequest) (*protocol.TimelineReply, error) {
+func (s *stats) describeSteps(_ context.Context, request *protocol.FindRequest) (*protocol.TimelineReply, error) {
 	reply := new(protocol.TimelineReply)
 	t, ok := s.timeline(request.Hash)
 	if !ok {
@@ -95,8 +106,9 @@ func (s *stats) steps(_ context.Context, request *protocol.FindRequest) (*protoc
 	}
 	if t.Attempts > 1 {
 		step("void attempts, then predict", t.Predicted)
-	} else if t.Forwarded {
-		step("predict, at the lease's holder", t.Predicted)
+	} else if t.InLane {
+		step("find its keys", t.Prepared)
+		step("predict, in the lane", t.Predicted)
 	}
 	step("predict", t.Predicted)
 	step("wait outside the log", t.Submitted)
@@ -107,7 +119,8 @@ func (s *stats) steps(_ context.Context, request *protocol.FindRequest) (*protoc
 
 func (s *stats) describe(health *protocol.HealthReply) {
 	status, _ := s.pipeline.Status()
-	health.InFlight, health.InLine, health.Waiting = status.Jobs-status.InState["forwarded"], status.InState["in_line"], status.Waiting
+	health.InFlight, health.States, health.Waiting = status.Jobs, status.InState, status.Waiting
+	health.Backlog = status.Backlog
 	for i := range s.waits {
 		health.Waits = append(health.Waits, protocol.Bucket{UpToMs: shortestWaitMs * math.Exp2(float64(i)/bucketsToTwice), Count: s.waits[i].Load()})
 	}
@@ -129,17 +142,22 @@ func (s *stats) export(f promauto.Factory) {
 	} {
 		counter("transactions", "Clients' transactions that this gateway has answered.", prometheus.Labels{"result": result}, count)
 	}
-	counter("evm_runs", "Runs of the EVM for transactions.", nil, func(c *counts) uint64 { return c.Runs })
+	counter("evm_runs", "Runs of the EVM for transactions.", nil, func(c *counts) uint64 { return c.Runs + c.Finisher.Runs })
 	counter("round_trips", "Transactions' waits for the network, one after another.", nil, func(c *counts) uint64 { return c.RoundTrips })
 	counter("voids", "Attempts that turned out void.", nil, func(c *counts) uint64 { return c.Voids })
-	counter("withdrawals", "Predictions that were discarded before they had a position.", nil, func(c *counts) uint64 { return c.Withdrawals })
-	counter("repairs", "Attempts that were run again here because an input changed.", nil, func(c *counts) uint64 { return c.Repairs })
-	counter("guesses", "Predictions that others built on before their witnesses had come.", nil, func(c *counts) uint64 { return c.Guesses })
+	counter("repairs", "Ordered entries that were run again because an input was not as predicted.", nil, func(c *counts) uint64 { return c.Finisher.Repairs })
+	counter("settled_inputs", "Ordered entries that took an input from another node's settlement.", nil, func(c *counts) uint64 { return c.Finisher.Looked })
+	counter("host_outcomes", "Ordered entries whose outcome a host was asked for.", nil, func(c *counts) uint64 { return c.Finisher.FromHosts })
+	counter("time_outs", "Waits for an update, a settlement or the lane that were given up. Without faults there should be none.", nil,
+		func(c *counts) uint64 { return c.TimeOuts + c.Finisher.TimeOuts })
 	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
-	counter("forwards", "Transactions sent to the holder of a lease.", nil, func(c *counts) uint64 { return c.Forwards })
-	counter("leases", "Leases taken.", nil, func(c *counts) uint64 { return c.Leases })
+	counter("offers", "Transactions sent to the lane.", nil, func(c *counts) uint64 { return c.Offers })
+	counter("returned", "Transactions that the lane has sent back.", nil, func(c *counts) uint64 { return c.Returned })
 	counter("adopted", "Orphans taken over.", nil, func(c *counts) uint64 { return c.Adopted })
-	counter("bulk_pages", "Pages of a contract's state that were fetched in bulk.", nil, func(c *counts) uint64 { return c.Loads })
+	counter("bulk_pages", "Pages of a contract's state that were fetched in bulk.", nil, func(c *counts) uint64 { return c.Pages })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_busy_seconds_total", Help: "Time for which the pool's loop has worked."}, func() float64 {
+		return s.pipeline.world.Busy().Seconds()
+	})
 
 	gauge := func(name, help string, labels prometheus.Labels, value func(txpool.Status) int) {
 		f.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_gateway_" + name, Help: help, ConstLabels: labels}, func() float64 {
@@ -148,9 +166,7 @@ func (s *stats) export(f promauto.Factory) {
 		})
 	}
 	gauge("in_progress", "Transactions that have no final outcome yet.", nil, func(s txpool.Status) int { return s.Jobs })
-	gauge("backlog", "Transactions that have waited for long, and give way to new ones.", nil, func(s txpool.Status) int { return s.Backlog })
-	gauge("overlay_keys", "Keys whose values the gateway holds.", nil, func(s txpool.Status) int { return s.Keys })
-	gauge("leased_keys", "Keys and senders whose lease it holds.", nil, func(s txpool.Status) int { return s.Leases })
+	gauge("backlog", "Transactions that have waited for over a second.", nil, func(s txpool.Status) int { return s.Backlog })
 	status, _ := s.pipeline.Status()
 	for state := range status.InState {
 		gauge("waiting", "Transactions in progress, by what they wait for.", prometheus.Labels{"state": state}, func(s txpool.Status) int { return s.InState[state] })

@@ -11,61 +11,103 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/lane"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 const (
-	// otherCores are left for the loop, clients' connections and other nodes' replies.
+	// otherCores are left for the loop, clients' connections, other nodes' replies and the runs after ordering.
 	otherCores = 3
 	// More workers than this would only wait for the loop.
 	mostCores = 12
+
+	orphanAge  = 600 * time.Millisecond
+	adoptEvery = 200 * time.Millisecond
 )
 
 // A Pipeline is one gateway's transactions in progress.
 type Pipeline struct {
-	ctx     context.Context
-	env     *node.Env
-	runner  *dryrun.Runner
-	stats   *stats
-	holders holders
-	loop
+	env   *node.Env
+	world *world
+	pool  *txpool.Pool // only the world's loop may use it
+	stats *stats
 }
 
-// New starts a pipeline, which stops with the context. The meter may be nil.
+// New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
-	p := &Pipeline{ctx: ctx, env: env, runner: runner}
+	c := cache.New(rand.Uint64(), runner.Codes())
+	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c)}
 	p.stats = newStats(p)
-	cores := min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores)
 	config := txpool.Config{
-		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cores: cores,
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Codes: runner.Codes(), Hung: env.Network.Suspect, Ended: p.stats.ended,
+		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
+		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended,
 	}
 	if meter != nil {
 		config.Admit = meter.Admit
 	}
-	p.init(txpool.New(config, &world{Pipeline: p, fetchingCode: make(chan struct{}, codeAtOnce)}), cores, env.Cluster.ChainID)
-	go p.run(ctx)
+	p.pool = txpool.New(config, &p.world.Clock, p.world)
+	p.world.lane = lane.Start(ctx, env, c, p.report)
+	go p.world.Run(ctx, p.pool.Flush)
+
 	runner.Follow(guide{p})
 	p.stats.export(env.Metrics)
-	protocol.Forward.HandleInline(env.Server, p.takeForward)
-	protocol.Timeline.Handle(env.Server, p.stats.steps)
+	protocol.ReportOffers.HandleInline(env.Server, func(_ context.Context, report *protocol.ReportRequest, reply func(*protocol.None, error)) {
+		p.report(report)
+		reply(new(protocol.None), nil)
+	})
+	protocol.Timeline.Handle(env.Server, p.stats.describeSteps)
 	env.OnHealth(p.stats.describe)
-	go p.watchHolders()
-	go p.adoptOrphans()
-	go p.followUpdates(config.Seed)
+	go p.adoptOrphans(ctx)
+	go remote.FollowUpdates(ctx, env.Network, c, func(updates []byte) {
+		p.world.Post(func() { p.pool.Hear(updates) })
+		p.world.lane.Hear(updates)
+	})
 	go env.Network.KeepWarm(ctx)
 	return p
 }
 
+func (p *Pipeline) report(report *protocol.ReportRequest) {
+	p.world.Post(func() { p.pool.Report(report) })
+}
+
+// adoptOrphans finishes what lanes, other gateways, or this one before a restart, left in the log.
+func (p *Pipeline) adoptOrphans(ctx context.Context) {
+	request := &protocol.OrphansRequest{Gateway: p.env.Self.Name, AgeMs: uint32(orphanAge.Milliseconds())}
+	for ; ctx.Err() == nil; time.Sleep(adoptEvery) {
+		orphans, _, err := peers.AskLeader(ctx, p.env.Network, protocol.Orphans, request)
+		if err != nil {
+			continue
+		}
+		for _, e := range orphans.Entries {
+			p.world.Post(func() { p.pool.Adopt(e) })
+		}
+		// Under overload all are only slow: don't list them so often.
+		time.Sleep(time.Duration(len(orphans.Entries)) * adoptEvery / 1000)
+	}
+}
+
+// A guide lets calls guess from what the pool knows, and share its pages of slots.
+type guide struct{ *Pipeline }
+
+func (g guide) Guess(k entry.Key) (common.Hash, bool) { return g.world.cache.Remembered(k) }
+
+func (g guide) Load(client string, address common.Address) {
+	g.world.Post(func() { g.pool.Load(client, address) })
+}
+
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
 // as txpool.Request describes, and done must not block. Unless the error is a txpool.Invalid, the result has the transaction's hash.
-func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(txpool.Result, error)) {
+func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error)) {
 	tx, err := evm.Decode(raw, common.Address{})
 	checked := err != nil || len(raw) > evm.MaxTxBytes
 	if checked { // which finds the words that clients expect
@@ -75,18 +117,20 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(txpool.Res
 		}
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-	r := &txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx)}
-	arrived := time.Now()
-	p.postFor(r.Client, func() {
-		stop := context.AfterFunc(ctx, func() { p.postFor(r.Client, func() { p.pool.Abandon(r, ctx.Err()) }) })
-		r.Done = func(result txpool.Result, err error) {
-			p.later(func() {
-				if stop(); err == nil {
-					p.stats.answered(time.Since(arrived))
-				}
-				done(result, err)
-			})
-		}
+	r := &txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Patience: patience}
+	arrived, w := time.Now(), p.world
+	var stop func() bool
+	r.Done = func(result txpool.Result, err error) {
+		w.Later(func() {
+			stop()
+			if err == nil {
+				p.stats.answered(time.Since(arrived))
+			}
+			done(result, err)
+		})
+	}
+	w.Post(func() {
+		stop = context.AfterFunc(ctx, func() { w.Post(func() { p.pool.Abandon(r, ctx.Err()) }) })
 		p.pool.Receive(r)
 	})
 }
@@ -94,7 +138,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, done func(txpool.Res
 // Send is Receive for a caller that waits.
 func (p *Pipeline) Send(ctx context.Context, raw []byte) (result txpool.Result, err error) {
 	done := make(chan struct{})
-	p.Receive(ctx, raw, func(r txpool.Result, e error) {
+	p.Receive(ctx, raw, 0, func(r txpool.Result, e error) {
 		result, err = r, e
 		close(done)
 	})
@@ -104,12 +148,12 @@ func (p *Pipeline) Send(ctx context.Context, raw []byte) (result txpool.Result, 
 
 // Pending returns a transaction that is in progress here, or nil.
 func (p *Pipeline) Pending(hash common.Hash) (tx *evm.Tx) {
-	p.await(func() { tx = p.pool.Pending(hash) })
+	p.world.Await(func() { tx = p.pool.Pending(hash) })
 	return tx
 }
 
 // Status describes the pool.
 func (p *Pipeline) Status() (status txpool.Status, counts txpool.Counts) {
-	p.await(func() { status, counts = p.pool.Status(), p.pool.Counts })
+	p.world.Await(func() { status, counts = p.pool.Status(), p.pool.Counts() })
 	return status, counts
 }

@@ -1,51 +1,47 @@
 package txpool
 
 import (
-	"errors"
-	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/gateway/fair"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 // A state is what a job waits for.
 type state uint8
 
 const (
-	queued        state = iota // a core
-	running                    // the end of its signature check or run
-	fetching                   // witnesses or code
-	awaitingNonce              // its sender's earlier transactions
-	awaitingGroup              // a group that is suspected to be down
-	inLine                     // room in the queue of a contended key
-	locking                    // its turn on its keys
-	resting                    // a moment
-	forwarded                  // the gateway that holds its lease
-	checking                   // the log's word on its nonce, its funds or its original
-	predicted                  // in the overlay: its witnesses, its block, or attempts that must go first
-	submitted                  // the sequencer's answer
-	ordered                    // its outcome
+	// In these it holds nothing but its bytes, and so do its sender's later nonces.
+	awaitingNonce  state = iota // its sender's earlier transactions
+	awaitingGroup               // a group that is suspected to be down
+	awaitingCredit              // its flow's turn with the lane
+	resting                     // a moment, after something has failed
+
+	// In these it is being prepared. If it is for the lane, it holds credit.
+	queued        // a core
+	running       // the end of its signature check or run
+	fetching      // witnesses, code or its sender's nonce
+	awaitingWrite // the value of a write that is under way
+	awaitingBlock // the block that its run was for
+
+	checking  // the log's word on its nonce, its funds or its original
+	atLane    // the lane's report
+	submitted // the sequencers' answer
+	ordered   // its outcome
 	ended
 )
 
-var stateNames = [ended]string{
-	"queued", "running", "fetching", "awaiting_nonce", "awaiting_group", "in_line", "locking", "resting", "forwarded", "checking",
-	"predicted", "submitted", "ordered",
-}
+var stateNames = [ended]string{"nonce", "group", "credit", "retry", "core", "core", "witnesses", "write", "block", "check", "lane", "log", "outcome"}
 
-// isActive reports whether a job in this state is using a core, a host or the log.
-func (s state) isActive() bool { return s == running || s == fetching || s >= predicted }
+func (s state) isWaiting() bool { return s <= resting }
 
 // An exposure says whether a transaction can still be refused. It only ever grows.
 type exposure uint8
 
 const (
-	unsent    exposure = iota // every submission of it so far was turned down
+	unsent    exposure = iota // every submission or offer of it so far was turned down
 	ambiguous                 // one went unanswered, and may yet be applied
 	saved                     // it is in the log, so it must run
 )
@@ -56,32 +52,52 @@ type job struct {
 	sender   *sender // nil until then
 	client   *client
 	requests []*Request
-	own      bool // it came from a client or from the log, and not only from another gateway
-	serial   uint64
+	serial   uint64 // its place in the order of arrival
 
-	state    state
-	epoch    uint32 // counts changes of state, so that what was meant for an earlier one can be ignored
+	state state
+	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored
+	queue *fair.Queue[*job] // the one that it is in, if it waits for a core, credit or a group
+	place fair.Item[*job]
+
 	exposure exposure
 	replaces entry.Position // its last void attempt
-	backlog  bool           // it has waited for long, and gives way to new jobs
-	stays    bool           // it has been given room to wait for as long as it takes
 	charge   func(*entry.Outcome)
-	pays     bool // this gateway's submission may be the one that got it into the log; a duplicate is free
-	timeline Timeline
+	pays     bool // this gateway may be the one that got it into the log; a duplicate is free
 
-	weight
-	prediction
-	route
-	locks
-	attempt *attempt // while it is predicted, submitted or ordered
-	missing int      // witnesses that it waits for
-	group   *group   // while it is awaitingGroup
-
-	line         *line // while it is in one
-	flow         uint64
-	place        fair.Item[*job]
-	older, newer *job
+	nature     nature
+	search     search
+	credit     *flow // whose credit it holds, or nil
+	creditedAt time.Duration
+	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
+	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
+	weight     weight
+	timeline   Timeline
 }
+
+// A nature is what has been learned of a transaction. It outlasts any wait.
+type nature struct {
+	cost     time.Duration // of its last run
+	heavy    bool          // it needs more than fair.GasBudget
+	hot      bool          // it has used a hot or contended key, or been void
+	flow     uint64        // names the hot keys that it uses, once it is known to be for the lane
+	coreFlow uint64
+	group    entry.Group // the last that it waited for
+	voids    int
+	exact    bool // the sequencers take only an exact attempt
+	funded   bool // its sender was seen to have the value
+	failures int  // rests so far
+}
+
+// A Timeline says where a transaction's time went.
+type Timeline struct {
+	Arrived time.Duration // on the pool's clock
+	// These are counted from its arrival, and are of its last attempt.
+	Prepared, Predicted, Submitted, Placed, Ended time.Duration
+	Attempts                                      int
+	InLane                                        bool // otherwise it was Predicted when it was Prepared
+}
+
+func (p *Pool) age(j *job) time.Duration { return p.clock.Now() - j.timeline.Arrived }
 
 // A jobRef is a job for as long as that stays in its state.
 type jobRef struct {
@@ -98,255 +114,128 @@ func (r jobRef) job() *job {
 	return r.j
 }
 
-// A Timeline says when a transaction's last attempt reached each step, counted from its arrival.
-type Timeline struct {
-	Arrived                             time.Duration // on the pool's clock
-	Predicted, Submitted, Placed, Ended time.Duration
-	Attempts                            int
-	Forwarded                           bool // from another gateway
-}
-
-// setState ends whatever wait the job was in.
+// setState ends whatever wait the job was in, and has it give up what its next state does not hold.
 func (p *Pool) setState(j *job, next state) {
-	if j.line != nil {
-		j.line.remove(j)
+	if j.queue != nil {
+		j.queue.Remove(&j.place)
+		j.queue = nil
 	}
-	if j.group != nil {
-		j.group.parked--
-		j.group = nil
-	}
-	p.count(j, -1)
-	j.state, j.missing = next, 0
+	wasWaiting := j.state.isWaiting()
+	p.inState[j.state]--
+	j.state = next
 	j.epoch++
-	p.count(j, +1)
-}
-
-func (p *Pool) count(j *job, n int) {
-	if j.state == ended {
-		return
+	if next != ended {
+		p.inState[next]++
 	}
-	p.inState[j.state] += n
-	p.countShares(j, n)
+
+	if next.isWaiting() {
+		j.search = search{}
+	}
+	if next <= queued || next == checking || next == ended {
+		j.prepared = nil
+	}
+	if next != atLane {
+		p.lane.dropOffer(j)
+	}
+	if next.isWaiting() || next >= checking && next != atLane {
+		p.returnCredit(j)
+	}
+	p.weigh(j)
+	if wasWaiting && !next.isWaiting() {
+		p.wakeSuccessors(j)
+	}
 }
 
-// wait puts a job in a state in which it holds up nobody else.
-func (p *Pool) wait(j *job, next state) {
+// enqueue puts a job in a state in which it waits its turn.
+func (p *Pool) enqueue(j *job, next state, q *fair.Queue[*job], flow uint64) {
 	p.setState(j, next)
-	p.unlock(j)
+	j.queue = q
+	q.Push(&j.place, j.client.id, flow, int64(j.serial), int64(j.nature.cost))
 }
 
-// wake has a waiting job looked at again before this step ends.
-func (p *Pool) wake(j *job) { p.runnable.push(j.ref()) }
+// dequeue takes the next job out of a queue. The caller gives it another state, or wakes it.
+func dequeue(q *fair.Queue[*job]) *job {
+	j := q.Pop()
+	j.queue = nil
+	return j
+}
 
-// wakeAfter does so later, unless the job has moved on by then.
-func (p *Pool) wakeAfter(j *job, d time.Duration) {
+// wake has a job looked at again before this step ends.
+func (p *Pool) wake(j *job) { p.runnable.Push(j.ref()) }
+
+// waker returns a function that wakes a job, unless that has moved on by then.
+func (p *Pool) waker(j *job) func() {
 	ref := j.ref()
-	p.after(d, func() { p.runnable.push(ref) })
+	return func() { p.runnable.Push(ref) }
 }
 
-func (p *Pool) rest(j *job, d time.Duration) {
-	p.wait(j, resting)
-	p.wakeAfter(j, d)
+const (
+	shortestRest = 5 * time.Millisecond
+	longestRest  = 320 * time.Millisecond
+)
+
+// rest has a job try again later, each time after twice as long.
+func (p *Pool) rest(j *job) {
+	p.setState(j, resting)
+	p.clock.After(min(shortestRest<<min(j.nature.failures, 16), longestRest), p.waker(j))
+	j.nature.failures++
 }
 
-// A Request is one caller's wait for a transaction.
-type Request struct {
-	// Tx needs its Hash. From counts only if Checked is set.
-	Tx      *evm.Tx
-	Checked bool
-	Client  string
-	// Forward is set if another gateway is the caller.
-	Forward *protocol.ForwardRequest
-	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
-	// does an Invalid. After any other error the transaction may yet run. Only another gateway gets a Redirect.
-	Done func(Result, error)
-
-	outline *run // see Prepare
-	job     *job
-	asked   bool // it was here when the log was asked whether its transaction may be refused
-}
-
-// A Result is what is known of a transaction.
-type Result struct {
-	Tx      *evm.Tx
-	Place   entry.Place
-	Outcome *entry.Outcome
-	Saved   bool // it is in the log, so it will run
-}
-
-// An Invalid is the error for bytes that can never execute.
-type Invalid struct{ Err error }
-
-func (i Invalid) Error() string { return i.Err.Error() }
-func (i Invalid) Unwrap() error { return i.Err }
-
-// Receive takes a transaction to its final outcome. A duplicate gets the original's.
-func (p *Pool) Receive(r *Request) {
-	if r.outline != nil {
-		p.listCells(r.outline)
-	}
-	j := p.byHash[r.Tx.Hash]
-	isNew := j == nil
-	if isNew {
-		if j = p.newJob(r.Tx, r.Client); j == nil {
-			p.answer(r, Result{Tx: r.Tx}, errFull)
-			return
-		}
-	}
-	r.job, j.requests = j, append(j.requests, r)
-	if j.own = j.own || r.Forward == nil; isNew && r.Checked {
-		p.joinSender(j)
-	}
-	if r.outline != nil {
-		p.takeOutline(j, r, isNew)
-	}
-	if r.Forward != nil {
-		p.receiveForward(j, r.Forward, isNew)
-	}
-	if isNew {
-		p.advance(j)
-		p.weigh(j)
-	}
-}
-
-// Abandon answers a request with an error, unless it has been answered. The transaction goes on.
-func (p *Pool) Abandon(r *Request, err error) {
-	if j := r.job; j != nil {
-		p.answerSome(j, func(other *Request) bool { return other == r }, err)
-	}
-}
-
-// Adopt takes over an attempt that its gateway seems to have dropped: what is saved runs even if nobody waits for it.
-func (p *Pool) Adopt(e *entry.Entry) {
-	if p.byHash[e.Hash] != nil {
-		return
-	}
-	tx, err := evm.Decode(e.Raw, e.Sender)
-	if err != nil {
-		return
-	}
-	tx.Hash = e.Hash
-	if j := p.newJob(tx, ""); j != nil {
-		j.own = true
-		p.Counts.Adopted++
-		p.joinSender(j)
-		p.follow(j, &e.Place)
+// advance decides what a job does next. Whatever it waited for has come, or may have.
+func (p *Pool) advance(j *job) {
+	switch s := j.sender; {
+	case s == nil:
+		p.awaitCore(j)
+	case s.hasPassed(j):
+		p.findOriginal(j)
+	case s.holdsUp(j), j.prepared == nil && s.isTooEarly(j):
+		p.awaitNonce(j)
+	case j.prepared != nil:
+		p.review(j)
+	case j.nature.flow != 0 && !p.takeCredit(j):
+		p.awaitCredit(j)
+	default:
+		p.awaitCore(j)
 	}
 }
 
 // newJob returns nil if there is no room.
 func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
-	j := &job{tx: tx, serial: p.nextSerial(), timeline: Timeline{Arrived: p.now}}
+	j := &job{tx: tx, serial: p.nextSerial(), state: checking, timeline: Timeline{Arrived: p.clock.Now()}}
 	if !p.makeRoom(j, clientName) {
 		return nil
 	}
-	j.place.Value = j
-	j.prediction = prediction{cost: fair.UsualCost, patience: firstPatience}
+	j.place.Value, j.nature.cost, j.nature.coreFlow = j, fair.UsualCost, flowOf(tx.To)
 	p.byHash[tx.Hash] = j
-	p.jobs.add(j)
-	p.count(j, +1)
+	p.inState[j.state]++
 	return j
 }
 
-func (p *Pool) answer(r *Request, result Result, err error) {
-	r.job = nil
-	if _, refused := errors.AsType[*protocol.Refusal](err); r.Forward == nil {
-		switch {
-		case refused:
-			p.Counts.Refused++
-		case err != nil:
-			p.Counts.Unknown++
-		case result.Outcome.Verdict == entry.Committed:
-			p.Counts.Committed++
-		default:
-			p.Counts.Reverted++
-		}
-	}
-	r.Done(result, err)
-}
-
-func (p *Pool) answerSome(j *job, which func(*Request) bool, err error) {
-	j.requests = slices.DeleteFunc(j.requests, func(r *Request) bool {
-		if !which(r) {
-			return false
-		}
-		p.answer(r, Result{Tx: j.tx, Saved: j.exposure == saved}, err)
-		return true
-	})
-}
-
+// finish answers a job's requests with its final outcome.
 func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
-	j.sender.placed(j.tx.Nonce)
 	for _, r := range j.requests {
 		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
 	}
-	if j.requests = nil; j.charge != nil && j.pays {
+	j.requests = nil
+	if j.charge != nil && j.pays {
 		j.charge(outcome)
 		j.charge = nil
 	}
+	p.noteAttempt(j)
 	p.end(j, nil)
 }
 
 // end forgets a job. Its requests, if it has any left, get the error.
 func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
-	p.wait(j, ended)
+	p.setState(j, ended)
 	if j.charge != nil && !j.pays {
 		j.charge(nil)
 	}
 	delete(p.byHash, j.tx.Hash)
-	p.jobs.remove(j)
 	p.freeRoom(j)
 	if j.sender != nil {
 		p.leaveSender(j)
 	}
-	j.run, j.attempt, j.needed = nil, nil, nil
-}
-
-// A jobList holds all jobs, oldest first.
-type jobList struct {
-	first, last *job
-	// The oldest that have not yet reached each age of admission.go.
-	fresh, young *job
-}
-
-func (l *jobList) add(j *job) {
-	if j.older = l.last; l.last == nil {
-		l.first = j
-	} else {
-		l.last.newer = j
-	}
-	if l.last = j; l.fresh == nil {
-		l.fresh = j
-	}
-	if l.young == nil {
-		l.young = j
-	}
-}
-
-func (l *jobList) remove(j *job) {
-	for _, cursor := range [...]**job{&l.first, &l.fresh, &l.young} {
-		if *cursor == j {
-			*cursor = j.newer
-		}
-	}
-	if j.older != nil {
-		j.older.newer = j.newer
-	}
-	if j.newer != nil {
-		j.newer.older = j.older
-	} else {
-		l.last = j.older
-	}
-	j.older, j.newer = nil, nil
-}
-
-// flowOf names a job's contract.
-func flowOf(to *common.Address) (flow uint64) {
-	if to != nil {
-		for _, b := range to[12:] {
-			flow = flow<<8 | uint64(b)
-		}
-	}
-	return flow
+	j.tx, j.charge = nil, nil // a jobRef may keep the job in memory for a second
 }

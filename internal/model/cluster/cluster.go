@@ -24,9 +24,13 @@ const (
 	Relay     Role = "relay"
 	Host      Role = "host"
 	Gateway   Role = "gateway"
+	Lane      Role = "lane" // each gateway also has one, which stands by
 	History   Role = "history"
 	Operator  Role = "operator" // a person's tools, not a node
 )
+
+// NodeRoles are the roles that a node can have.
+var NodeRoles = []Role{Sequencer, Relay, Gateway, Lane, Host, History}
 
 // A Node is one process.
 type Node struct {

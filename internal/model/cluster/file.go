@@ -143,8 +143,8 @@ func (n Node) Validate() error {
 		return fmt.Errorf("node name %q: use lower-case letters, digits and hyphens, starting with a letter", n.Name)
 	case n.Name == string(Operator) || n.Name == "ca" || n.Name == "all" || n.Name == "leader":
 		return fmt.Errorf("node name %q is reserved", n.Name)
-	case n.Role != Sequencer && n.Role != Relay && n.Role != Host && n.Role != Gateway && n.Role != History:
-		return fmt.Errorf("node %s: role %q is not sequencer, relay, host, gateway or history", n.Name, n.Role)
+	case !slices.Contains(NodeRoles, n.Role):
+		return fmt.Errorf("node %s: role %q is not sequencer, relay, host, gateway, lane or history", n.Name, n.Role)
 	case (n.Role == Gateway) != (n.RPC != ""):
 		return fmt.Errorf("node %s: gateways, and only they, have an rpc address", n.Name)
 	}

@@ -12,12 +12,13 @@ type Shape struct {
 	Sequencers int
 	Relays     int
 	Gateways   int
+	Lanes      int // besides the standby in each gateway
 	Groups     int
 	Replicas   int // hosts in each group
 	History    int
 }
 
-// Nodes returns nodes without addresses, named sequencer-0, relay-0, gateway-0,
+// Nodes returns nodes without addresses, named sequencer-0, relay-0, gateway-0, lane-0,
 // host-GROUP-REPLICA and history-0, in that order.
 func (s Shape) Nodes() []Node {
 	var nodes []Node
@@ -29,6 +30,7 @@ func (s Shape) Nodes() []Node {
 	add(Sequencer, s.Sequencers)
 	add(Relay, s.Relays)
 	add(Gateway, s.Gateways)
+	add(Lane, s.Lanes)
 	for g := range s.Groups {
 		for i := range s.Replicas {
 			nodes = append(nodes, Node{Name: fmt.Sprintf("%s-%d-%d", Host, g, i), Role: Host, Group: entry.Group(g)})
@@ -40,7 +42,10 @@ func (s Shape) Nodes() []Node {
 
 // Shape counts the file's nodes. Replicas is that of group 0.
 func (f *File) Shape() Shape {
-	s := Shape{Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)), Groups: f.Groups, History: len(f.WithRole(History))}
+	s := Shape{
+		Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)),
+		Lanes: len(f.WithRole(Lane)), Groups: f.Groups, History: len(f.WithRole(History)),
+	}
 	for _, n := range f.WithRole(Host) {
 		if n.Group == 0 {
 			s.Replicas++
@@ -51,7 +56,7 @@ func (f *File) Shape() Shape {
 
 // Validate rejects counts that make no network.
 func (s Shape) Validate() error {
-	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || s.Relays < 0 || s.History < 0 || s.Groups > math.MaxUint16 {
+	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || min(s.Relays, s.Lanes, s.History) < 0 || s.Groups > math.MaxUint16 {
 		return fmt.Errorf("cannot make a network of %v: it needs a sequencer, a gateway, and 1 to %d groups of at least one host", s, math.MaxUint16)
 	}
 	return nil
@@ -67,6 +72,9 @@ func (s Shape) String() string {
 	text := count(s.Sequencers, "sequencer")
 	if s.Relays != 0 {
 		text += ", " + count(s.Relays, "relay")
+	}
+	if s.Lanes != 0 {
+		text += ", " + count(s.Lanes, "lane")
 	}
 	if s.History != 0 {
 		text += ", " + count(s.History, "history node")

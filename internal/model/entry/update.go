@@ -7,14 +7,25 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// An Update says that an entry claims to write a key or, once the entry is settled, what it left there.
-// Gateways only guess from updates, so a hash can stand for the key.
+// An Update is news of a key. Nodes only guess from updates, so a hash can stand for the key.
 type Update struct {
 	Tag      uint64 // see Key.Tag
 	Position Position
-	Settled  bool
-	Value    common.Hash // if Settled
+	News     News
+	Value    common.Hash // if the news is Written
 }
+
+// News is the kind of an Update.
+type News uint8
+
+const (
+	Claimed    News = iota // the entry at the position claims to write the key
+	ClaimedHot             // likewise, and the key is written very often
+	Written                // the entry is settled, and has left a value
+	Misleading             // a write of the key has spoiled a prediction
+
+	newsBits = 2
+)
 
 // Tag hashes a key, and is never zero. Whoever knows the seed can make keys collide, so clients must not learn it.
 func (k *Key) Tag(seed uint64) uint64 {
@@ -35,10 +46,11 @@ func Mix(h, word uint64) uint64 {
 // Append adds the update to those that are packed already.
 func (u *Update) Append(packed []byte) []byte {
 	packed = binary.LittleEndian.AppendUint64(packed, u.Tag)
-	if !u.Settled {
-		return binary.AppendUvarint(packed, uint64(u.Position)<<1)
+	packed = binary.AppendUvarint(packed, uint64(u.Position)<<newsBits|uint64(u.News))
+	if u.News == Written {
+		packed = appendWord(packed, &u.Value)
 	}
-	return appendWord(binary.AppendUvarint(packed, uint64(u.Position)<<1|1), &u.Value)
+	return packed
 }
 
 // Updates yields what Append has packed.
@@ -46,8 +58,8 @@ func Updates(packed []byte) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
 		for r := (reader{b: packed}); len(r.b) > 8; {
 			tag, n := binary.LittleEndian.Uint64(r.take(8)), r.uvarint()
-			u := Update{Tag: tag, Position: Position(n >> 1), Settled: n&1 == 1}
-			if u.Settled {
+			u := Update{Tag: tag, Position: Position(n >> newsBits), News: News(n % (1 << newsBits))}
+			if u.News == Written {
 				r.word(&u.Value)
 			}
 			if r.failed || !yield(u) {

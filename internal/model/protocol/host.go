@@ -16,22 +16,22 @@ import (
 // A key that the group does not host at the position in question is rpc.Moved.
 var (
 	// Witness returns a recent version of each key: unless told otherwise, the newest finished.
-	Witness = rpc.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, operator)
+	Witness = rpc.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, lane, operator)
 	// Read returns keys exactly as of a position.
-	Read = rpc.Define[ReadRequest, ReadReply](61, "Read", gateway, operator)
+	Read = rpc.Define[ReadRequest, ReadReply](61, "Read", gateway, lane, operator)
 	// Await returns an entry's outcome.
-	Await = rpc.Define[AwaitRequest, entry.Outcome](62, "Await", host, gateway, operator)
+	Await = rpc.Define[AwaitRequest, entry.Outcome](62, "Await", host, gateway, lane, operator)
 	// Logs returns events of the group's own contracts.
 	Logs = rpc.Define[LogsRequest, LogsReply](63, "Logs", gateway, operator)
 	// Outcomes returns stored outcomes in log order.
-	Outcomes = rpc.Define[OutcomesRequest, OutcomesReply](64, "Outcomes", host, gateway, operator)
+	Outcomes = rpc.Define[OutcomesRequest, OutcomesReply](64, "Outcomes", host, gateway, lane, operator)
 	// Scan pages through the group's state as of a position.
 	Scan = rpc.Define[ScanRequest, ScanReply](65, "Scan", sequencer, host, operator)
 	// Digest sums up the group's state as of a position.
-	Digest = rpc.Define[DigestRequest, DigestReply](66, "Digest", sequencer, host, gateway, operator)
+	Digest = rpc.Define[DigestRequest, DigestReply](66, "Digest", sequencer, host, gateway, lane, operator)
 	// Slots returns a page of one contract's storage at once. Its values are recent, but of no one position, so they
 	// are only good as guesses. A host has little time for this, and beyond that says rpc.NotReady.
-	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, operator)
+	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, lane, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )

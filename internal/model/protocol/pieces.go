@@ -12,7 +12,7 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 	filled := 0
 	pieceFor := func(bytes int) *SubmitRequest {
 		if filled += bytes; pieces == nil || filled > limits.PieceBytes {
-			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway, Load: r.Load}), bytes
+			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway, LaneOnly: r.LaneOnly}), bytes
 		}
 		return pieces[len(pieces)-1]
 	}
@@ -24,9 +24,9 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 		p := pieceFor(settlement.Msgsize())
 		p.Settled = append(p.Settled, settlement)
 	}
-	for _, lease := range r.Leases {
-		p := pieceFor(lease.Msgsize())
-		p.Leases = append(p.Leases, lease)
+	for _, key := range r.Misleading {
+		p := pieceFor(key.Msgsize())
+		p.Misleading = append(p.Misleading, key)
 	}
 	for _, submission := range r.Submissions {
 		p := pieceFor(submission.Msgsize())

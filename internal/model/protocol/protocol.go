@@ -23,6 +23,7 @@ const (
 	relay     = cluster.Relay
 	host      = cluster.Host
 	gateway   = cluster.Gateway
+	lane      = cluster.Lane
 	history   = cluster.History
 	operator  = cluster.Operator
 )

@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0037, za0038 := range z.StateByIP {
-		o = msgp.AppendString(o, za0037)
-		o = msgp.AppendInt64(o, za0038)
+	for za0040, za0041 := range z.StateByIP {
+		o = msgp.AppendString(o, za0040)
+		o = msgp.AppendInt64(o, za0041)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0038 int64
+		var za0041 int64
 		zb0002--
-		var za0037 string
-		za0037, bts, err = msgp.ReadStringBytes(bts)
+		var za0040 string
+		za0040, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0038, bts, err = msgp.ReadInt64Bytes(bts)
+		za0041, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0037)
+			err = msgp.WrapError(err, "StateByIP", za0040)
 			return
 		}
-		z.StateByIP[za0037] = za0038
+		z.StateByIP[za0040] = za0041
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0037, za0038 := range z.StateByIP {
-			_ = za0038
-			s += msgp.StringPrefixSize + len(za0037) + msgp.Int64Size
+		for za0040, za0041 := range z.StateByIP {
+			_ = za0041
+			s += msgp.StringPrefixSize + len(za0040) + msgp.Int64Size
 		}
 	}
 	return
@@ -1448,6 +1448,48 @@ func (z ClearRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CodeRef) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Address)[:])
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CodeRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Address)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CodeRef) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CodeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -1615,11 +1657,10 @@ func (z *ContractSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Feed)
 	o = msgp.AppendUint64(o, z.Updates)
-	o = msgp.AppendUint64(o, z.Leases)
 	return
 }
 
@@ -1631,8 +1672,8 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Feed, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1645,18 +1686,13 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Updates")
 		return
 	}
-	z.Leases, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Leases")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Cursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2247,6 +2283,113 @@ func (z *FindRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Finished) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, z.Ticket)
+	o, err = z.Place.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if z.Outcome == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Outcome.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, z.Voids)
+	o = msgp.AppendUint32(o, z.QueueMicros)
+	o = msgp.AppendUint32(o, z.HoldMicros)
+	o = msgp.AppendUint32(o, z.OrderMicros)
+	o = msgp.AppendUint32(o, z.ExecuteMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Finished) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	bts, err = z.Place.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Outcome = nil
+	} else {
+		if z.Outcome == nil {
+			z.Outcome = new(entry.Outcome)
+		}
+		bts, err = z.Outcome.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	z.Voids, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voids")
+		return
+	}
+	z.QueueMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QueueMicros")
+		return
+	}
+	z.HoldMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HoldMicros")
+		return
+	}
+	z.OrderMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "OrderMicros")
+		return
+	}
+	z.ExecuteMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ExecuteMicros")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Finished) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Place.Msgsize()
+	if z.Outcome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outcome.Msgsize()
+	}
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -2599,247 +2742,6 @@ func (z *FollowRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ForwardReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o, err = z.Place.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	if z.Outcome == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Outcome.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
-			return
-		}
-	}
-	if z.Refusal == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Refusal.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusal")
-			return
-		}
-	}
-	o = msgp.AppendString(o, z.Holder)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Replaces))
-	o = msgp.AppendBool(o, z.Ambiguous)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ForwardReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	bts, err = z.Place.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Outcome = nil
-	} else {
-		if z.Outcome == nil {
-			z.Outcome = new(entry.Outcome)
-		}
-		bts, err = z.Outcome.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Refusal = nil
-	} else {
-		if z.Refusal == nil {
-			z.Refusal = new(Refusal)
-		}
-		bts, err = z.Refusal.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusal")
-			return
-		}
-	}
-	z.Holder, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holder")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Replaces")
-			return
-		}
-		z.Replaces = entry.Position(zb0002)
-	}
-	z.Ambiguous, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ambiguous")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ForwardReply) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize()
-	if z.Outcome == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Outcome.Msgsize()
-	}
-	if z.Refusal == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Refusal.Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.Holder) + z.Key.Msgsize() + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ForwardRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendBytes(o, (z.Hash)[:])
-	o = msgp.AppendBytes(o, (z.Sender)[:])
-	o = msgp.AppendBytes(o, z.Raw)
-	o = msgp.AppendString(o, z.Client)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Replaces))
-	o = msgp.AppendBool(o, z.Backlog)
-	o = msgp.AppendBool(o, z.InTurn)
-	o, err = z.Keys.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	o = msgp.AppendBool(o, z.Failed)
-	o = msgp.AppendUint32(o, z.CostMicros)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ForwardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Sender")
-		return
-	}
-	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
-	if err != nil {
-		err = msgp.WrapError(err, "Raw")
-		return
-	}
-	z.Client, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Client")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Replaces")
-			return
-		}
-		z.Replaces = entry.Position(zb0002)
-	}
-	z.Backlog, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Backlog")
-		return
-	}
-	z.InTurn, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "InTurn")
-		return
-	}
-	bts, err = z.Keys.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	z.Failed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Failed")
-		return
-	}
-	z.CostMicros, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CostMicros")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ForwardRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + msgp.StringPrefixSize + len(z.Client) + z.Key.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Keys.Msgsize() + msgp.BoolSize + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *GasDebt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3094,9 +2996,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 24
+	// map header, size 26
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x18, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x1a, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -3191,6 +3093,17 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Lane"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
+	if z.Lane == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lane.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+	}
 	// string "TeamsVersion"
 	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.TeamsVersion)
@@ -3209,20 +3122,27 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "InFlight"
 	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
 	o = msgp.AppendInt(o, z.InFlight)
-	// string "InLine"
-	o = append(o, 0xa6, 0x49, 0x6e, 0x4c, 0x69, 0x6e, 0x65)
-	o = msgp.AppendInt(o, z.InLine)
+	// string "States"
+	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.States)))
+	for za0006, za0007 := range z.States {
+		o = msgp.AppendString(o, za0006)
+		o = msgp.AppendInt(o, za0007)
+	}
+	// string "Backlog"
+	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
+	o = msgp.AppendInt(o, z.Backlog)
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0006 := range z.Waiting {
+	for za0008 := range z.Waiting {
 		// map header, size 2
 		// string "Group"
 		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0006].Group))
+		o = msgp.AppendUint16(o, uint16(z.Waiting[za0008].Group))
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0006].Count)
+		o = msgp.AppendInt(o, z.Waiting[za0008].Count)
 	}
 	return
 }
@@ -3442,6 +3362,23 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Lane":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lane = nil
+			} else {
+				if z.Lane == nil {
+					z.Lane = new(LaneHealth)
+				}
+				bts, err = z.Lane.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lane")
+					return
+				}
+			}
 		case "TeamsVersion":
 			z.TeamsVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -3502,59 +3439,87 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InFlight")
 				return
 			}
-		case "InLine":
-			z.InLine, bts, err = msgp.ReadIntBytes(bts)
+		case "States":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "InLine")
+				err = msgp.WrapError(err, "States")
+				return
+			}
+			if z.States == nil {
+				z.States = make(map[string]int, zb0009)
+			} else if len(z.States) > 0 {
+				clear(z.States)
+			}
+			for zb0009 > 0 {
+				var za0007 int
+				zb0009--
+				var za0006 string
+				za0006, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States")
+					return
+				}
+				za0007, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0006)
+					return
+				}
+				z.States[za0006] = za0007
+			}
+		case "Backlog":
+			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlog")
 				return
 			}
 		case "Waiting":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0009) {
-				z.Waiting = (z.Waiting)[:zb0009]
+			if cap(z.Waiting) >= int(zb0010) {
+				z.Waiting = (z.Waiting)[:zb0010]
 			} else {
-				z.Waiting = make([]GroupCount, zb0009)
+				z.Waiting = make([]GroupCount, zb0010)
 			}
-			for za0006 := range z.Waiting {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.Waiting {
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0006)
+					err = msgp.WrapError(err, "Waiting", za0008)
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0006)
+						err = msgp.WrapError(err, "Waiting", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0011 uint16
-							zb0011, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0012 uint16
+							zb0012, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0006, "Group")
+								err = msgp.WrapError(err, "Waiting", za0008, "Group")
 								return
 							}
-							z.Waiting[za0006].Group = entry.Group(zb0011)
+							z.Waiting[za0008].Group = entry.Group(zb0012)
 						}
 					case "Count":
-						z.Waiting[za0006].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0008].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0006, "Count")
+							err = msgp.WrapError(err, "Waiting", za0008, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0006)
+							err = msgp.WrapError(err, "Waiting", za0008)
 							return
 						}
 					}
@@ -3588,7 +3553,20 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0004 := range z.Objections {
 		s += z.Objections[za0004].Msgsize()
 	}
-	s += 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s += 5
+	if z.Lane == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lane.Msgsize()
+	}
+	s += 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
+	if z.States != nil {
+		for za0006, za0007 := range z.States {
+			_ = za0007
+			s += msgp.StringPrefixSize + len(za0006) + msgp.IntSize
+		}
+	}
+	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
 	return
 }
 
@@ -4343,6 +4321,154 @@ func (z *KeepFilterRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Lane) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Node)
+	o = msgp.AppendUint64(o, z.Term)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lane) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Node) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LaneHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Named"
+	o = append(o, 0x87, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Named)
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "BusyPermille"
+	o = append(o, 0xac, 0x42, 0x75, 0x73, 0x79, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x6c, 0x6c, 0x65)
+	o = msgp.AppendInt(o, z.BusyPermille)
+	// string "Queued"
+	o = append(o, 0xa6, 0x51, 0x75, 0x65, 0x75, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Queued)
+	// string "SetAside"
+	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x41, 0x73, 0x69, 0x64, 0x65)
+	o = msgp.AppendInt(o, z.SetAside)
+	// string "Unfinished"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x66, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Unfinished)
+	// string "QueuedMs"
+	o = append(o, 0xa8, 0x51, 0x75, 0x65, 0x75, 0x65, 0x64, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.QueuedMs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaneHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Named":
+			z.Named, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Named")
+				return
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "BusyPermille":
+			z.BusyPermille, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BusyPermille")
+				return
+			}
+		case "Queued":
+			z.Queued, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Queued")
+				return
+			}
+		case "SetAside":
+			z.SetAside, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SetAside")
+				return
+			}
+		case "Unfinished":
+			z.Unfinished, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unfinished")
+				return
+			}
+		case "QueuedMs":
+			z.QueuedMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "QueuedMs")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LaneHealth) Msgsize() (s int) {
+	s = 1 + 6 + msgp.BoolSize + 5 + msgp.Uint64Size + 13 + msgp.IntSize + 7 + msgp.IntSize + 9 + msgp.IntSize + 11 + msgp.IntSize + 9 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LastEntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -4561,152 +4687,6 @@ func (z *LastEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LastEntry) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendString(o, z.Holder)
-	o = msgp.AppendBool(o, z.Busy)
-	o = msgp.AppendUint64(o, uint64(z.Writer))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Holder, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holder")
-		return
-	}
-	z.Busy, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Busy")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Writer")
-			return
-		}
-		z.Writer = entry.Position(zb0002)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Lease) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z LeaseAction) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *LeaseAction) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = LeaseAction(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LeaseAction) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *LeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.Action))
-	o = msgp.AppendString(o, z.To)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Action")
-			return
-		}
-		z.Action = LeaseAction(zb0002)
-	}
-	z.To, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LeaseRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.To)
 	return
 }
 
@@ -6280,11 +6260,10 @@ func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
 	for za0001 := range z.Nonces {
-		// array header, size 3
-		o = append(o, 0x93)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
 		o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
-		o = msgp.AppendString(o, z.Nonces[za0001].Holder)
 	}
 	return
 }
@@ -6332,8 +6311,8 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Nonces", za0001)
 					return
 				}
-				if zb0003 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 					return
 				}
 				z.Nonces[za0001].Free, bts, err = msgp.ReadUint64Bytes(bts)
@@ -6344,11 +6323,6 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Nonces[za0001].Next, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", za0001, "Next")
-					return
-				}
-				z.Nonces[za0001].Holder, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nonces", za0001, "Holder")
 					return
 				}
 			}
@@ -6366,10 +6340,7 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NoncesReply) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
-	for za0001 := range z.Nonces {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Nonces[za0001].Holder)
-	}
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -6603,6 +6574,200 @@ func (z *ObjectionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ObjectionReply) Msgsize() (s int) {
 	s = 1 + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OfferRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Gateway)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
+	for za0001 := range z.Offers {
+		o, err = z.Offers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OfferRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gateway")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Offers")
+		return
+	}
+	if cap(z.Offers) >= int(zb0002) {
+		z.Offers = (z.Offers)[:zb0002]
+	} else {
+		z.Offers = make([]Offered, zb0002)
+	}
+	for za0001 := range z.Offers {
+		bts, err = z.Offers[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offers", za0001)
+			return
+		}
+	}
+	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OfferRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.ArrayHeaderSize
+	for za0001 := range z.Offers {
+		s += z.Offers[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o = msgp.AppendBytes(o, z.Raw)
+	o, err = z.Keys.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	o = msgp.AppendString(o, z.Client)
+	o = msgp.AppendUint64(o, z.Flow)
+	o = msgp.AppendInt64(o, z.AgeMicros)
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
+	o = msgp.AppendBool(o, z.Exact)
+	o = msgp.AppendBool(o, z.Heavy)
+	o = msgp.AppendBool(o, z.Verifies)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
+	if err != nil {
+		err = msgp.WrapError(err, "Raw")
+		return
+	}
+	bts, err = z.Keys.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	z.Client, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	z.Flow, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Flow")
+		return
+	}
+	z.AgeMicros, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AgeMicros")
+		return
+	}
+	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		z.Replaces = entry.Position(zb0002)
+	}
+	z.Exact, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exact")
+		return
+	}
+	z.Heavy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Heavy")
+		return
+	}
+	z.Verifies, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Verifies")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Offered) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -6942,6 +7107,230 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OutcomesRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Verdict.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Verdict")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.Value)[:])
+	o = msgp.AppendBool(o, z.Pending)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Verdict.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Verdict")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Value)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	z.Pending, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pending")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Output) Msgsize() (s int) {
+	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutputsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Outputs"
+	o = append(o, 0x81, 0xa7, 0x4f, 0x75, 0x74, 0x70, 0x75, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outputs)))
+	for za0001 := range z.Outputs {
+		o, err = z.Outputs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outputs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutputsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Outputs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outputs")
+				return
+			}
+			if cap(z.Outputs) >= int(zb0002) {
+				z.Outputs = (z.Outputs)[:zb0002]
+			} else {
+				z.Outputs = make([]Output, zb0002)
+			}
+			for za0001 := range z.Outputs {
+				bts, err = z.Outputs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outputs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutputsReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Outputs {
+		s += z.Outputs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutputsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Sources"
+	o = append(o, 0x81, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+	for za0001 := range z.Sources {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Sources[za0001].Position))
+		o, err = z.Sources[za0001].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources", za0001, "Key")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutputsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sources":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0002) {
+				z.Sources = (z.Sources)[:zb0002]
+			} else {
+				z.Sources = make([]Source, zb0002)
+			}
+			for za0001 := range z.Sources {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0001)
+					return
+				}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+					return
+				}
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Sources", za0001, "Position")
+						return
+					}
+					z.Sources[za0001].Position = entry.Position(zb0004)
+				}
+				bts, err = z.Sources[za0001].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0001, "Key")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutputsRequest) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sources {
+		s += 1 + msgp.Uint64Size + z.Sources[za0001].Key.Msgsize()
+	}
 	return
 }
 
@@ -7647,6 +8036,34 @@ func (z *ReadRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Reason) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reason) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Reason(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Reason) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -7950,6 +8367,129 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Lane)
+	o = msgp.AppendUint32(o, z.Rate)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
+	for za0001 := range z.Taken {
+		o = msgp.AppendUint64(o, z.Taken[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
+	for za0002 := range z.Finished {
+		o, err = z.Finished[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Returned)))
+	for za0003 := range z.Returned {
+		o, err = z.Returned[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Returned", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Lane, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Taken")
+		return
+	}
+	if cap(z.Taken) >= int(zb0002) {
+		z.Taken = (z.Taken)[:zb0002]
+	} else {
+		z.Taken = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Taken {
+		z.Taken[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Finished")
+		return
+	}
+	if cap(z.Finished) >= int(zb0003) {
+		z.Finished = (z.Finished)[:zb0003]
+	} else {
+		z.Finished = make([]Finished, zb0003)
+	}
+	for za0002 := range z.Finished {
+		bts, err = z.Finished[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Returned")
+		return
+	}
+	if cap(z.Returned) >= int(zb0004) {
+		z.Returned = (z.Returned)[:zb0004]
+	} else {
+		z.Returned = make([]Returned, zb0004)
+	}
+	for za0003 := range z.Returned {
+		bts, err = z.Returned[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Returned", za0003)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReportRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Taken) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Finished {
+		s += z.Finished[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Returned {
+		s += z.Returned[za0003].Msgsize()
+	}
 	return
 }
 
@@ -8284,6 +8824,97 @@ func (z *Result) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Moved {
 		s += z.Moved[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendUint8(o, uint8(z.Reason))
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
+	o = msgp.AppendBool(o, z.Ambiguous)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0001 := range z.Code {
+		o, err = z.Code[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Code", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reason")
+			return
+		}
+		z.Reason = Reason(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		z.Replaces = entry.Position(zb0003)
+	}
+	z.Ambiguous, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ambiguous")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
+	}
+	if cap(z.Code) >= int(zb0004) {
+		z.Code = (z.Code)[:zb0004]
+	} else {
+		z.Code = make([]CodeRef, zb0004)
+	}
+	for za0001 := range z.Code {
+		bts, err = z.Code[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Code", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Returned) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Code {
+		s += z.Code[za0001].Msgsize()
 	}
 	return
 }
@@ -9223,11 +9854,10 @@ func (z SegmentsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SenderNonces) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Free)
 	o = msgp.AppendUint64(o, z.Next)
-	o = msgp.AppendString(o, z.Holder)
 	return
 }
 
@@ -9239,8 +9869,8 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Free, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9253,18 +9883,13 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
-	z.Holder, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holder")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SenderNonces) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -10292,6 +10917,56 @@ func (z SnapshotID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = entry.Position(zb0002)
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Source) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Key.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Sponsorship) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -10680,8 +11355,8 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -10699,7 +11374,6 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestry")
 		return
 	}
-	o = msgp.AppendBool(o, z.Outside)
 	return
 }
 
@@ -10711,8 +11385,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -10762,26 +11436,21 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestry")
 		return
 	}
-	z.Outside, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outside")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -10789,27 +11458,15 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.WallMs)
 	o = msgp.AppendUint64(o, uint64(z.Floor))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Gateways)))
-	for za0001 := range z.Gateways {
-		o = msgp.AppendString(o, z.Gateways[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
-	for za0002 := range z.Loads {
-		o = msgp.AppendUint32(o, z.Loads[za0002])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
-	for za0003 := range z.Leases {
-		o, err = z.Leases[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0003)
-			return
-		}
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Lane.Node)
+	o = msgp.AppendUint64(o, z.Lane.Term)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Admissions)))
-	for za0004 := range z.Admissions {
-		o, err = z.Admissions[za0004].MarshalMsg(o)
+	for za0001 := range z.Admissions {
+		o, err = z.Admissions[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0004)
+			err = msgp.WrapError(err, "Admissions", za0001)
 			return
 		}
 	}
@@ -10840,8 +11497,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -10866,72 +11523,38 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Gateways")
+		err = msgp.WrapError(err, "Lane")
 		return
 	}
-	if cap(z.Gateways) >= int(zb0003) {
-		z.Gateways = (z.Gateways)[:zb0003]
-	} else {
-		z.Gateways = make([]string, zb0003)
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
 	}
-	for za0001 := range z.Gateways {
-		z.Gateways[za0001], bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Gateways", za0001)
-			return
-		}
+	z.Lane.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane", "Node")
+		return
+	}
+	z.Lane.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane", "Term")
+		return
 	}
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Loads")
-		return
-	}
-	if cap(z.Loads) >= int(zb0004) {
-		z.Loads = (z.Loads)[:zb0004]
-	} else {
-		z.Loads = make([]uint32, zb0004)
-	}
-	for za0002 := range z.Loads {
-		z.Loads[za0002], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Loads", za0002)
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Leases")
-		return
-	}
-	if cap(z.Leases) >= int(zb0005) {
-		z.Leases = (z.Leases)[:zb0005]
-	} else {
-		z.Leases = make([]Lease, zb0005)
-	}
-	for za0003 := range z.Leases {
-		bts, err = z.Leases[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0003)
-			return
-		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
 		err = msgp.WrapError(err, "Admissions")
 		return
 	}
-	if cap(z.Admissions) >= int(zb0006) {
-		z.Admissions = (z.Admissions)[:zb0006]
+	if cap(z.Admissions) >= int(zb0004) {
+		z.Admissions = (z.Admissions)[:zb0004]
 	} else {
-		z.Admissions = make([]Admission, zb0006)
+		z.Admissions = make([]Admission, zb0004)
 	}
-	for za0004 := range z.Admissions {
-		bts, err = z.Admissions[za0004].UnmarshalMsg(bts)
+	for za0001 := range z.Admissions {
+		bts, err = z.Admissions[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0004)
+			err = msgp.WrapError(err, "Admissions", za0001)
 			return
 		}
 	}
@@ -10947,14 +11570,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		var field []byte
 		_ = field
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Move")
 			return
 		}
-		for zb0007 > 0 {
-			zb0007--
+		for zb0005 > 0 {
+			zb0005--
 			field, bts, err = msgp.ReadMapKeyZC(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Move")
@@ -10986,14 +11609,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Team == nil {
 			z.Team = new(TeamChanged)
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Team")
 			return
 		}
-		if zb0008 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 			return
 		}
 		z.Team.Refusal, bts, err = msgp.ReadStringBytes(bts)
@@ -11013,17 +11636,9 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Gateways {
-		s += msgp.StringPrefixSize + len(z.Gateways[za0001])
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Loads) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
-	for za0003 := range z.Leases {
-		s += z.Leases[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Admissions {
-		s += z.Admissions[za0004].Msgsize()
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Admissions {
+		s += z.Admissions[za0001].Msgsize()
 	}
 	if z.Move == nil {
 		s += msgp.NilSize
@@ -11044,7 +11659,7 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 9
 	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Gateway)
-	o = msgp.AppendUint32(o, z.Load)
+	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
 	for za0001 := range z.Code {
 		o = msgp.AppendBytes(o, z.Code[za0001])
@@ -11057,11 +11672,11 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
-	for za0003 := range z.Leases {
-		o, err = z.Leases[za0003].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Misleading)))
+	for za0003 := range z.Misleading {
+		o, err = z.Misleading[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0003)
+			err = msgp.WrapError(err, "Misleading", za0003)
 			return
 		}
 	}
@@ -11120,9 +11735,9 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Gateway")
 		return
 	}
-	z.Load, bts, err = msgp.ReadUint32Bytes(bts)
+	z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Load")
+		err = msgp.WrapError(err, "LaneOnly")
 		return
 	}
 	var zb0002 uint32
@@ -11164,18 +11779,18 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Leases")
+		err = msgp.WrapError(err, "Misleading")
 		return
 	}
-	if cap(z.Leases) >= int(zb0004) {
-		z.Leases = (z.Leases)[:zb0004]
+	if cap(z.Misleading) >= int(zb0004) {
+		z.Misleading = (z.Misleading)[:zb0004]
 	} else {
-		z.Leases = make([]LeaseRequest, zb0004)
+		z.Misleading = make([]entry.Key, zb0004)
 	}
-	for za0003 := range z.Leases {
-		bts, err = z.Leases[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Misleading {
+		bts, err = z.Misleading[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0003)
+			err = msgp.WrapError(err, "Misleading", za0003)
 			return
 		}
 	}
@@ -11251,7 +11866,7 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.Uint32Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0001])
 	}
@@ -11260,8 +11875,8 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += z.Settled[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Leases {
-		s += z.Leases[za0003].Msgsize()
+	for za0003 := range z.Misleading {
+		s += z.Misleading[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Submissions {
@@ -12716,23 +13331,13 @@ func (z *Unfinished) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UpdatesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Updates)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
-	for za0001 := range z.Leases {
-		o, err = z.Leases[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0001)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Seq)
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Next.Feed)
 	o = msgp.AppendUint64(o, z.Next.Updates)
-	o = msgp.AppendUint64(o, z.Next.Leases)
 	return
 }
 
@@ -12744,8 +13349,8 @@ func (z *UpdatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Updates, bts, err = msgp.ReadBytesBytes(bts, z.Updates)
@@ -12756,34 +13361,11 @@ func (z *UpdatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Leases")
-		return
-	}
-	if cap(z.Leases) >= int(zb0002) {
-		z.Leases = (z.Leases)[:zb0002]
-	} else {
-		z.Leases = make([]Lease, zb0002)
-	}
-	for za0001 := range z.Leases {
-		bts, err = z.Leases[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0001)
-			return
-		}
-	}
-	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
-	if zb0003 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
 	z.Next.Feed, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12796,37 +13378,26 @@ func (z *UpdatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next", "Updates")
 		return
 	}
-	z.Next.Leases, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next", "Leases")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UpdatesReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Updates) + msgp.ArrayHeaderSize
-	for za0001 := range z.Leases {
-		s += z.Leases[za0001].Msgsize()
-	}
-	s += msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Updates) + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *UpdatesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Gateway)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Seed)
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.After.Feed)
 	o = msgp.AppendUint64(o, z.After.Updates)
-	o = msgp.AppendUint64(o, z.After.Leases)
 	return
 }
 
@@ -12838,13 +13409,8 @@ func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gateway")
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Seed, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12858,8 +13424,8 @@ func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "After")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
 	z.After.Feed, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12872,18 +13438,13 @@ func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "After", "Updates")
 		return
 	}
-	z.After.Leases, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After", "Leases")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UpdatesRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

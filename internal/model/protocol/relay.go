@@ -18,24 +18,24 @@ var (
 	// Tail returns the next batches, waiting up to a second for the first.
 	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, history, operator).Batched()
 	// Entries returns the entries at the given positions, in that order.
-	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, operator)
+	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, lane, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.
-	Find = rpc.Define[FindRequest, EntriesReply](33, "Find", gateway, operator)
+	Find = rpc.Define[FindRequest, EntriesReply](33, "Find", gateway, lane, operator)
 	// Holds says for each of many transactions whether Find would return any attempt.
-	Holds = rpc.Define[HoldsRequest, HoldsReply](38, "Holds", gateway)
+	Holds = rpc.Define[HoldsRequest, HoldsReply](38, "Holds", gateway, lane)
 	// Block describes a block, waiting until it is sealed.
-	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", gateway, operator)
+	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", gateway, lane, operator)
 	// Locate finds a block by its hash, by that of its Opening transaction, or by that of a settled void's Voided.
-	Locate = rpc.Define[FindRequest, LocateReply](47, "Locate", gateway, operator)
+	Locate = rpc.Define[FindRequest, LocateReply](47, "Locate", gateway, lane, operator)
 	// Share lists a page of the entries that a group takes part in.
 	Share = rpc.Define[ShareRequest, ShareReply](48, "Share", gateway)
 	// LastEntries says which groups have entries in a stretch of the log's last second or so.
 	LastEntries = rpc.Define[LastEntriesRequest, LastEntriesReply](55, "LastEntries", gateway)
 	// Sender counts a sender's transactions.
-	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, operator)
+	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, lane, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
 	// has witnessed, for ever; hosts answer too, for their own contracts.
-	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, history, operator)
+	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, lane, history, operator)
 	// Restarts tells what the relay's own followers have said of their disks.
 	Restarts = rpc.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
 )

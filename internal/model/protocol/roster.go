@@ -15,7 +15,7 @@ var (
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// It is the only call that is left to a removed node, which finds out by it.
-	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, history, operator).ForAnyCertificate()
+	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator).ForAnyCertificate()
 )
 
 // A Roster is the list of nodes, as the log has it.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
@@ -14,23 +13,25 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Submission LeaseRequest SubmitReply Admission Lease SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Cursor
+//msgp:tuple SubmitRequest Submission SubmitReply Admission Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Cursor Source Output
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
 	// Submit answers once the request is saved and applied. After any error but
 	// NotLeader it may yet be applied. Sending it again is always safe.
-	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway).Batched()
+	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway, lane).Batched()
 	// Latest returns a head that a quorum confirmed after the call arrived.
-	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, history, operator)
+	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, lane, history, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.
 	Orphans = rpc.Define[OrphansRequest, OrphansReply](3, "Orphans", gateway, operator)
 	// Nonces reads senders' nonces from a state that holds all that was saved before the call.
-	Nonces = rpc.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway).Batched()
+	Nonces = rpc.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway, lane).Batched()
 	// PeekNonces is Nonces without the quorum's confirmation: quicker, but it may be out of date.
-	PeekNonces = rpc.Define[NoncesRequest, NoncesReply](19, "PeekNonces", gateway).Batched()
-	// Updates waits a moment for other gateways' writes.
-	Updates = rpc.Define[UpdatesRequest, UpdatesReply](5, "Updates", gateway)
+	PeekNonces = rpc.Define[NoncesRequest, NoncesReply](19, "PeekNonces", gateway, lane).Batched()
+	// Updates waits a moment for the log's next writes.
+	Updates = rpc.Define[UpdatesRequest, UpdatesReply](5, "Updates", gateway, lane)
+	// Outputs says at once what recent entries have left in some keys, as far as they are settled.
+	Outputs = rpc.Define[OutputsRequest, OutputsReply](92, "Outputs", gateway, lane).Batched()
 )
 
 // A Head is the end of the log.
@@ -47,13 +48,13 @@ type Head struct {
 	RulesFrom  entry.Position // the first position under them
 }
 
-// A SubmitRequest is applied in the order of its fields. An empty one says that the gateway lives.
+// A SubmitRequest is applied in the order of its fields. An empty one says that its node lives.
 type SubmitRequest struct {
-	Gateway     string
-	Load        uint32 // thousandths of a core that its leased keys take; 0 leaves the last figure standing
+	Gateway     string // or lane
+	LaneOnly    bool   // the node serves no clients
 	Code        [][]byte
 	Settled     []entry.Settlement
-	Leases      []LeaseRequest
+	Misleading  []entry.Key // whose writers have spoiled a prediction. They are passed on in updates
 	Submissions []Submission
 	Move        *MoveRequest // comes alone, and not from a gateway
 	Team        *TeamChange  // likewise
@@ -70,63 +71,27 @@ type Submission struct {
 	// Time and Ancestry, unless they are zero, must be those of the open block.
 	Time     uint64
 	Ancestry entry.Ancestry
-	// Outside passes other gateways' leases. It is for when their holder can't be reached.
-	Outside bool
 }
 
 // MaxPending bounds a sender's attempts that are not yet settled. One more is a NonceGap.
 const MaxPending = 1024
 
-// SenderKey stands for a sender in leases. Its holder submits all the sender's transactions.
+// SenderKey stands for a sender in updates.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
 
-// NonceValue is the value of a SenderKey in updates: the sender's next nonce, and whether the attempt before that waits for an unsettled one.
-func NonceValue(next uint64, waits bool) (value common.Hash) {
-	if binary.BigEndian.PutUint64(value[common.HashLength-8:], next); waits {
-		value[common.HashLength-9] = 1
-	}
+// NonceValue is the value of a SenderKey: the nonce after that of the sender's last attempt.
+func NonceValue(next uint64) (value common.Hash) {
+	binary.BigEndian.PutUint64(value[common.HashLength-8:], next)
 	return value
 }
 
 // NonceOf reverses NonceValue.
-func NonceOf(value common.Hash) (next uint64, waits bool) {
-	return binary.BigEndian.Uint64(value[common.HashLength-8:]), value[common.HashLength-9] == 1
-}
+func NonceOf(value common.Hash) uint64 { return binary.BigEndian.Uint64(value[common.HashLength-8:]) }
 
-// ContractKey stands for all of a contract's storage in leases. Unlike a key's, its lease never draws a busy key to its holder.
-func ContractKey(contract common.Address) entry.Key {
-	return entry.Key{Address: contract, Kind: entry.Logs, Slot: common.Hash{31: 1}}
-}
-
-// IsContractKey reports whether ContractKey made the key.
-func IsContractKey(k entry.Key) bool { return k.Kind == entry.Logs && k == ContractKey(k.Address) }
-
-// LeaseTerm is how long a lease lasts unless it is renewed, or its holder falls silent.
-const LeaseTerm = 3 * time.Second
-
-// A LeaseAction is what a gateway wants done with a key's lease.
-type LeaseAction uint8
-
-const (
-	AskLease   LeaseAction = iota // only say who holds it
-	TakeLease                     // unless another gateway holds it
-	RenewLease                    // if the caller still holds it
-	GiveLease                     // to another gateway, if the caller still holds it
-)
-
-// A LeaseRequest is always answered with the key's Lease.
-type LeaseRequest struct {
-	Key    entry.Key
-	Action LeaseAction
-	To     string // for GiveLease; empty ends the lease
-}
-
-// A Lease says which gateway predicts the transactions that write a key. No outcome depends on it.
-type Lease struct {
-	Key    entry.Key
-	Holder string         // empty if there is none
-	Busy   bool           // the key is written so often that the lease covers its readers too
-	Writer entry.Position // its last, or 0
+// A Lane names the node that predicts the transactions of hot keys. No outcome depends on it.
+type Lane struct {
+	Node string
+	Term uint64 // grows whenever another node is named
 }
 
 // A SubmitReply answers each submission, in order.
@@ -134,9 +99,7 @@ type SubmitReply struct {
 	Head       Head
 	WallMs     int64          // the leader's clock, which decides when the next block begins
 	Floor      entry.Position // a witness from before this is Stale
-	Gateways   []string       // those heard from lately, sorted
-	Loads      []uint32       // theirs
-	Leases     []Lease        // those that were asked about, stood in a submission's way or changed hands
+	Lane       Lane
 	Admissions []Admission
 	Move       *MoveReply
 	Team       *TeamChanged
@@ -152,7 +115,6 @@ const (
 	NonceGap                      // an earlier nonce has no live attempt
 	Stale                         // a witness is older than the sequencer's memory
 	UnknownCode                   // send the code of Missing along
-	Leased                        // it uses a key that another gateway has leased
 	OtherBlock                    // it was predicted for an earlier or a later block
 	Spoiled                       // a submission that it was to follow has no position
 	Inexact                       // the transaction has been void so often that only an exact attempt will do
@@ -220,32 +182,48 @@ type NoncesReply struct {
 
 // SenderNonces says how far a sender has come.
 type SenderNonces struct {
-	Free   uint64 // the first nonce without any attempt in the log, even a void one
-	Next   uint64 // the first nonce without a live attempt
-	Holder string // of the sender's lease
+	Free uint64 // the first nonce without any attempt in the log, even a void one
+	Next uint64 // the first nonce without a live attempt
 }
 
-// An UpdatesRequest asks what other gateways have written.
+// An UpdatesRequest asks what has been written.
 type UpdatesRequest struct {
-	Gateway string
-	Seed    uint64 // for the keys' tags
-	After   Cursor // from the last reply
+	Seed  uint64 // for the keys' tags
+	After Cursor // from the last reply
 }
 
 // An UpdatesReply may skip updates.
 type UpdatesReply struct {
-	Updates []byte  // see entry.Updates
-	Leases  []Lease // those that have changed hands, in that order
-	Seq     uint64  // of the last batch that they cover
+	Updates []byte // see entry.Updates
 	Next    Cursor
 }
 
-// IsEmpty reports whether the reply has no news.
-func (r *UpdatesReply) IsEmpty() bool { return len(r.Updates)+len(r.Leases) == 0 }
-
 // A Cursor is a place in one leader's updates.
 type Cursor struct {
-	Feed, Updates, Leases uint64
+	Feed, Updates uint64
+}
+
+// An OutputsRequest names inputs of ordered entries.
+type OutputsRequest struct {
+	Sources []Source
+}
+
+// A Source is a key that an entry claims to write. With a SenderKey it asks only for the entry's verdict.
+type Source struct {
+	Position entry.Position
+	Key      entry.Key
+}
+
+// An OutputsReply has an element for each source.
+type OutputsReply struct {
+	Outputs []Output
+}
+
+// An Output is taken from an entry's settlement.
+type Output struct {
+	Verdict entry.Verdict // 0 unless the output is known
+	Value   common.Hash
+	Pending bool // the entry is not settled yet, so it is worth asking again
 }
 
 // An OrphansRequest asks for those of the gateway's senders that have waited a while.

@@ -43,12 +43,28 @@ type HealthReply struct {
 	Largest    []ContractSize // as measured lately, largest first
 	Objections []Objection    // that the leader has not decided
 
+	Lane *LaneHealth // lanes, and gateways for their standby
+
 	// Gateways only.
 	TeamsVersion uint64   // see TeamChanged
 	Waits        []Bucket // of all its receipts so far, shortest first
 	InFlight     int
-	InLine       int          // transactions that wait for a congested key
-	Waiting      []GroupCount // transactions that a group holds up
+	// States counts the transactions in flight by what they wait for: "core", "witnesses", "write",
+	// "block", "nonce", "group", "credit", "lane", "log", "outcome", "check" or "retry".
+	States  map[string]int
+	Backlog int          // transactions that have waited for over a second
+	Waiting []GroupCount // transactions that a group holds up
+}
+
+// A LaneHealth is a lane's account of its work.
+type LaneHealth struct {
+	Named        bool   // the sequencers have named it, so gateways send to it; otherwise it stands by
+	Term         uint64 // under which it was named
+	BusyPermille int    // how much of the recent time its loop has worked
+	Queued       int    // transactions that wait for their run
+	SetAside     int    // transactions that can't run yet, such as those with an early nonce
+	Unfinished   int    // transactions that have run, and have no final outcome yet
+	QueuedMs     int64  // the wait in its queue
 }
 
 // DiskPercent says how full the disk is, or 0 if that is unknown.

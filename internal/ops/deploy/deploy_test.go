@@ -126,3 +126,18 @@ func TestFirstHostsAreSpreadEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestLanesGoToTheirOwnMachines(t *testing.T) {
+	const others = "a sequencer gateway host\n"
+	shape := cluster.Shape{Sequencers: 1, Gateways: 1, Lanes: 2, Groups: 1, Replicas: 1}
+	file, err := place(others+"b lane\nc lane", shape)
+	if err != nil || file.Validate() != nil {
+		t.Fatal(err, file.Validate())
+	}
+	if lanes := file.WithRole(cluster.Lane); lanes[0].Machine() != "b" || lanes[1].Machine() != "c" {
+		t.Errorf("the lanes are %v", lanes)
+	}
+	if _, err := place(others, shape); err == nil || !strings.Contains(err.Error(), "none may run a lane") {
+		t.Errorf("with no machine for lanes, got %v", err)
+	}
+}

@@ -21,10 +21,7 @@ type Machine struct {
 	Weights map[cluster.Role]float64
 }
 
-var (
-	allRoles = []cluster.Role{cluster.Sequencer, cluster.Relay, cluster.Gateway, cluster.Host, cluster.History}
-	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-)
+var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // ParseMachines reads one machine from each line:
 //
@@ -61,8 +58,8 @@ func parseMachine(words []string) (Machine, error) {
 		switch role := cluster.Role(name); {
 		case name == "zone" && value != "":
 			m.Zone = value
-		case !slices.Contains(allRoles, role):
-			return m, fmt.Errorf("%q is neither zone=ZONE nor one of %v", word, allRoles)
+		case !slices.Contains(cluster.NodeRoles, role):
+			return m, fmt.Errorf("%q is neither zone=ZONE nor one of %v", word, cluster.NodeRoles)
 		case !hasValue:
 			m.Weights[role] = 1
 		default:
@@ -74,7 +71,7 @@ func parseMachine(words []string) (Machine, error) {
 		}
 	}
 	if len(m.Weights) == 0 {
-		for _, role := range allRoles {
+		for _, role := range cluster.NodeRoles {
 			m.Weights[role] = 1
 		}
 	}

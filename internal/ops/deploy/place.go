@@ -68,6 +68,9 @@ func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node
 		n := &nodes[i]
 		t := team{n.Role, n.Group}
 		s := choose(sites, n.Role, teams[t])
+		if s == nil && len(teams[t]) == 0 {
+			return nil, fmt.Errorf("no machine is left for %s: none may run a %s", n.Name, n.Role)
+		}
 		if s == nil {
 			return nil, fmt.Errorf("no machine is left for %s: only %d may run a %s, and replicas never share one", n.Name, len(teams[t]), n.Role)
 		}
@@ -111,7 +114,7 @@ func choose(sites []*site, role cluster.Role, team []*site) *site {
 			cost[0], cost[1] = inZone, load
 		}
 		if role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
-			busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Relay]
+			busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Relay]
 			cost = slices.Insert(cost, 0, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
 		}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {

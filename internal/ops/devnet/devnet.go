@@ -148,13 +148,14 @@ func orElse(s, other cluster.Shape) cluster.Shape {
 		Sequencers: cmp.Or(s.Sequencers, other.Sequencers),
 		Relays:     cmp.Or(s.Relays, other.Relays),
 		Gateways:   cmp.Or(s.Gateways, other.Gateways),
+		Lanes:      cmp.Or(s.Lanes, other.Lanes),
 		Groups:     cmp.Or(s.Groups, other.Groups),
 		Replicas:   cmp.Or(s.Replicas, other.Replicas),
 		History:    cmp.Or(s.History, other.History, DefaultShape.History),
 	}
 }
 
-// reshape changes the numbers of gateways, relays and history nodes, which hold nothing of their own.
+// reshape changes the numbers of gateways, lanes, relays and history nodes, which hold nothing of their own.
 func reshape(file *cluster.File, want cluster.Shape) error {
 	have := file.Shape()
 	switch want = orElse(want, have); {
@@ -167,7 +168,7 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 	case want.Replicas != have.Replicas:
 		return fmt.Errorf("has %d hosts in a group, not %d", have.Replicas, want.Replicas)
 	}
-	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, History: want.History}.Nodes()
+	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, Lanes: want.Lanes, History: want.History}.Nodes()
 	for i, n := range nodes {
 		if old, err := file.Node(n.Name); err == nil {
 			nodes[i] = old

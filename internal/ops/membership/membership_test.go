@@ -301,3 +301,15 @@ func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o.do(launch.Start, "role:sequencer")
 	o.must(o.net.WaitReady(o.ctx, launch.All))
 }
+
+func TestLanesComeAndGoUnderLoad(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Lanes: 1, Groups: 2, Replicas: 1})
+	o.underLoad(func() {
+		o.replace("lane-0", "lane-1")
+		o.must(o.Remove(o.ctx, "lane-1", false)) // the last may go, because every gateway has a standby
+		o.must(o.Add(o.ctx, []cluster.Node{{Name: "lane-2", Role: cluster.Lane}}, "", true))
+	})
+	if lanes := o.File.WithRole(cluster.Lane); len(lanes) != 1 || lanes[0].Name != "lane-2" {
+		t.Errorf("the lanes are %v", lanes)
+	}
+}

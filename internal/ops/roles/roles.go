@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/relay"
@@ -21,6 +22,7 @@ import (
 
 var byName = map[cluster.Role]node.Role{
 	cluster.Gateway:   gateway.Run,
+	cluster.Lane:      lane.Run,
 	cluster.Sequencer: sequencer.Run,
 	cluster.Relay:     relay.Run,
 	cluster.History:   history.Run,

@@ -18,7 +18,8 @@ func (s *survey) report() *Report {
 	for name, reply := range s.replies {
 		r.Position, r.Block = max(r.Position, reply.Position), max(r.Block, reply.Block)
 		r.InFlight += reply.InFlight
-		r.InLine += reply.InLine
+		r.ForLanes += reply.States["credit"] + reply.States["lane"]
+		r.Backlog += reply.Backlog
 		if reply.Leads && (r.Leader == "" || reply.Block > s.replies[r.Leader].Block) { // a deposed one may not know yet
 			r.Leader, r.Full = name, reply.Full
 		}
@@ -61,6 +62,7 @@ func (s *survey) report() *Report {
 	r.findProblems()
 	s.judgeSettlements(r)
 	s.judgeProgress(r)
+	r.Lanes, r.Waits = s.lanes(), s.waits()
 	r.Versions = s.versions()
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)

@@ -34,7 +34,7 @@ func TestAGroupIsAsGoodAsItsBestHost(t *testing.T) {
 	}
 	var text strings.Builder
 	r.Print(&text, 4)
-	want := `90 tx/s, 10 void/s, 0 in flight (0 for hot keys)
+	want := `90 tx/s, 10 void/s, 0 in flight (0 for over a second)
 
 !! Group 2 is at least 900 ms behind: 0 transactions wait for it
 !! Group 3 is down: 7 transactions wait for it
@@ -43,6 +43,43 @@ func TestAGroupIsAsGoodAsItsBestHost(t *testing.T) {
 `
 	if !strings.Contains(text.String(), want) {
 		t.Errorf("got\n%s\nwant\n%s", &text, want)
+	}
+}
+
+func TestLanesAndWaitsAreShown(t *testing.T) {
+	s := &survey{
+		activity: new(protocol.ActivityReply),
+		replies: map[string]*protocol.HealthReply{
+			"gateway-0": {InFlight: 30, Backlog: 4, States: map[string]int{"credit": 20, "lane": 7, "log": 3, "core": 0}, Lane: &protocol.LaneHealth{}},
+			"gateway-1": {InFlight: 12, Backlog: 1, States: map[string]int{"credit": 10, "novel": 2}, Lane: &protocol.LaneHealth{Unfinished: 1}},
+			"lane-0":    {Lane: &protocol.LaneHealth{Named: true, Term: 3, BusyPermille: 870, Queued: 5, QueuedMs: 2, SetAside: 1, Unfinished: 9}},
+			"lane-1":    {Lane: &protocol.LaneHealth{}},
+		},
+	}
+	for _, n := range (cluster.Shape{Gateways: 2, Lanes: 3}).Nodes() {
+		s.members = append(s.members, &peers.Member{Node: n})
+	}
+	r := s.report()
+	var text strings.Builder
+	r.Print(&text, 4)
+	for _, want := range []string{"42 in flight (5 for over a second)", "lane-2 is down", `
+LANE       STATE          BUSY  QUEUED    SET ASIDE  UNFINISHED
+gateway-1  standby        0%    0 (0 ms)  0          1
+lane-0     named, term 3  87%   5 (2 ms)  1          9
+lane-1     standby        0%    0 (0 ms)  0          0
+
+WAITING FOR            TRANSACTIONS
+credit from a lane     30
+a lane's answer        7
+a position in the log  3
+novel                  2
+`} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("got\n%s\nwant\n%s", &text, want)
+		}
+	}
+	if r.ForLanes != 37 {
+		t.Errorf("%d wait for lanes, want 37", r.ForLanes)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // Print writes the report for a terminal, with at most limit problems, and as
 // many groups: the ailing first, then the busiest.
 func (r *Report) Print(w io.Writer, limit int) {
-	fmt.Fprintf(w, "Position %d, block %d: %.0f tx/s, %.0f void/s, %d in flight (%d for hot keys)", r.Position, r.Block, r.Rate, r.VoidRate, r.InFlight, r.InLine)
+	fmt.Fprintf(w, "Position %d, block %d: %.0f tx/s, %.0f void/s, %d in flight (%d for over a second)", r.Position, r.Block, r.Rate, r.VoidRate, r.InFlight, r.Backlog)
 	if r.Latency != nil {
 		fmt.Fprintf(w, ", p50 %.1f ms, p99 %.1f ms", r.Latency.P50Ms, r.Latency.P99Ms)
 	}
@@ -36,6 +36,8 @@ func (r *Report) Print(w io.Writer, limit int) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d MiB\t%v\n", n.Name, n.State, n.Position, n.MemoryMiB, time.Duration(n.UptimeS)*time.Second)
 	}
 
+	r.printLanes(table)
+	r.printWaits(table)
 	r.Versions.print(table)
 
 	groups := slices.Clone(r.Groups)

@@ -36,7 +36,10 @@ type Report struct {
 	VoidRate float64  `json:"voidRate"`
 	Latency  *Latency `json:"latency"` // nil if no receipt has left since the last look
 	InFlight int      `json:"inFlight"`
-	InLine   int      `json:"atGate"` // transactions that wait outside the log for a congested key
+	ForLanes int      `json:"atGate"`  // those that wait for a lane's credit or its answer
+	Backlog  int      `json:"backlog"` // those that have waited for over a second
+	Waits    []Wait   `json:"waits"`   // the commonest first
+	Lanes    []Lane   `json:"lanes"`
 
 	Progress Progress `json:"progress"`
 	Versions Versions `json:"versions"`

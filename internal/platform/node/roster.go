@@ -100,11 +100,16 @@ func (e *Env) useRoster(r protocol.Roster) {
 	}
 }
 
-// admitMembers lets the nodes on the roster call this one. A gateway takes other gateways' word for a
-// transaction's sender, so it first makes sure that none was removed while it was down. The leader, which
-// does too, has applied the whole log before it takes a call.
+// trustsSenders reports whether the node takes a gateway's word for a transaction's sender. The leader
+// does too, but it has applied the whole log, and so knows the roster, before it takes a call.
+func (e *Env) trustsSenders() bool {
+	return e.Self.Role == cluster.Gateway || e.Self.Role == cluster.Lane
+}
+
+// admitMembers lets the nodes on the roster call this one. A node that trusts
+// its callers first makes sure that none was removed while it was down.
 func (e *Env) admitMembers() {
-	if e.Self.Role == cluster.Gateway && !e.roster.heard {
+	if e.trustsSenders() && !e.roster.heard {
 		e.Server.SetMembers([]cluster.Node{e.Self})
 	} else {
 		e.Server.SetMembers(outOfQuarantine(&e.roster.current))
@@ -202,7 +207,7 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only this goroutine changes that
 	if sequencer {
 		question.Log = 1 // it takes that from its own log alone
-	} else if first && e.Self.Role == cluster.Gateway {
+	} else if first && e.trustsSenders() {
 		question.Log, patience = 0, min(firstPatience*time.Duration(1+failures), patience) // so that the answer comes at once
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

@@ -32,6 +32,7 @@ var mostGarbageBytes = map[cluster.Role]float64{
 	cluster.Host:      256 << 20,
 	cluster.History:   512 << 20,
 	cluster.Gateway:   768 << 20,
+	cluster.Lane:      768 << 20,
 }
 
 // memoryGoalBytes is what a role tries to keep Go's memory within, by collecting more often as it gets near.

@@ -45,7 +45,7 @@ func (n *Network) submit(ctx context.Context, request *protocol.SubmitRequest, s
 			return nil, ambiguous || i > 0, err
 		}
 		if whole != nil {
-			reply.Leases, reply.Admissions = append(whole.Leases, reply.Leases...), append(whole.Admissions, reply.Admissions...)
+			reply.Admissions = append(whole.Admissions, reply.Admissions...)
 		}
 		whole = reply
 	}

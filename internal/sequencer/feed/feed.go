@@ -1,14 +1,12 @@
-// Package feed tells each gateway what the others have just written, so that its cache stays current.
+// Package feed tells gateways and lanes what has just been written.
 //
-// The feed is a hint. It is not replicated, and a gateway that falls behind skips what it has missed:
-// the sequencer stamps every claim with its real writer all the same.
+// Updates keep their caches current. Those are a hint: they are not replicated, and a reader that falls behind skips what it has
+// missed. The sequencer stamps every claim with its real writer all the same, and Outputs says exactly what such a writer left.
 package feed
 
 import (
-	"iter"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -16,84 +14,55 @@ import (
 )
 
 const (
-	// keptUpdates is half a second's at 25,000 transactions a second, in 13 MiB.
-	keptUpdates = 1 << 17
-	keptLeases  = 1 << 12
+	// These last two seconds at 25,000 transactions a second, which is as long as a witness does, and take 60 MiB.
+	keptUpdates = 1 << 19
+	keptEntries = 1 << 16
+	// A reader that is further behind than pageUpdates skips the rest.
+	pageUpdates = 1 << 17
 )
 
 // A Feed holds the latest updates. It is safe for concurrent use, and its zero value is empty.
 type Feed struct {
 	mu         sync.RWMutex
-	first, seq uint64 // the batches that it has been given without a gap
-	updates    ring[update]
-	leases     ring[protocol.Lease]
-	unsettled  map[entry.Position]*placed
+	first, seq uint64   // the batches that it has been given without a gap
+	updates    []update // a ring
+	count      uint64   // of all updates so far
+	entries    []placed // by position, modulo keptEntries
 	grown      chan struct{}
-}
-
-// A ring numbers its items from 0, and keeps the last few.
-type ring[T any] struct {
-	items []T
-	count uint64
-}
-
-func (r *ring[T]) push(item T, kept int) {
-	if len(r.items) < kept {
-		r.items = append(r.items, item)
-	} else {
-		r.items[r.count%uint64(kept)] = item
-	}
-	r.count++
-}
-
-// from yields those of the items from a number on that are still kept.
-func (r *ring[T]) from(first uint64) iter.Seq[*T] {
-	return func(yield func(*T) bool) {
-		n := uint64(len(r.items))
-		for i := max(first, r.count-n); i < r.count && yield(&r.items[i%n]); i++ {
-		}
-	}
 }
 
 type update struct {
 	key      entry.Key
-	settled  bool
+	news     entry.News
 	value    common.Hash
 	position entry.Position
-	gateway  uint64 // the hash of the name of the one that submitted the entry
 }
 
 type placed struct {
-	claims  entry.Claims
-	gateway uint64
-	// waits is set if an input comes from an unsettled entry, other than the sender's previous.
-	waits bool
-	next  entry.Position // the sender's attempt that is chained to it
+	position entry.Position
+	claims   entry.Claims // until it is settled
+	verdict  entry.Verdict
+	from, to uint64 // the numbers of the updates that have its outputs
 }
 
 // Add takes a proposal, and what the rules made of it.
-func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, replies []*protocol.SubmitReply, moved []protocol.Lease) {
+func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(entry.Key) bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.first == 0 || batch.Seq != f.seq+1 {
-		f.first, f.updates, f.leases, f.unsettled = batch.Seq, ring[update]{}, ring[protocol.Lease]{}, map[entry.Position]*placed{}
+		f.first, f.updates, f.count, f.entries = batch.Seq, nil, 0, make([]placed, keptEntries)
 	}
 	f.seq = batch.Seq
-	entries := batch.Entries
-	for i, reply := range replies {
-		gateway := xxhash.Sum64String(proposal.Requests[i].Gateway)
-		for _, admission := range reply.Admissions {
-			for len(entries) > 0 && entries[0].Position <= admission.Place.Position {
-				f.addEntry(entries[0], gateway)
-				entries = entries[1:]
-			}
+	for _, request := range proposal.Requests {
+		for _, key := range request.Misleading {
+			f.push(update{key: key, news: entry.Misleading})
 		}
+	}
+	for _, e := range batch.Entries {
+		f.addEntry(e, isHot)
 	}
 	for i := range batch.Settled {
 		f.addSettlement(&batch.Settled[i])
-	}
-	for _, l := range moved {
-		f.leases.push(l, keptLeases)
 	}
 	if f.grown != nil {
 		close(f.grown)
@@ -101,42 +70,39 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, replies []*p
 	}
 }
 
-func (f *Feed) addEntry(e *entry.Entry, gateway uint64) {
-	p := &placed{claims: e.Claims, gateway: gateway}
+func (f *Feed) push(u update) {
+	if len(f.updates) < keptUpdates {
+		f.updates = append(f.updates, u)
+	} else {
+		f.updates[f.count%keptUpdates] = u
+	}
+	f.count++
+}
+
+func (f *Feed) addEntry(e *entry.Entry, isHot func(entry.Key) bool) {
+	f.entries[e.Position%keptEntries] = placed{position: e.Position, claims: e.Claims}
 	for i := range e.Claims {
-		c := &e.Claims[i]
-		if c.Write {
-			f.updates.push(update{key: c.Key, position: e.Position, gateway: gateway}, keptUpdates)
+		switch c := &e.Claims[i]; {
+		case !c.Write:
+		case isHot(c.Key):
+			f.push(update{key: c.Key, news: entry.ClaimedHot, position: e.Position})
+		default:
+			f.push(update{key: c.Key, news: entry.Claimed, position: e.Position})
 		}
-		p.waits = p.waits || c.Writer != 0 && c.Writer != e.Previous && f.unsettled[c.Writer] != nil
 	}
-	previous := f.unsettled[e.Previous]
-	if f.unsettled[e.Position] = p; previous != nil {
-		previous.next = e.Position
-	}
-	f.addNonce(e.Sender, e.Nonce, p.waits || previous != nil, e.Position, gateway)
+	f.push(update{protocol.SenderKey(e.Sender), entry.Written, protocol.NonceValue(e.Nonce + 1), e.Position})
 }
 
 func (f *Feed) addSettlement(note *entry.Settlement) {
-	p := f.unsettled[note.Position]
-	if p == nil {
+	p := &f.entries[note.Position%keptEntries]
+	if p.position != note.Position {
 		return
 	}
-	delete(f.unsettled, note.Position)
+	p.from = f.count
 	for i, value := range entry.Unpack(note.Outputs, len(p.claims)) {
-		f.updates.push(update{p.claims[i].Key, true, value, note.Position, p.gateway}, keptUpdates)
+		f.push(update{p.claims[i].Key, entry.Written, value, note.Position})
 	}
-	switch next := f.unsettled[p.next]; {
-	case note.Verdict == entry.Void:
-	case next == nil:
-		f.addNonce(note.Sender, note.Nonce, false, note.Position, p.gateway)
-	case !next.waits:
-		f.addNonce(note.Sender, note.Nonce+1, false, p.next, next.gateway)
-	}
-}
-
-func (f *Feed) addNonce(sender common.Address, nonce uint64, waits bool, position entry.Position, gateway uint64) {
-	f.updates.push(update{protocol.SenderKey(sender), true, protocol.NonceValue(nonce+1, waits), position, gateway}, keptUpdates)
+	p.to, p.verdict, p.claims = f.count, note.Verdict, nil
 }
 
 // Grown returns a channel that the next Add closes.
@@ -149,25 +115,50 @@ func (f *Feed) Grown() <-chan struct{} {
 	return f.grown
 }
 
-// Read returns all that is kept after the request's cursor, but for the updates of the caller's own entries.
+// Read returns the updates after the request's cursor.
 func (f *Feed) Read(request *protocol.UpdatesRequest) *protocol.UpdatesReply {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	after, caller := request.After, xxhash.Sum64String(request.Gateway)
-	reply := &protocol.UpdatesReply{Seq: f.seq, Next: protocol.Cursor{Feed: f.first, Updates: f.updates.count, Leases: f.leases.count}}
-	switch {
-	case after.Feed == 0: // what is kept may be very old
+	reply := &protocol.UpdatesReply{Next: protocol.Cursor{Feed: f.first, Updates: f.count}}
+	if request.After.Feed == 0 { // what is kept may be very old
 		return reply
-	case after.Feed != f.first:
-		after = protocol.Cursor{}
 	}
-	for u := range f.updates.from(after.Updates) {
-		if u.gateway != caller {
-			reply.Updates = (&entry.Update{Tag: u.key.Tag(request.Seed), Position: u.position, Settled: u.settled, Value: u.value}).Append(reply.Updates)
-		}
+	from := f.count - min(f.count, pageUpdates)
+	if request.After.Feed == f.first {
+		from = max(from, request.After.Updates)
 	}
-	for l := range f.leases.from(after.Leases) {
-		reply.Leases = append(reply.Leases, *l)
+	for n := from; n < f.count; n++ {
+		u := &f.updates[n%keptUpdates]
+		reply.Updates = (&entry.Update{Tag: u.key.Tag(request.Seed), Position: u.position, News: u.news, Value: u.value}).Append(reply.Updates)
 	}
 	return reply
+}
+
+// Outputs looks each source up in its entry's settlement.
+func (f *Feed) Outputs(request *protocol.OutputsRequest) *protocol.OutputsReply {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	reply := &protocol.OutputsReply{Outputs: make([]protocol.Output, len(request.Sources))}
+	for i := 0; f.first != 0 && i < len(request.Sources); i++ {
+		reply.Outputs[i] = f.output(&request.Sources[i])
+	}
+	return reply
+}
+
+func (f *Feed) output(source *protocol.Source) protocol.Output {
+	p := &f.entries[source.Position%keptEntries]
+	switch {
+	case p.position != source.Position || p.verdict != 0 && f.count-p.from > keptUpdates:
+		return protocol.Output{}
+	case p.verdict == 0:
+		return protocol.Output{Pending: true}
+	case source.Key.Kind == entry.Logs:
+		return protocol.Output{Verdict: p.verdict}
+	}
+	for n := p.from; n < p.to; n++ {
+		if u := &f.updates[n%keptUpdates]; u.key == source.Key {
+			return protocol.Output{Verdict: p.verdict, Value: u.value}
+		}
+	}
+	return protocol.Output{}
 }

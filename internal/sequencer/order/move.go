@@ -128,7 +128,7 @@ func (m *Machine) checkPage(s *protocol.MoveState, page *protocol.MovePage) erro
 func (m *Machine) addStep(s *protocol.MoveState, step entry.Move, claims entry.Claims, participant entry.Group, batch *entry.Batch) *entry.Entry {
 	e := m.place(&entry.Attempt{Claims: claims})
 	m.findWriters(claims)
-	m.stamp(e, 0)
+	m.stamp(e)
 	step.Range, step.To = s.Range, s.To
 	e.Groups, e.Moves, s.Last = []entry.Group{participant}, []entry.Move{step}, e.Position
 	batch.Entries = append(batch.Entries, e)

@@ -42,16 +42,12 @@ type Machine struct {
 	moves     []protocol.MoveState // under way
 	writers   window
 	senders   senders
-	leases    map[entry.Key]lease
 	code      codeHashes
 	gateways  map[string]gateway
+	lane      protocol.Lane
 	teams     *teams.Registry
 
-	moved []entry.Key // whose leases the last proposal has given to another holder, or ended
-
-	// For the attempt at hand:
-	lastWriters []writer // of its claims
-	meeting     []met
+	lastWriters []writer // of the claims of the attempt at hand
 }
 
 // New returns the machine at genesis.
@@ -60,7 +56,6 @@ func New(file *cluster.File) *Machine {
 		placement: placement.New(file.Groups),
 		writers:   window{young: map[entry.Key]writer{}},
 		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}},
-		leases:    map[entry.Key]lease{},
 		gateways:  map[string]gateway{},
 		teams:     teams.New(file.AnonymousQuota()),
 	}
@@ -85,7 +80,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
 	}
 	m.tick(p.WallMs)
-	m.full, m.moved = p.Full, m.moved[:0]
+	m.full = p.Full
 	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
@@ -93,14 +88,12 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	}
 	batch.Last = m.head.Position
 	m.seal(batch)
-	if len(replies) > 0 {
-		gateways, loads := m.liveGateways()
-		for _, reply := range replies {
-			reply.Head, reply.WallMs, reply.Floor, reply.Gateways, reply.Loads = m.head, m.wallMs, m.writers.floor, gateways, loads
-		}
+	m.nameLane()
+	for _, reply := range replies {
+		reply.Head, reply.WallMs, reply.Floor, reply.Lane = m.head, m.wallMs, m.writers.floor, m.lane
 	}
 	if m.writers.age(m.clockMs, m.head.Position) {
-		m.forgetLeases()
+		m.forgetGateways()
 	}
 	return batch, replies
 }
@@ -135,11 +128,8 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 		m.senders.settle(s, batch)
 	}
 	reply := &protocol.SubmitReply{Admissions: make([]protocol.Admission, len(request.Submissions))}
-	for i := range request.Leases {
-		reply.Leases = append(reply.Leases, m.changeLease(request.Gateway, &request.Leases[i]))
-	}
 	for i := range request.Submissions {
-		reply.Admissions[i] = m.admit(request.Gateway, &request.Submissions[i], reply, batch)
+		reply.Admissions[i] = m.admit(request.Gateway, &request.Submissions[i], batch)
 	}
 	return reply
 }
@@ -154,10 +144,10 @@ func (m *Machine) addCode(codes [][]byte, batch *entry.Batch) {
 	}
 }
 
-func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.SubmitReply, batch *entry.Batch) protocol.Admission {
+func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch) protocol.Admission {
 	a := &s.Attempt
 	if s.Replaces != 0 {
-		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void, Source: entry.NodeIDOf(gateway)}, batch)
+		m.senders.settle(entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void, Source: entry.NodeIDOf(node)}, batch)
 	}
 	previous, voids, answer := m.senders.turn(s)
 	if answer.Status != 0 {
@@ -169,10 +159,6 @@ func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.
 		answer.Status = protocol.Full
 	case !m.senders.hasAll(s.After):
 		answer.Status = protocol.Spoiled
-	case !s.Outside && !m.passesLeases(gateway, a, voids, reply):
-		if answer.Status = protocol.Leased; voids >= maxVoids { // only this tells the gateway that the leases of its reads count too
-			answer = protocol.Admission{Status: protocol.Inexact, Writers: make([]entry.Position, len(a.Claims))}
-		}
 	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry:
 		answer.Status = protocol.OtherBlock
 	default:
@@ -189,7 +175,7 @@ func (m *Machine) admit(gateway string, s *protocol.Submission, reply *protocol.
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
 	}
-	m.stamp(e, gatewayID(gateway))
+	m.stamp(e)
 	m.mirror(e)
 	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag})
 	m.senders.barCreated(e.Claims)
@@ -271,7 +257,7 @@ func (m *Machine) checkWitnesses(claims entry.Claims) protocol.Admission {
 }
 
 // stamp gives each claim its group and writer, and the entry its participants. It follows findWriters.
-func (m *Machine) stamp(e *entry.Entry, gateway uint32) {
+func (m *Machine) stamp(e *entry.Entry) {
 	var main *entry.Claim // the input that the entry is likeliest to wait for: the busiest, or else the latest
 	var mainHeat uint16
 	for i := range e.Claims {
@@ -312,7 +298,7 @@ func (m *Machine) stamp(e *entry.Entry, gateway uint32) {
 	}
 	for i := range e.Claims {
 		if e.Claims[i].Write {
-			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0], min(m.lastWriters[i].heatAt(m.clockMs), 1<<15) + 1, gateway, m.clockMs}
+			m.writers.young[e.Claims[i].Key] = writer{e.Position, e.Groups[0], min(m.lastWriters[i].heatAt(m.clockMs), 1<<15) + 1, m.clockMs}
 		}
 	}
 }

@@ -138,7 +138,7 @@ func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply 
 	for i, sender := range request.Senders {
 		first, pending := m.senders.nonces.get(sender), m.senders.pending[sender]
 		n, answer := live(pending), &reply.Nonces[i]
-		answer.Free, answer.Next, answer.Holder = first+uint64(len(pending)), first+uint64(n), m.holder(protocol.SenderKey(sender))
+		answer.Free, answer.Next = first+uint64(len(pending)), first+uint64(n)
 	}
 	return reply
 }
@@ -148,7 +148,7 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	orphaned := func(a *attempt) bool {
 		return (a.Verdict == 0 || a.Verdict == entry.Void) && m.clockMs-a.PlacedMs >= int64(request.AgeMs)
 	}
-	gateways, _ := m.liveGateways()
+	gateways := m.live(false)
 	var addresses []common.Address
 	for address, pending := range m.senders.pending {
 		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || placement.Adopter(address, gateways) == request.Gateway) {

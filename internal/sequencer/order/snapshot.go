@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple writerImage valueImage leaseImage gatewayImage attemptImage
+//msgp:tuple writerImage valueImage gatewayImage attemptImage
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
@@ -28,7 +28,7 @@ type image struct {
 	Writers         []writerImage
 	Table           []valueImage // empty once the table has been moved
 	Pending         []attemptImage
-	Leases          []leaseImage
+	Lane            protocol.Lane
 	Gateways        map[string]gatewayImage
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
@@ -40,7 +40,6 @@ type writerImage struct {
 	Position entry.Position
 	Lead     entry.Group
 	Heat     uint16
-	Gateway  uint32
 	AtMs     int64
 }
 
@@ -58,19 +57,9 @@ type attemptImage struct {
 	Tag      uint64
 }
 
-type leaseImage struct {
-	Key     entry.Key
-	Holder  string
-	UntilMs int64
-	Rank    int64
-	Heat    uint32
-	UsedMs  int64
-}
-
 type gatewayImage struct {
-	HeardMs int64
-	Load    uint32
-	Heat    uint32
+	HeardMs  int64
+	LaneOnly bool
 }
 
 // Snapshot returns a function, safe to call from any goroutine, that encodes the
@@ -81,7 +70,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		return nil
 	}
 	im := &image{
-		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor,
+		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane,
 		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 	}
@@ -89,9 +78,6 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		for _, a := range pending {
 			im.Pending = append(im.Pending, attemptImage(*a))
 		}
-	}
-	for k, l := range m.leases {
-		im.Leases = append(im.Leases, leaseImage{k, l.Holder, l.UntilMs, l.Rank, l.Heat, l.UsedMs})
 	}
 	for name, g := range m.gateways {
 		im.Gateways[name] = gatewayImage(g)
@@ -105,7 +91,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		im := *im
 		im.Writers = make([]writerImage, 0, len(writers))
 		for k, w := range writers {
-			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.gateway, w.atMs})
+			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
 		}
 		data, _ := im.MarshalMsg(nil) // nothing in an image can fail to encode
 		return data
@@ -123,7 +109,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
 	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
 	for _, w := range im.Writers {
-		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.Gateway, w.AtMs}
+		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.AtMs}
 	}
 	m.setTable(memory{}) // without the genesis, whose nonces may have moved on
 	for _, v := range im.Table {
@@ -132,9 +118,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	for _, a := range im.Pending {
 		m.senders.add((*attempt)(&a))
 	}
-	for _, l := range im.Leases {
-		m.leases[l.Key] = lease{l.Holder, l.UntilMs, l.Rank, l.Heat, l.UsedMs}
-	}
+	m.lane = im.Lane
 	for name, g := range im.Gateways {
 		m.gateways[name] = gateway(g)
 	}

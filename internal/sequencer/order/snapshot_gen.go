@@ -106,11 +106,10 @@ func (z *attemptImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.HeardMs)
-	o = msgp.AppendUint32(o, z.Load)
-	o = msgp.AppendUint32(o, z.Heat)
+	o = msgp.AppendBool(o, z.LaneOnly)
 	return
 }
 
@@ -122,8 +121,8 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
@@ -131,14 +130,9 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HeardMs")
 		return
 	}
-	z.Load, bts, err = msgp.ReadUint32Bytes(bts)
+	z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Load")
-		return
-	}
-	z.Heat, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Heat")
+		err = msgp.WrapError(err, "LaneOnly")
 		return
 	}
 	o = bts
@@ -147,7 +141,7 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z gatewayImage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -200,44 +194,40 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Leases"
-	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
-	for za0005 := range z.Leases {
-		o, err = z.Leases[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leases", za0005)
-			return
-		}
+	// string "Lane"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
 	}
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0006, za0007 := range z.Gateways {
-		o = msgp.AppendString(o, za0006)
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, za0007.HeardMs)
-		o = msgp.AppendUint32(o, za0007.Load)
-		o = msgp.AppendUint32(o, za0007.Heat)
+	for za0005, za0006 := range z.Gateways {
+		o = msgp.AppendString(o, za0005)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, za0006.HeardMs)
+		o = msgp.AppendBool(o, za0006.LaneOnly)
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0008 := range z.Placements {
-		o, err = z.Placements[za0008].MarshalMsg(o)
+	for za0007 := range z.Placements {
+		o, err = z.Placements[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0008)
+			err = msgp.WrapError(err, "Placements", za0007)
 			return
 		}
 	}
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0009 := range z.Moves {
-		o, err = z.Moves[za0009].MarshalMsg(o)
+	for za0008 := range z.Moves {
+		o, err = z.Moves[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0009)
+			err = msgp.WrapError(err, "Moves", za0008)
 			return
 		}
 	}
@@ -369,108 +359,90 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Leases":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Lane":
+			bts, err = z.Lane.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Leases")
+				err = msgp.WrapError(err, "Lane")
 				return
 			}
-			if cap(z.Leases) >= int(zb0007) {
-				z.Leases = (z.Leases)[:zb0007]
-			} else {
-				z.Leases = make([]leaseImage, zb0007)
-			}
-			for za0005 := range z.Leases {
-				bts, err = z.Leases[za0005].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005)
-					return
-				}
-			}
 		case "Gateways":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]gatewayImage, zb0008)
+				z.Gateways = make(map[string]gatewayImage, zb0007)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0008 > 0 {
-				var za0007 gatewayImage
-				zb0008--
-				var za0006 string
-				za0006, bts, err = msgp.ReadStringBytes(bts)
+			for zb0007 > 0 {
+				var za0006 gatewayImage
+				zb0007--
+				var za0005 string
+				za0005, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0006)
+					err = msgp.WrapError(err, "Gateways", za0005)
 					return
 				}
-				if zb0009 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0009}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 					return
 				}
-				za0007.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
+				za0006.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0006, "HeardMs")
+					err = msgp.WrapError(err, "Gateways", za0005, "HeardMs")
 					return
 				}
-				za0007.Load, bts, err = msgp.ReadUint32Bytes(bts)
+				za0006.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0006, "Load")
+					err = msgp.WrapError(err, "Gateways", za0005, "LaneOnly")
 					return
 				}
-				za0007.Heat, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0006, "Heat")
-					return
-				}
-				z.Gateways[za0006] = za0007
+				z.Gateways[za0005] = za0006
 			}
 		case "Placements":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0010) {
-				z.Placements = (z.Placements)[:zb0010]
+			if cap(z.Placements) >= int(zb0009) {
+				z.Placements = (z.Placements)[:zb0009]
 			} else {
-				z.Placements = make([]entry.Placement, zb0010)
+				z.Placements = make([]entry.Placement, zb0009)
 			}
-			for za0008 := range z.Placements {
-				bts, err = z.Placements[za0008].UnmarshalMsg(bts)
+			for za0007 := range z.Placements {
+				bts, err = z.Placements[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0008)
+					err = msgp.WrapError(err, "Placements", za0007)
 					return
 				}
 			}
 		case "Moves":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0011) {
-				z.Moves = (z.Moves)[:zb0011]
+			if cap(z.Moves) >= int(zb0010) {
+				z.Moves = (z.Moves)[:zb0010]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0011)
+				z.Moves = make([]protocol.MoveState, zb0010)
 			}
-			for za0009 := range z.Moves {
-				bts, err = z.Moves[za0009].UnmarshalMsg(bts)
+			for za0008 := range z.Moves {
+				bts, err = z.Moves[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0009)
+					err = msgp.WrapError(err, "Moves", za0008)
 					return
 				}
 			}
@@ -502,96 +474,22 @@ func (z *image) Msgsize() (s int) {
 	for za0004 := range z.Pending {
 		s += z.Pending[za0004].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize
-	for za0005 := range z.Leases {
-		s += z.Leases[za0005].Msgsize()
-	}
-	s += 9 + msgp.MapHeaderSize
+	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0006, za0007 := range z.Gateways {
-			_ = za0007
-			s += msgp.StringPrefixSize + len(za0006) + 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size
+		for za0005, za0006 := range z.Gateways {
+			_ = za0006
+			s += msgp.StringPrefixSize + len(za0005) + 1 + msgp.Int64Size + msgp.BoolSize
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0008 := range z.Placements {
-		s += z.Placements[za0008].Msgsize()
+	for za0007 := range z.Placements {
+		s += z.Placements[za0007].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0009 := range z.Moves {
-		s += z.Moves[za0009].Msgsize()
+	for za0008 := range z.Moves {
+		s += z.Moves[za0008].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *leaseImage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendString(o, z.Holder)
-	o = msgp.AppendInt64(o, z.UntilMs)
-	o = msgp.AppendInt64(o, z.Rank)
-	o = msgp.AppendUint32(o, z.Heat)
-	o = msgp.AppendInt64(o, z.UsedMs)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *leaseImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Holder, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holder")
-		return
-	}
-	z.UntilMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UntilMs")
-		return
-	}
-	z.Rank, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rank")
-		return
-	}
-	z.Heat, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Heat")
-		return
-	}
-	z.UsedMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UsedMs")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *leaseImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
@@ -640,8 +538,8 @@ func (z *valueImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -650,7 +548,6 @@ func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint16(o, uint16(z.Lead))
 	o = msgp.AppendUint16(o, z.Heat)
-	o = msgp.AppendUint32(o, z.Gateway)
 	o = msgp.AppendInt64(o, z.AtMs)
 	return
 }
@@ -663,8 +560,8 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -695,11 +592,6 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Heat")
 		return
 	}
-	z.Gateway, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gateway")
-		return
-	}
 	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "AtMs")
@@ -711,6 +603,6 @@ func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writerImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Int64Size
 	return
 }

@@ -12,7 +12,6 @@ type writer struct {
 	position entry.Position
 	lead     entry.Group // its first participant
 	heat     uint16      // the key's, just after it
-	gateway  uint32      // see gatewayID
 	atMs     int64
 }
 
@@ -50,4 +49,7 @@ const (
 	busyHeat = 6 // some 30 writes a second
 )
 
-func (w writer) heatAt(clockMs int64) uint16 { return halved(w.heat, heatMs, w.atMs, clockMs) }
+func (w writer) heatAt(clockMs int64) uint16 { return w.heat >> min(clockMs/heatMs-w.atMs/heatMs, 16) }
+
+// IsHot reports whether a key is written so often that a lane should predict its transactions.
+func (m *Machine) IsHot(k entry.Key) bool { return m.writers.last(k).heatAt(m.clockMs) > busyHeat }

@@ -17,6 +17,7 @@ function showReport(report) {
   showFigures(report);
   showMap(report.groups);
   showWaiting(report);
+  showLanes(report.lanes ?? []);
   showRebuilds([...report.nodes, ...report.groups.flatMap(g => g.hosts)]);
   showMoves(report.moves ?? []);
   fill('nodes', report.nodes.map(n => pill(n.state, n.name + (n.name === report.leader ? ' · leads' : ''), n.why ?? n.state)));
@@ -78,12 +79,20 @@ function showMap(groups) {
   ])));
 }
 
-function showWaiting({groups, atGate: inLine}) {
+function showWaiting({groups, waits, backlog}) {
   const holding = groups.filter(g => g.waiting > 0).sort((a, b) => b.waiting - a.waiting).slice(0, 6);
   fill('waiting',
+    (waits ?? []).map(w => row(w.for, el('span.end'), el('span.row', {style: 'width: 40%'}, bar(w.count / waits[0].count), el('span.count', {}, number(w.count))))),
     holding.map(g => row(groupTag(g.number), bar(g.waiting / holding[0].waiting, g.state), el('span.count', {}, number(g.waiting)))),
-    inLine > 0 && row('In line for a hot key', el('span.count.end', {}, number(inLine))),
-    holding.length + inLine === 0 && note('No transaction is held up.'));
+    backlog > 0 && note(`${number(backlog)} have waited for over a second.`),
+    holding.length + backlog === 0 && note('No transaction is held up.'));
+}
+
+function showLanes(lanes) {
+  fill('lanes', lanes.length === 0 ? note('No lane is named.') : lanes.flatMap(lane => [
+    row(lane.node, dim(lane.named ? `term ${lane.term}` : 'standby'), bar(lane.busy, lane.busy >= 0.9 ? 'degraded' : 'ok'), el('span.count', {}, `${number(100 * lane.busy)}%`)),
+    lane.named && note(`${number(lane.queued)} queued (${number(lane.queuedMs)} ms), ${number(lane.setAside)} set aside, ${number(lane.unfinished)} unfinished`),
+  ]));
 }
 
 function showRebuilds(nodes) {

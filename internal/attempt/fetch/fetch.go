@@ -1,0 +1,304 @@
+// Package fetch fills a node's cache from the hosts: with witnesses, code, and pages of slots to guess from.
+// It also notices which groups do not answer.
+//
+// A Fetcher is a step function. Its driver calls Flush after each step, and again no later than the time that it returns.
+package fetch
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+const (
+	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else it answers.
+	suspectAfter = 250 * time.Millisecond
+	// After hungAfter more, other groups are asked to recompute its entries. A group that is only busy would gain nothing from that.
+	hungAfter = 500 * time.Millisecond
+	// retryAfter is the pause after a fetch that has failed.
+	retryAfter = 5 * time.Millisecond
+	watchEvery = 25 * time.Millisecond
+)
+
+// Hosts are those of the whole network. No method blocks or calls back before it returns.
+type Hosts interface {
+	GroupOf(common.Address) entry.Group
+	// Witness keeps trying the group's hosts. An error means that a key has moved.
+	Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error))
+	// Code adds a contract's code to the cache, unless its group is down and no relay has it.
+	Code(code protocol.CodeRef, done func(error))
+	// Slots tries only once. What it returns is only guessed from, and may be anything but code under another's hash.
+	Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error))
+	// Hung is told again and again of a group that has long given no witness. It may still answer pings.
+	Hung(entry.Group)
+}
+
+// A Fetcher is not safe for concurrent use.
+type Fetcher struct {
+	// OnWitness, if set, is told of each witness as it arrives.
+	OnWitness func(k *entry.Key, tag uint64, w entry.Witness)
+	// OnReturn, if set, is told when a suspected group answers again.
+	OnReturn func(entry.Group)
+	// Pages counts those that have been loaded.
+	Pages uint64
+
+	clock *step.Clock
+	log   *predict.Log
+	cache *cache.Cache
+	hosts Hosts
+
+	groups    []*group
+	wanted    []*group // those with a fetch to send
+	suspected int
+	keys      map[entry.Key]*Fetch // being fetched, and prompt
+	code      map[common.Hash]*Fetch
+	sent      step.FIFO[*Fetch] // not yet answered or given up on, oldest first, or not yet seen to be
+	loads     loads
+}
+
+type group struct {
+	id entry.Group
+	// A fetch that asks for a very recent position may have to wait for an entry. So it travels apart, and casts no suspicion.
+	prompt, patient *Fetch
+	suspected       bool
+	answeredAt      time.Duration
+}
+
+// A Fetch is one question to a group.
+type Fetch struct {
+	// Over is set once it has been answered, has failed, or has made its group suspected.
+	Over bool
+
+	group   *group
+	wants   []protocol.Want
+	prompt  bool
+	sentAt  time.Duration
+	waiters []*waiter
+}
+
+type waiter struct {
+	open int
+	then func()
+}
+
+// New returns a fetcher with nothing to do.
+func New(clock *step.Clock, log *predict.Log, c *cache.Cache, hosts Hosts) *Fetcher {
+	f := &Fetcher{clock: clock, log: log, cache: c, hosts: hosts, keys: map[entry.Key]*Fetch{}, code: map[common.Hash]*Fetch{}}
+	f.loads.byAddress, f.loads.queued = map[common.Address]*contract{}, map[uint64]int{}
+	return f
+}
+
+func (f *Fetcher) groupOf(address common.Address) *group {
+	id := f.hosts.GroupOf(address)
+	for int(id) >= len(f.groups) {
+		f.groups = append(f.groups, &group{id: entry.Group(len(f.groups))})
+	}
+	return f.groups[id]
+}
+
+// Suspects reports whether any group is suspected to be down.
+func (f *Fetcher) Suspects() bool { return f.suspected > 0 }
+
+// IsSuspected reports whether a group is suspected to be down.
+func (f *Fetcher) IsSuspected(g entry.Group) bool {
+	return int(g) < len(f.groups) && f.groups[g].suspected
+}
+
+// Absent returns an address's group, if that is suspected to be down.
+func (f *Fetcher) Absent(address common.Address) (entry.Group, bool) {
+	if f.suspected == 0 {
+		return 0, false
+	}
+	g := f.groupOf(address)
+	return g.id, g.suspected
+}
+
+// IsOverdue reports whether an address's group has been slow to answer a fetch that is still open.
+func (f *Fetcher) IsOverdue(address common.Address) bool {
+	g, due := f.groupOf(address), f.clock.Now()-f.log.Overdue()
+	for _, fetch := range f.sent.All() {
+		if fetch.sentAt > due {
+			break
+		}
+		if fetch.group == g && fetch.prompt && !fetch.Over {
+			return true
+		}
+	}
+	return g.suspected
+}
+
+// Want has a key's witness fetched, unless that is under way. The witness is no older than after.
+func (f *Fetcher) Want(k *entry.Key, after entry.Position) *Fetch {
+	prompt := after <= f.log.Recent
+	if fetch := f.keys[*k]; prompt && fetch != nil && !fetch.Over {
+		return fetch
+	}
+	g := f.groupOf(k.Address)
+	if g.prompt == nil && g.patient == nil {
+		f.wanted = append(f.wanted, g)
+	}
+	next := &g.patient
+	if prompt {
+		next = &g.prompt
+	}
+	if *next == nil {
+		*next = &Fetch{group: g, prompt: prompt}
+	}
+	fetch := *next
+	fetch.wants = append(fetch.wants, protocol.Want{Key: *k, After: max(after, f.log.Recent)})
+	if prompt {
+		f.keys[*k] = fetch
+	}
+	if len(fetch.wants) == limits.Claims {
+		f.send(fetch)
+		*next = nil
+	}
+	return fetch
+}
+
+// Await calls then once all the fetches are over. There must be one that is not. Those that are repeated count once.
+func (f *Fetcher) Await(fetches []*Fetch, then func()) {
+	w := &waiter{then: then}
+	for _, fetch := range fetches {
+		if n := len(fetch.waiters); !fetch.Over && (n == 0 || fetch.waiters[n-1] != w) {
+			fetch.waiters = append(fetch.waiters, w)
+			w.open++
+		}
+	}
+}
+
+func (fetch *Fetch) end() {
+	waiters := fetch.waiters
+	fetch.Over, fetch.waiters = true, nil
+	for _, w := range waiters {
+		w.open--
+		if w.open == 0 {
+			w.then()
+		}
+	}
+}
+
+// Flush sends the questions that have gathered, and returns when the next step is due.
+func (f *Fetcher) Flush() time.Duration {
+	due := min(f.flushLoads(), f.watch())
+	for _, g := range f.wanted {
+		for _, fetch := range [...]*Fetch{g.prompt, g.patient} {
+			if fetch != nil {
+				f.send(fetch)
+				due = min(due, fetch.sentAt+suspectAfter)
+			}
+		}
+		g.prompt, g.patient = nil, nil
+	}
+	f.wanted = f.wanted[:0]
+	return due
+}
+
+func (f *Fetcher) send(fetch *Fetch) {
+	fetch.sentAt = f.clock.Now()
+	f.sent.Push(fetch)
+	f.hosts.Witness(fetch.group.id, fetch.wants, func(reply *protocol.WitnessReply, err error) {
+		if err != nil {
+			f.clock.After(retryAfter, func() { f.answered(fetch, nil) })
+		} else {
+			f.answered(fetch, reply.Witnesses)
+		}
+	})
+}
+
+// watch gives up on the fetches that have taken too long, and returns when the next will have.
+func (f *Fetcher) watch() time.Duration {
+	for f.sent.Len() > 0 {
+		fetch := f.sent.Peek()
+		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.clock.Now() {
+			return due
+		}
+		f.sent.Pop()
+		switch g := fetch.group; {
+		case fetch.Over:
+			continue
+		case !fetch.prompt: // ask something that needs no entry
+			f.Want(&entry.Key{Address: fetch.wants[0].Key.Address, Kind: entry.Nonce}, 0)
+		case !g.suspected:
+			g.suspected = true
+			f.suspected++
+			since := f.clock.Now()
+			f.clock.After(hungAfter, func() { f.reportHung(g, since) })
+		}
+		fetch.end()
+	}
+	return step.Never
+}
+
+func (f *Fetcher) reportHung(g *group, since time.Duration) {
+	if g.suspected && g.answeredAt < since {
+		f.hosts.Hung(g.id)
+		f.clock.After(watchEvery, func() { f.reportHung(g, since) })
+	}
+}
+
+func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
+	for i := range fetch.wants {
+		k := &fetch.wants[i].Key
+		if f.keys[*k] == fetch {
+			delete(f.keys, *k)
+		}
+		if witnesses != nil {
+			f.witness(k, witnesses[i])
+		}
+	}
+	g := fetch.group
+	g.answeredAt = f.clock.Now()
+	if g.suspected {
+		g.suspected = false
+		f.suspected--
+		if f.OnReturn != nil {
+			f.OnReturn(g.id)
+		}
+	}
+	fetch.end()
+}
+
+func (f *Fetcher) witness(k *entry.Key, w entry.Witness) {
+	if k.Kind == entry.Code && w.Value != (common.Hash{}) {
+		w.AsOf = entry.Forever
+		f.WantCode(protocol.CodeRef{Address: k.Address, Hash: w.Value})
+	}
+	tag := f.cache.Tag(k)
+	f.cache.Witness(k, tag, w)
+	if f.OnWitness != nil {
+		f.OnWitness(k, tag, w)
+	}
+}
+
+// WantCode has code fetched, unless that is under way. It returns nil if the cache has it.
+func (f *Fetcher) WantCode(code protocol.CodeRef) *Fetch {
+	if fetch := f.code[code.Hash]; fetch != nil {
+		return fetch
+	}
+	if _, ok := f.cache.Codes.Get(code.Hash); ok {
+		return nil
+	}
+	fetch := new(Fetch)
+	f.code[code.Hash] = fetch
+	end := func() {
+		delete(f.code, code.Hash)
+		fetch.end()
+	}
+	f.hosts.Code(code, func(err error) {
+		if err == nil {
+			f.afterLoad(code.Address, end)
+			return
+		}
+		f.Want(&entry.Key{Address: code.Address, Kind: entry.Nonce}, 0) // to see whether its group is down
+		f.clock.After(watchEvery, end)
+	})
+	return fetch
+}

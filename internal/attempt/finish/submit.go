@@ -1,0 +1,157 @@
+package finish
+
+import (
+	"fmt"
+	"time"
+
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+const (
+	// Requests are spread over a round trip, so many at most.
+	requestsInFlight = 8
+	heartbeatEvery   = 100 * time.Millisecond
+	// settleWithin is how long a settlement waits for a submission to travel with.
+	settleWithin = 2 * time.Millisecond
+)
+
+// A submitter is what a finisher has yet to tell the log, or to hear from it.
+type submitter struct {
+	lastTag  uint64
+	outbox   step.FIFO[*Attempt]
+	next     protocol.SubmitRequest // but for its submissions
+	nextDue  time.Duration          // when that is to be sent at the latest, or 0 if it is empty
+	inFlight step.FIFO[*batch]
+	sentAt   time.Duration
+}
+
+// A batch is a request to the sequencers. Replies are taken in the order of the requests.
+type batch struct {
+	attempts []*Attempt
+	news     predict.News
+
+	answered, ambiguous bool
+	err                 error
+}
+
+// Submit has an attempt ordered, after all that were submitted before it.
+func (f *Finisher) Submit(a *Attempt) {
+	f.lastTag++
+	a.tag = f.lastTag
+	f.outbox.Push(a)
+}
+
+// AddCode has code travel with the next request.
+func (f *Finisher) AddCode(code [][]byte) {
+	f.next.Code = append(f.next.Code, code...)
+	f.sendWithin(0)
+}
+
+// IsCongested reports whether the log is so slow to answer that more submissions would only wait.
+func (f *Finisher) IsCongested() bool {
+	return !f.log.Heard || f.inFlight.Len() > 0 && f.log.IsCongested(f.inFlight.Peek().news.SentAt)
+}
+
+func (f *Finisher) settle(s entry.Settlement) {
+	f.next.Settled = append(f.next.Settled, s)
+	f.sendWithin(settleWithin)
+}
+
+func (f *Finisher) sendWithin(d time.Duration) {
+	if due := f.clock.Now() + d; f.nextDue == 0 || due < f.nextDue {
+		f.nextDue = due
+	}
+}
+
+func (f *Finisher) flushLog() time.Duration {
+	for f.inFlight.Len() < requestsInFlight {
+		due := f.sentAt + heartbeatEvery
+		switch {
+		case f.outbox.Len() > 0 || !f.log.Heard && f.inFlight.Len() == 0:
+			due = 0
+		case f.nextDue != 0:
+			due = f.nextDue
+		}
+		if f.inFlight.Len() > 0 {
+			due = max(due, f.sentAt+f.log.RoundTrip/(requestsInFlight-2))
+		}
+		if due > f.clock.Now() {
+			return due
+		}
+		f.sendBatch()
+	}
+	return step.Never
+}
+
+func (f *Finisher) sendBatch() {
+	request, b := new(f.next), new(batch)
+	request.Gateway, request.LaneOnly = f.config.Name, f.config.LaneOnly
+	request.Submissions = make([]protocol.Submission, 0, min(f.outbox.Len(), 1024))
+	f.next, f.nextDue, f.sentAt, b.news.SentAt = protocol.SubmitRequest{}, 0, f.clock.Now(), f.clock.Now()
+	for size := request.Msgsize(); f.outbox.Len() > 0; {
+		s := f.outbox.Peek().submission()
+		size += s.Msgsize()
+		if size > limits.PieceBytes && b.attempts != nil {
+			break
+		}
+		a := f.outbox.Pop()
+		a.After = nil // or it would keep a whole chain in memory
+		request.Submissions, b.attempts = append(request.Submissions, s), append(b.attempts, a)
+	}
+	f.inFlight.Push(b)
+	f.world.Submit(request, func(reply *protocol.SubmitReply, ambiguous bool, err error) {
+		b.answered, b.ambiguous, b.err = true, ambiguous, err
+		b.news.Reply, b.news.AnsweredAt = reply, f.clock.Now()
+		for f.inFlight.Len() > 0 && f.inFlight.Peek().answered {
+			f.takeReply(f.inFlight.Pop())
+		}
+	})
+}
+
+func (a *Attempt) submission() protocol.Submission {
+	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry}
+	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim}
+	for _, first := range a.After {
+		if first.entry == nil {
+			s.After = append(s.After, first.tag)
+		}
+	}
+	return s
+}
+
+func (f *Finisher) takeReply(b *batch) {
+	if b.err != nil {
+		err := fmt.Errorf("the sequencers reject this node's request: %w", b.err)
+		for _, a := range b.attempts {
+			f.events = append(f.events, Event{Kind: TurnedDown, Attempt: a, Ambiguous: true, Err: err})
+		}
+		return
+	}
+	f.log.Hear(b.news)
+	f.events = append(f.events, Event{Kind: Heard, News: &b.news})
+	for i, a := range b.attempts {
+		admission := &b.news.Reply.Admissions[i]
+		if admission.Status == protocol.Placed {
+			f.events = append(f.events, Event{Kind: Placed, Attempt: a, Admission: admission, Ambiguous: b.ambiguous})
+			f.place(a, admission)
+			continue
+		}
+		for j, writer := range admission.Writers { // it had to be exact, and these kept it from being so
+			if writer != 0 {
+				f.blame(a.Claims[j].Key)
+			}
+		}
+		f.events = append(f.events, Event{Kind: TurnedDown, Attempt: a, Admission: admission, Ambiguous: b.ambiguous})
+	}
+	f.forgetResults()
+}
+
+// blame makes a key hot, so that its writers go to the lane.
+func (f *Finisher) blame(k entry.Key) {
+	f.next.Misleading = append(f.next.Misleading, k)
+	f.sendWithin(0)
+}

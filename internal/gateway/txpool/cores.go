@@ -1,0 +1,226 @@
+package txpool
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/fair"
+)
+
+// A core is given tasks for about batchFor at once, since waking it takes as long as one.
+const batchFor = 400 * time.Microsecond
+
+// cores holds the jobs that wait for one, in the two classes of package fair. Even the signature check waits there.
+// A flow is a client's calls to one contract.
+type cores struct {
+	fast, slow     fair.Queue[*job]
+	busy, busySlow int
+}
+
+// flowOf names a contract.
+func flowOf(address *common.Address) uint64 {
+	if address == nil {
+		return 1
+	}
+	return binary.LittleEndian.Uint64(address[12:]) | 1
+}
+
+func (j *job) isSlow() bool { return j.nature.heavy || j.client.cost > fair.SlowRun }
+
+func (p *Pool) awaitCore(j *job) {
+	q := &p.cores.fast
+	if j.sender != nil && j.isSlow() {
+		q = &p.cores.slow
+	}
+	flow := j.nature.coreFlow
+	if j.credit != nil { // or it would wait behind those that have yet to find that they need credit
+		flow = j.credit.id
+	}
+	p.enqueue(j, queued, q, flow)
+}
+
+// startTasks gives work to the free cores. The slow class gets half of them at most, and an only core last.
+func (p *Pool) startTasks() {
+	c := &p.cores
+	for c.busy < p.config.Cores && !p.finisher.IsCongested() {
+		maySlow := c.busySlow < p.config.Cores/2 || c.busySlow == 0 && !c.fast.Ready()
+		switch {
+		case maySlow && c.slow.Ready():
+			p.startSlow(dequeue(&c.slow))
+		case c.fast.Ready():
+			p.startFast()
+		default:
+			return
+		}
+	}
+}
+
+func (p *Pool) startFast() {
+	c := &p.cores
+	var tasks []*Task
+	for cost := time.Duration(0); cost < batchFor && c.fast.Ready(); {
+		j := dequeue(&c.fast)
+		if j.sender != nil && j.isSlow() { // as has turned out while it waited
+			p.awaitCore(j)
+			continue
+		}
+		tasks, cost = append(tasks, p.newTask(j)), cost+max(j.nature.cost, j.client.cost)
+	}
+	if tasks == nil {
+		return
+	}
+	c.busy++
+	p.world.Work(tasks, func() {
+		c.busy--
+		for _, t := range tasks {
+			p.taskDone(t, &c.fast)
+		}
+	})
+}
+
+// startSlow gives a client one core, and then has it rest for as long as the run took. Each group that will repeat the run adds half of that.
+func (p *Pool) startSlow(j *job) {
+	c, client, t := &p.cores, j.client, p.newTask(j)
+	c.busy, c.busySlow, client.takesTurn = c.busy+1, c.busySlow+1, true
+	p.pace(client)
+	p.world.Work([]*Task{t}, func() {
+		c.busy, c.busySlow = c.busy-1, c.busySlow-1
+		var rest time.Duration
+		if took := t.run.Cost(t.Took); took >= fair.SlowRun {
+			rest = took * time.Duration(max(p.participants(t.run)/2, 1))
+		}
+		p.taskDone(t, &c.slow)
+		p.clock.After(rest, func() {
+			client.takesTurn = false
+			p.pace(client)
+			p.forgetClient(client)
+		})
+	})
+}
+
+// participants counts the groups that will repeat a run.
+func (p *Pool) participants(r *predict.Run) int {
+	groups := map[entry.Group]bool{}
+	for i := range r.Result.Accesses {
+		if access := &r.Result.Accesses[i]; predict.Writes(access) {
+			groups[p.world.GroupOf(access.Key.Address)] = true
+		}
+	}
+	for i := range r.Extra {
+		groups[p.world.GroupOf(r.Extra[i].Address)] = true
+	}
+	return len(groups)
+}
+
+// A Task is a job's signature check, its run, or both.
+type Task struct {
+	// Took is for the driver to set.
+	Took time.Duration
+
+	job         *job // not for the worker to use
+	tx          *evm.Tx
+	checks      bool
+	runs, heavy bool
+	env         evm.Env
+	rounds      int
+
+	invalid error
+	run     *predict.Run
+	reads   []read
+}
+
+// A read is how a run came by the value of one of its accesses.
+type read struct {
+	tag     uint64
+	guessed bool
+	site    cache.Site // of the guess, until it has been trained
+}
+
+func (p *Pool) newTask(j *job) *Task {
+	p.setState(j, running)
+	t := &Task{job: j, tx: j.tx, checks: j.sender == nil, heavy: j.nature.heavy, rounds: j.search.rounds}
+	t.runs = !t.checks || !j.isSlow()
+	t.env = p.log.EnvAt(p.aim(j))
+	return t
+}
+
+func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
+	j := t.job // nothing else moves a job that is running
+	gas, _ := t.Gas()
+	took := fair.Cost(t.Took, gas)
+	q.Charge(j.client.id, int64(took-j.nature.cost))
+	if t.runs {
+		j.client.cost += (took - j.client.cost) / 8
+	}
+	if t.invalid != nil {
+		p.end(j, Invalid{t.invalid})
+		return
+	}
+	if t.checks {
+		j.tx = t.tx
+		if p.hasTooManyRivals(j) {
+			p.end(j, errRivals)
+			return
+		}
+		p.joinSender(j)
+	}
+	if t.run != nil {
+		p.ran(j, &draft{run: t.run, reads: t.reads}, took)
+	}
+	p.advance(j)
+}
+
+// Gas returns what the task's run used, and whether it checked a signature, for a simulation to charge.
+func (t *Task) Gas() (gas uint64, checked bool) {
+	if t.run != nil {
+		gas = t.run.Gas
+	}
+	return gas, t.checks
+}
+
+// Run returns the task's run, or nil, for a simulation to spoil. That can cost time, but never a right answer.
+func (t *Task) Run() *predict.Run { return t.run }
+
+// A Worker does one task at a time.
+type Worker struct {
+	*predict.Runner
+	chainID uint64
+	cache   *cache.Cache
+	reads   []read
+}
+
+// NewWorker returns a worker for a pool with this cache.
+func NewWorker(chainID uint64, c *cache.Cache) *Worker {
+	return &Worker{Runner: predict.NewRunner(chainID, c), chainID: chainID, cache: c}
+}
+
+// Do does a task. It may be called on any goroutine, while the pool steps.
+func (w *Worker) Do(t *Task) {
+	if t.checks {
+		t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID)
+	}
+	if t.runs && t.invalid == nil {
+		w.reads = w.reads[:0]
+		t.run = w.Runner.Run(t.tx, t.env, w, t.rounds, t.heavy)
+		t.reads = append([]read(nil), w.reads[:min(len(w.reads), len(t.run.Result.Accesses))]...)
+	}
+}
+
+// Read makes a worker a predict.Source.
+func (w *Worker) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
+	r := read{tag: w.cache.Tag(k)}
+	known := w.cache.Look(k, r.tag)
+	value := known.Value
+	if !known.Witnessed {
+		r.guessed = true
+		value, r.site = guesser.Guess(k, &known)
+	}
+	w.reads = append(w.reads, r)
+	return value
+}

@@ -1,0 +1,179 @@
+package txpool
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+)
+
+// lightGas and lightRun bound an entry that is answered ahead of its hosts. It must pass both to be left to them.
+const (
+	lightGas = fair.GasBudget / 3
+	lightRun = fair.SlowRun / 6
+)
+
+// submit makes the attempt of a job whose keys are not hot.
+func (p *Pool) submit(j *job) {
+	d, run := j.prepared, j.prepared.run
+	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), Replaces: j.replaces}
+	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
+	a.Time, a.Ancestry = run.Block()
+	n := len(d.reads) + len(run.Extra)
+	a.Claims, a.Inputs, d.written = make(entry.Claims, 0, n), make([]common.Hash, n), nil
+	for at, i := range run.Order(make([]int32, 0, len(d.reads))) {
+		a.Claims, a.Inputs[at] = append(a.Claims, p.claim(run, int(i))), run.Result.Accesses[i].Before
+		if a.Claims[at].Write {
+			d.written = append(d.written, d.reads[i].tag)
+			p.writes.of(d.reads[i].tag).own++
+		}
+	}
+	a.Claims = append(a.Claims, run.Extra...)
+	p.setState(j, submitted)
+	j.timeline.Predicted, j.timeline.Submitted, j.timeline.InLane = p.age(j), p.age(j), false
+	p.finisher.Submit(a)
+}
+
+// follow waits for the outcome of an attempt that this job did not get placed.
+func (p *Pool) follow(j *job, place *entry.Place) {
+	j.prepared = nil
+	p.order(j)
+	p.finisher.Follow(j.tx, place, j)
+}
+
+func (p *Pool) order(j *job) {
+	p.setState(j, ordered)
+	j.exposure, j.timeline.Placed = saved, p.age(j)
+	j.timeline.Attempts++
+	p.noteAttempt(j)
+}
+
+// handle takes one of the finisher's events.
+func (p *Pool) handle(e *finish.Event) {
+	if e.Kind == finish.Heard {
+		p.followLane()
+		return
+	}
+	j := e.Attempt.Owner.(*job)
+	if j.exposure == unsent {
+		j.pays = e.Kind == finish.Placed || e.Ambiguous
+	}
+	if e.Ambiguous {
+		j.exposure = max(j.exposure, ambiguous)
+	}
+	if e.Kind == finish.Placed {
+		p.order(j)
+		return
+	}
+	if e.Outcome != nil {
+		p.learn(e.Attempt, e.Outcome)
+	}
+	own := j.prepared != nil
+	if own {
+		for _, tag := range j.prepared.written {
+			p.writes.of(tag).own--
+			p.wakeListeners(tag)
+		}
+	}
+	switch {
+	case e.Err != nil:
+		p.end(j, e.Err)
+	case e.Kind == finish.TurnedDown:
+		p.turnedDown(j, e.Attempt, e.Admission)
+	case e.Outcome.Verdict == entry.Void:
+		p.counts.Voids++
+		p.noteVoid(j, e.Place.Position)
+		j.search = search{}
+		p.tryAgain(j)
+	default:
+		if own {
+			p.noteEnd(j)
+		}
+		p.finish(j, e.Place, e.Outcome)
+	}
+}
+
+// tryAgain has a job begin anew. It is not in a state that it could stay in.
+func (p *Pool) tryAgain(j *job) {
+	p.setState(j, checking)
+	p.wake(j)
+}
+
+func (p *Pool) noteEnd(j *job) {
+	j.timeline.Ended = p.age(j)
+	if p.config.Ended != nil {
+		p.config.Ended(j.tx.Hash, &j.timeline)
+	}
+}
+
+// learn tells the cache of an outcome, a little sooner than the updates would. A void one has all its inputs.
+func (p *Pool) learn(a *finish.Attempt, o *entry.Outcome) {
+	if o.Verdict == entry.Void {
+		for i := range o.Changes {
+			p.cache.Learn(p.cache.Tag(&o.Changes[i].Key), o.Changes[i].After, o.Position)
+		}
+		return
+	}
+	for i, value := range entry.Unpack(o.Outputs, len(a.Claims)) {
+		p.cache.Learn(p.cache.Tag(&a.Claims[i].Key), value, o.Position)
+	}
+}
+
+// noteVoid takes the position of a job's attempt that was void.
+func (p *Pool) noteVoid(j *job, position entry.Position) {
+	if position > j.replaces {
+		j.exposure, j.replaces, j.nature.hot = saved, position, true
+		j.nature.voids++
+	}
+	p.stopSender(j.sender, min(j.sender.next, j.tx.Nonce))
+}
+
+// turnedDown acts on the sequencers' reason.
+func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admission) {
+	switch s := j.sender; admission.Status {
+	case protocol.Duplicate:
+		p.follow(j, &admission.Place)
+	case protocol.NonceUsed:
+		s.free = max(s.free, j.tx.Nonce+1)
+		p.stopSender(s, admission.Next)
+		p.findOriginal(j)
+	case protocol.NonceGap:
+		p.stopSender(s, admission.Next)
+		if admission.Next == j.tx.Nonce { // too many of the sender's attempts are unsettled
+			p.rest(j)
+		} else {
+			p.tryAgain(j)
+		}
+	case protocol.Full:
+		p.refuse(j, protocol.RefuseFull())
+	case protocol.UnknownCode:
+		var missing []protocol.CodeRef
+		for i := range a.Claims {
+			if c := &a.Claims[i]; c.Kind == entry.Code && slices.Contains(admission.Missing, c.Value) {
+				missing = append(missing, protocol.CodeRef{Address: c.Address, Hash: c.Value})
+			}
+		}
+		p.sendCode(j, missing)
+	case protocol.OtherBlock:
+		p.missedBlock(j)
+		p.tryAgain(j)
+	case protocol.Inexact:
+		j.nature.exact, j.nature.hot = true, true
+		p.tryAgain(j)
+	default:
+		p.tryAgain(j)
+	}
+}
+
+func (p *Pool) sendCode(j *job, missing []protocol.CodeRef) {
+	p.setState(j, checking)
+	wake := p.waker(j)
+	p.world.SendCode(missing, func(rest [][]byte) {
+		p.finisher.AddCode(rest)
+		wake()
+	})
+}

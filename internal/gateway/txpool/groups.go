@@ -1,0 +1,76 @@
+package txpool
+
+import (
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/step"
+)
+
+const (
+	// State may have led a job into a group that is down, and that may change. So all who wait for one are run again
+	// now and then: after retryEach for each of them, so that it takes a small and fixed share of a core.
+	retryEach    = time.Millisecond
+	soonestRetry = 2 * tickEvery
+	latestRetry  = 15 * time.Second
+	// releaseAtOnce bounds the time for which a group's return holds up the pool.
+	releaseAtOnce = 256
+)
+
+// parked holds the jobs that wait for groups. They have no position, so no entry can depend on them.
+type parked struct {
+	groups   []*absentGroup
+	released step.FIFO[*fair.Queue[*job]]
+}
+
+type absentGroup struct {
+	id    entry.Group
+	queue *fair.Queue[*job]
+	since time.Duration
+}
+
+func (p *Pool) awaitGroup(j *job, id entry.Group) {
+	i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id })
+	if i < 0 {
+		i, p.parked.groups = len(p.parked.groups), append(p.parked.groups, &absentGroup{id, new(fair.Queue[*job]), p.clock.Now()})
+	}
+	// They come back all at once, as a flow of their own, and so get only the cores that others leave.
+	j.nature.group, j.nature.coreFlow = id, uint64(id)<<1
+	p.enqueue(j, awaitingGroup, p.parked.groups[i].queue, 0)
+	p.watchSender(j.sender)
+}
+
+// unpark lets all who wait for a group try again.
+func (p *Pool) unpark(id entry.Group) {
+	if i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id }); i >= 0 {
+		p.parked.released.Push(p.parked.groups[i].queue)
+		p.parked.groups = slices.Delete(p.parked.groups, i, i+1)
+		p.room.troubledAt = p.clock.Now()
+	}
+}
+
+func (p *Pool) retryParked() {
+	for _, g := range slices.Clone(p.parked.groups) {
+		if p.clock.Now()-g.since >= min(max(time.Duration(g.queue.Len())*retryEach, soonestRetry), latestRetry) {
+			p.unpark(g.id)
+		}
+	}
+}
+
+// releaseParked wakes some of those who may try again, and returns when it has more to do.
+func (p *Pool) releaseParked() time.Duration {
+	released := &p.parked.released
+	for n := 0; released.Len() > 0; n++ {
+		switch q := released.Peek(); {
+		case q.Len() == 0:
+			released.Pop()
+		case n >= releaseAtOnce:
+			return p.clock.Now()
+		default:
+			p.wake(dequeue(q))
+		}
+	}
+	return step.Never
+}

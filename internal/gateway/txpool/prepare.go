@@ -1,0 +1,324 @@
+package txpool
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// After so many runs that others' writes have overtaken, a job makes do with old values. Few of those decide which keys are used.
+	maxOvertaken = 2
+	// An ordinary job guesses in two rounds: at its contract's code hash, and at the keys that the code reads. From then on, pages are loaded.
+	usualRounds = 2
+	// blockMargin allows for a submission's wait at the leader.
+	blockMargin = 2 * time.Millisecond
+	// After voidsToLane, even a heavy job goes to the lane, which it holds up.
+	voidsToLane = 2
+)
+
+// A search is a job's rounds of running and fetching, until it has found its keys.
+type search struct {
+	rounds    int // runs that had to guess
+	certain   int // how many of the last such run's keys came before its first wrong guess, and one
+	overtaken int
+	listened  bool        // it has waited for a write
+	askedFor  common.Hash // the code that it last waited for
+
+	// Its keys may follow the block, so all its runs aim at one time while that is within reach.
+	aim, aimedAt time.Duration
+	misses       int
+}
+
+// A draft is a run that has yet to become an attempt or an offer.
+type draft struct {
+	run     *predict.Run
+	reads   []read   // for each access
+	written []uint64 // once it is submitted: the tags of the keys that it claims to write
+}
+
+// aim returns the time for whose block the job's next run is made.
+func (p *Pool) aim(j *job) time.Duration {
+	s, now := &j.search, p.clock.Now()
+	if s.aim == 0 {
+		s.aim, s.aimedAt = now+blockMargin+2*j.nature.cost, now
+	}
+	return max(s.aim, now+blockMargin)
+}
+
+// missedBlock has a job aim further ahead, each time by as much as its last try took.
+func (p *Pool) missedBlock(j *job) {
+	p.counts.Late++
+	s, now := &j.search, p.clock.Now()
+	lead := blockMargin + 2*j.nature.cost
+	if s.misses > 0 {
+		lead = max(lead, 2*(now-s.aimedAt))
+	}
+	s.aim, s.aimedAt, s.certain, s.misses = now+min(lead, time.Minute/2), now, 0, s.misses+1
+}
+
+// ran takes a job's new run.
+func (p *Pool) ran(j *job, d *draft, took time.Duration) {
+	p.counts.Runs++
+	j.nature.cost = took
+	if d.run.Result.OverBudget {
+		j.nature.heavy = true
+	} else {
+		j.prepared = d
+	}
+}
+
+// findings compare a run with what is known now.
+type findings struct {
+	fetches []*fetch.Fetch // of the witnesses that it lacks
+	absent  bool           // it leads into a group that is suspected to be down
+	group   entry.Group
+
+	astrayAt  int    // the first access whose value was guessed wrong, or -1. The keys after it may be of no use
+	overtaken bool   // another value has been written since
+	written   uint64 // the tag of a key whose write is under way, or 0
+	hot       uint64 // names the contracts of its hot keys, or is 0
+}
+
+// inspect also leaves the witnesses that it finds in p.witnesses.
+func (p *Pool) inspect(d *draft) findings {
+	f := findings{astrayAt: -1}
+	p.witnesses = p.witnesses[:0]
+	hot := make([]uint64, 0, 8)
+	for i := range d.reads {
+		r, access := &d.reads[i], &d.run.Result.Accesses[i]
+		known := p.cache.Look(&access.Key, r.tag)
+		p.witnesses = append(p.witnesses, known.Witness)
+		if known.Witness.AsOf != entry.Forever {
+			if f.group, f.absent = p.fetcher.Absent(access.Key.Address); f.absent {
+				break
+			}
+		}
+		if contract := flowOf(&access.Key.Address); known.Hot && len(hot) < cap(hot) && !slices.Contains(hot, contract) {
+			hot, f.hot = append(hot, contract), (f.hot+entry.Mix(0, contract))|1
+		}
+		if after := p.mustReach(&access.Key, &known); !known.Witnessed || known.Witness.AsOf < after {
+			f.fetches = append(f.fetches, p.fetcher.Want(&access.Key, after))
+			continue
+		}
+		if r.site != 0 {
+			p.cache.Train(r.site, known.Value)
+			r.site = 0
+		}
+		switch {
+		case known.Value == access.Before:
+		case !r.guessed:
+			f.overtaken = true
+		case f.astrayAt < 0:
+			f.astrayAt = i
+		}
+		if known.IsBeingWritten() || p.writes.isOwn(r.tag) {
+			f.written = r.tag
+		}
+	}
+	return f
+}
+
+// mustReach returns the position as of which a key needs a witness, at least. No update tells new code, so its host has to.
+func (p *Pool) mustReach(k *entry.Key, known *cache.Known) entry.Position {
+	if k.Kind == entry.Code && known.Value == known.Witness.Value {
+		return max(p.log.Renew, known.Writer)
+	} else if k.Kind == entry.Code {
+		return max(p.log.Renew, known.Writer, known.ValueAt)
+	}
+	return p.log.Renew
+}
+
+// isForLane reports whether the lane has to predict a job: it is hot, or follows a nonce that may not have its position yet.
+func (j *job) isForLane() bool {
+	n := &j.nature
+	if n.heavy {
+		return n.exact || n.voids >= voidsToLane
+	}
+	return n.hot || j.sender.isChained(j)
+}
+
+// review decides what a job that has a run does next.
+func (p *Pool) review(j *job) {
+	d, s := j.prepared, &j.search
+	f := p.inspect(d)
+	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened
+	forLane := j.isForLane()
+	if !forLane {
+		j.nature.flow = 0
+		p.returnCredit(j)
+	} else if j.credit == nil {
+		j.nature.flow = cmp.Or(f.hot, j.nature.flow, flowOf(j.tx.To))
+	}
+	// The lane must be sure of the nonce, or all that it builds on the attempt would be lost.
+	needsNonce := forLane && !j.sender.known && j.tx.Nonce > 0
+	if needsNonce {
+		p.probe(j.sender)
+	}
+
+	switch {
+	case f.absent && f.astrayAt < 0 && f.fetches == nil:
+		p.awaitGroup(j, f.group)
+	case forLane && !p.takeCredit(j):
+		p.awaitCredit(j)
+	case f.fetches != nil:
+		p.awaitFetches(j, f.fetches)
+	case f.astrayAt >= 0 && (f.astrayAt >= s.certain || f.absent || !d.run.IsWhole()):
+		p.searchOn(j, f.astrayAt)
+	case d.run.Lacks != protocol.CodeRef{}:
+		p.awaitCode(j, d.run.Lacks)
+	case !d.run.IsWhole():
+		s.rounds++
+		p.awaitCore(j)
+	case needsNonce:
+		p.awaitProbe(j)
+	case j.sender.isTooEarly(j), !forLane && !j.sender.isNext(j):
+		p.awaitNonce(j)
+	case forLane:
+		p.admit(j, p.offer)
+	case f.written != 0 && !s.listened:
+		p.awaitWrite(j, f.written)
+	case f.overtaken && s.overtaken < maxOvertaken:
+		s.overtaken++
+		p.awaitCore(j)
+	default:
+		p.submitInTime(j)
+	}
+}
+
+func (p *Pool) awaitFetches(j *job, fetches []*fetch.Fetch) {
+	p.counts.RoundTrips++
+	p.setState(j, fetching)
+	p.fetcher.Await(fetches, p.waker(j))
+}
+
+// searchOn runs a job again after a wrong guess. That is done only as long as each run gets further than the last.
+// Otherwise its keys move with the state, and only the lane can catch up with them.
+func (p *Pool) searchOn(j *job, astrayAt int) {
+	s, accesses := &j.search, j.prepared.run.Result.Accesses
+	s.rounds, s.certain = s.rounds+1, astrayAt+1
+	if k := &accesses[astrayAt].Key; s.rounds > usualRounds && k.Kind == entry.Storage {
+		p.fetcher.Load(j.client.name, k.Address)
+	}
+	p.awaitCore(j)
+}
+
+func (p *Pool) awaitCode(j *job, code protocol.CodeRef) {
+	f := p.fetcher.WantCode(code)
+	switch group, absent := p.fetcher.Absent(code.Address); {
+	case f == nil:
+		p.awaitCore(j)
+	case absent && j.search.askedFor == code.Hash: // no relay has it
+		p.awaitGroup(j, group)
+	default:
+		j.search.askedFor = code.Hash
+		p.fetcher.Load(j.client.name, code.Address)
+		p.awaitFetches(j, []*fetch.Fetch{f})
+	}
+}
+
+// submitInTime submits a job's attempt, if that would reach the block that its run was for.
+func (p *Pool) submitInTime(j *job) {
+	run, aim, now := j.prepared.run, max(j.search.aim, p.clock.Now()), p.clock.Now()
+	switch timing := p.log.Timing(run, aim, now); {
+	case timing == predict.Early:
+		p.setState(j, awaitingBlock)
+		p.clock.After(p.log.UntilNextBlock(), p.waker(j))
+	case timing == predict.Late || p.log.Timing(run, aim, now+blockMargin) == predict.Late:
+		p.missedBlock(j)
+		p.awaitCore(j)
+	default:
+		p.admit(j, p.submit)
+	}
+}
+
+// admit sends a job on its way, unless it is new and its run shows that it must be refused.
+func (p *Pool) admit(j *job, send func(*job)) {
+	result := j.prepared.run.Result
+	switch {
+	case j.exposure != unsent:
+	case errors.Is(result.Err, evm.ErrTooMuchCode):
+		p.refuse(j, &protocol.Refusal{Message: result.Err.Error()})
+		return
+	case errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
+		p.checkFunds(j)
+		return
+	case j.charge == nil && p.config.Admit != nil:
+		var refusal *protocol.Refusal
+		if j.charge, refusal = p.config.Admit(j.client.name, j.tx, result); refusal != nil {
+			p.refuse(j, refusal)
+			return
+		}
+	}
+	p.counts.RoundTrips++
+	j.timeline.Prepared = p.age(j)
+	send(j)
+}
+
+// claim returns that of one of a run's accesses, which has just been inspected.
+func (p *Pool) claim(run *predict.Run, i int) entry.Claim {
+	access := &run.Result.Accesses[i]
+	return entry.Claim{Key: access.Key, Write: predict.Writes(access), Witness: p.witnesses[i]}
+}
+
+// writes holds the keys whose value somebody here is about to change, or waits for.
+//
+// A job waits for a write that is under way outside the log, and only once. If it were ordered behind that
+// write, it would probably be void, and a crowd of such jobs would make a chain that crosses the network at each link.
+type writes struct{ byTag map[uint64]*write }
+
+type write struct {
+	own       int // unfinished attempts of this gateway
+	listeners []jobRef
+}
+
+func (w *writes) isOwn(tag uint64) bool { return w.byTag[tag] != nil && w.byTag[tag].own > 0 }
+
+func (w *writes) of(tag uint64) *write {
+	if w.byTag[tag] == nil {
+		w.byTag[tag] = new(write)
+	}
+	return w.byTag[tag]
+}
+
+func (p *Pool) awaitWrite(j *job, tag uint64) {
+	p.counts.RoundTrips++
+	p.setState(j, awaitingWrite)
+	j.search.listened = true
+	w := p.writes.of(tag)
+	w.listeners = append(w.listeners, j.ref())
+	if len(w.listeners) > 1 {
+		return
+	}
+	first := w.listeners[0]
+	p.clock.After(2*p.log.Overdue(), func() {
+		if len(w.listeners) > 0 && w.listeners[0] == first {
+			p.counts.TimeOuts++
+			p.wakeListeners(tag)
+		}
+	})
+}
+
+func (p *Pool) wakeListeners(tag uint64) {
+	w := p.writes.byTag[tag]
+	if w == nil {
+		return
+	}
+	for _, ref := range w.listeners {
+		p.runnable.Push(ref)
+	}
+	w.listeners = nil
+	if w.own == 0 {
+		delete(p.writes.byTag, tag)
+	}
+}

@@ -1,0 +1,105 @@
+package txpool
+
+import (
+	"fmt"
+
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// refuse is the only way to a refusal, but for that of a nonce which another transaction has taken. The job must be neither with the lane nor submitted.
+//
+// A duplicate must get its original's answer, and a refused submission must never execute. So the log is asked
+// about the nonce after the requests have come, and a job that may have reached the log gets an error that promises nothing.
+func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
+	p.setState(j, checking)
+	for _, r := range j.requests {
+		r.asked = true
+	}
+	ref := j.ref()
+	p.probes.confirmed.add(j.sender, func(err error) {
+		switch {
+		case ref.job() == nil:
+			return
+		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
+			p.wake(j)
+			return
+		case err == nil && j.exposure == unsent:
+			err = refusal
+		case err == nil:
+			err = fmt.Errorf("an earlier attempt went unanswered, and now: %s", refusal.Message)
+		}
+		p.answerSome(j, func(r *Request) bool { return r.asked }, err)
+		if len(j.requests) > 0 {
+			p.refuse(j, refusal)
+		} else {
+			p.end(j, nil)
+		}
+	})
+}
+
+// findOriginal answers a job whose nonce seems to be used: by an earlier copy of it, or by another transaction.
+func (p *Pool) findOriginal(j *job) {
+	if len(j.requests) == 0 && j.exposure == unsent { // its client has sent it again elsewhere
+		p.end(j, nil)
+		return
+	}
+	p.setState(j, checking)
+	ref, s := j.ref(), j.sender
+	find := func(otherwise func()) {
+		p.world.Find(j.tx.Hash, max(p.probes.seq, p.log.Head.Seq), func(place *entry.Place, err error) {
+			switch {
+			case ref.job() == nil:
+			case err != nil:
+				p.end(j, err)
+			case place == nil:
+				otherwise()
+			default:
+				p.follow(j, place)
+			}
+		})
+	}
+	// The news of the nonce may be wrong, or ahead of all that this gateway has heard from
+	// the log. So a refusal needs the leader's word, and a search that reaches as far.
+	find(func() {
+		p.probes.confirmed.add(s, func(err error) {
+			switch {
+			case ref.job() == nil:
+			case err != nil:
+				p.end(j, err)
+			case s.free <= j.tx.Nonce:
+				p.wake(j)
+			default:
+				find(func() { p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, s.free)) })
+			}
+		})
+	})
+}
+
+// checkFunds refuses a transfer that the sender can't afford at the end of the log. A witness may be out of date.
+func (p *Pool) checkFunds(j *job) {
+	if j.sender.jobs[0].tx.Nonce < j.tx.Nonce || !j.sender.isNext(j) { // an earlier transaction may yet bring the money
+		p.rest(j)
+		p.watchSender(j.sender)
+		return
+	}
+	p.setState(j, checking)
+	ref := j.ref()
+	p.world.Balance(j.tx.From, func(w entry.Witness, err error) {
+		balance := new(uint256.Int).SetBytes32(w.Value[:])
+		switch {
+		case ref.job() == nil:
+		case err != nil:
+			p.rest(j)
+		case balance.Lt(&j.tx.Value):
+			p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, balance, &j.tx.Value)})
+		default:
+			j.nature.funded = true
+			p.cache.Learn(p.cache.Tag(&entry.Key{Address: j.tx.From, Kind: entry.Balance}), w.Value, w.AsOf)
+			p.wake(j)
+		}
+	})
+}

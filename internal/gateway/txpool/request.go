@@ -1,0 +1,146 @@
+package txpool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// A Request is one caller's wait for a transaction.
+type Request struct {
+	// Tx needs its Hash. From counts only if Checked is set.
+	Tx      *evm.Tx
+	Checked bool
+	Client  string
+	// Patience, unless it is 0, is when the request ends with context.DeadlineExceeded. The transaction goes on.
+	Patience time.Duration
+	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
+	// does an Invalid. After any other error the transaction may yet run.
+	Done func(Result, error)
+
+	job   *job
+	asked bool // it was here when the log was asked whether its transaction may be refused
+	// Its place among the deadlines:
+	tick  time.Duration
+	index int
+}
+
+// A Result is what is known of a transaction.
+type Result struct {
+	Tx      *evm.Tx
+	Place   entry.Place
+	Outcome *entry.Outcome
+	Saved   bool // it is in the log, so it will run
+}
+
+// An Invalid is the error for bytes that can never execute.
+type Invalid struct{ Err error }
+
+func (i Invalid) Error() string { return i.Err.Error() }
+func (i Invalid) Unwrap() error { return i.Err }
+
+// Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
+func (p *Pool) Receive(r *Request) {
+	j := p.byHash[r.Tx.Hash]
+	if j == nil {
+		if j = p.newJob(r.Tx, r.Client); j == nil {
+			p.answer(r, Result{Tx: r.Tx}, errFull)
+			return
+		}
+		if r.Checked {
+			p.joinSender(j)
+		}
+		p.wake(j)
+	}
+	r.job, j.requests = j, append(j.requests, r)
+	if r.Patience > 0 {
+		p.deadlines.add(r, p.clock.Now())
+	}
+}
+
+// Abandon answers a request with an error, unless it has been answered. The transaction goes on.
+func (p *Pool) Abandon(r *Request, err error) {
+	if j := r.job; j != nil {
+		p.answerSome(j, func(other *Request) bool { return other == r }, err)
+	}
+}
+
+// Adopt takes over an attempt that its gateway or lane seems to have dropped: what is saved runs even if nobody waits for it.
+func (p *Pool) Adopt(e *entry.Entry) {
+	if p.byHash[e.Hash] != nil {
+		return
+	}
+	tx, err := evm.Decode(e.Raw, e.Sender)
+	if err != nil {
+		return
+	}
+	tx.Hash = e.Hash
+	if j := p.newJob(tx, ""); j != nil {
+		p.counts.Adopted++
+		p.joinSender(j)
+		p.follow(j, &e.Place)
+	}
+}
+
+func (p *Pool) answer(r *Request, result Result, err error) {
+	r.job = nil
+	p.deadlines.remove(r)
+	switch _, refused := errors.AsType[*protocol.Refusal](err); {
+	case refused:
+		p.counts.Refused++
+	case err != nil:
+		p.counts.Unknown++
+	case result.Outcome.Verdict == entry.Committed:
+		p.counts.Committed++
+	default:
+		p.counts.Reverted++
+	}
+	r.Done(result, err)
+}
+
+func (p *Pool) answerSome(j *job, which func(*Request) bool, err error) {
+	j.requests = slices.DeleteFunc(j.requests, func(r *Request) bool {
+		if !which(r) {
+			return false
+		}
+		p.answer(r, Result{Tx: j.tx, Saved: j.exposure == saved}, err)
+		return true
+	})
+}
+
+// deadlines holds the requests that have one, by the number of the tick at which it passes. A timer for each would make a backlog dear.
+type deadlines struct {
+	due    map[time.Duration][]*Request // nil for one that has been answered
+	passed time.Duration
+}
+
+func (d *deadlines) add(r *Request, now time.Duration) {
+	r.tick = max((now+r.Patience)/tickEvery, d.passed) + 1
+	r.index = len(d.due[r.tick])
+	d.due[r.tick] = append(d.due[r.tick], r)
+}
+
+func (d *deadlines) remove(r *Request) {
+	if requests := d.due[r.tick]; requests != nil {
+		requests[r.index] = nil
+	}
+}
+
+func (p *Pool) expireRequests() {
+	d, now := &p.deadlines, p.clock.Now()/tickEvery
+	for d.passed < now && len(d.due) > 0 {
+		d.passed++
+		for _, r := range d.due[d.passed] {
+			if r != nil {
+				p.Abandon(r, context.DeadlineExceeded)
+			}
+		}
+		delete(d.due, d.passed)
+	}
+	d.passed = now
+}

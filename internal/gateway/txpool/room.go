@@ -1,0 +1,200 @@
+package txpool
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// Room goes by age, so nothing needs to be known about a transaction in advance, and one that does not have to wait
+// is never turned away for the sake of those that do. Each kind is shared between clients by fair.HasRoom.
+const (
+	// backlogAge is when a job that still waits is refused, unless there is room for it to stay. It outlasts a change of leader.
+	backlogAge = time.Second
+	// youngBytes is the room for younger jobs, on top of the operator's room for the backlog.
+	youngBytes = 256 << 20
+	// activeBytes is the room for jobs that are under way. A client that has its share of that gets no core.
+	activeBytes = 16 << 20
+	// A slow run counts as bytes too, so that a client has only about activeWork waiting at the hosts.
+	activeWork = time.Second
+
+	jobBytes = 1536 // what a job takes besides its transaction
+	keyBytes = 384  // and each key of its run
+	// maxSenderJobs keeps one sender from taking all of a client's room.
+	maxSenderJobs = 8192
+)
+
+var errFull = errors.New("the gateway is full")
+
+type room struct {
+	clients              map[string]*client
+	all, staying, active tally
+
+	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
+	backlog    int
+	troubledAt time.Duration // when a job that was not itself waiting for a nonce last reached backlogAge
+}
+
+// A tally is the bytes that all clients have of one kind of room. One client alone may have size.
+type tally struct{ total, size int }
+
+func (t *tally) admits(own int) bool { return fair.HasRoom(own, t.total, 2*t.size) }
+
+type arrival struct {
+	j  *job
+	at time.Duration
+}
+
+// A weight is the bytes that a job, or all of a client's, take of each kind of room.
+type weight struct{ all, staying, active int }
+
+// A client is a team, or else an IP address. It is forgotten with its last job.
+type client struct {
+	name   string
+	id     uint64
+	weight weight
+	cost   time.Duration // of its recent runs
+
+	takesTurn bool // in the slow class: it has a core, or rests after that
+	isPaused  bool // it has its share of the active bytes
+}
+
+func (r *room) init(waiting int) {
+	r.clients, r.troubledAt = map[string]*client{}, -time.Hour
+	r.staying.size, r.active.size = waiting*(jobBytes+512), activeBytes
+	r.all.size = r.staying.size + youngBytes
+}
+
+func (p *Pool) makeRoom(j *job, name string) bool {
+	r := &p.room
+	c := r.clients[name]
+	if c == nil {
+		c = &client{name: name, id: xxhash.Sum64String(name)}
+	}
+	if !r.all.admits(c.weight.all) {
+		return false
+	}
+	j.client, r.clients[name], j.weight.all = c, c, jobBytes+len(j.tx.Raw)
+	c.weight.all, r.all.total = c.weight.all+j.weight.all, r.all.total+j.weight.all
+	r.young.Push(arrival{j, p.clock.Now()})
+	return true
+}
+
+func (p *Pool) freeRoom(j *job) {
+	r, c := &p.room, j.client
+	c.weight.all, r.all.total = c.weight.all-j.weight.all, r.all.total-j.weight.all
+	if j.weight.staying > 0 {
+		c.weight.staying, r.staying.total = c.weight.staying-j.weight.staying, r.staying.total-j.weight.staying
+		r.backlog--
+	}
+	p.forgetClient(c)
+}
+
+func (p *Pool) forgetClient(c *client) {
+	if c.weight.all == 0 && !c.takesTurn {
+		delete(p.room.clients, c.name)
+	}
+}
+
+// weigh brings a job's active bytes up to date, after a change of state.
+func (p *Pool) weigh(j *job) {
+	bytes := 0
+	switch {
+	case j.offer != nil:
+		bytes = j.weight.all + keyBytes*len(j.offer.Keys)
+	case j.prepared != nil:
+		bytes = j.weight.all + keyBytes*len(j.prepared.reads)
+		if j.isSlow() { // gas that the run lost in an instant, as a failed frame does, may be real work at the hosts
+			bytes = max(bytes, int(activeBytes*fair.LongestRun(j.prepared.run.Gas)/activeWork))
+		}
+	}
+	if change := bytes - j.weight.active; change != 0 {
+		j.weight.active = bytes
+		j.client.weight.active += change
+		p.room.active.total += change
+		if c := j.client; c.isPaused == p.mayStart(c) {
+			p.pace(c)
+		}
+	}
+}
+
+// mayStart reports whether a client may have more jobs under way. One that has none always may.
+func (p *Pool) mayStart(c *client) bool {
+	return c.weight.active == 0 || p.room.active.admits(c.weight.active)
+}
+
+// pace has the cores pass over a client's jobs, or serve them again.
+func (p *Pool) pace(c *client) {
+	c.isPaused = !p.mayStart(c)
+	if c.isPaused {
+		p.cores.fast.Pause(c.id)
+	} else {
+		p.cores.fast.Resume(c.id)
+	}
+	if c.isPaused || c.takesTurn {
+		p.cores.slow.Pause(c.id)
+	} else {
+		p.cores.slow.Resume(c.id)
+	}
+}
+
+// shedExcess deals with the jobs that have reached backlogAge.
+func (p *Pool) shedExcess() {
+	r, now := &p.room, p.clock.Now()
+	for r.young.Len() > 0 && now-r.young.Peek().at >= backlogAge {
+		if j := r.young.Pop().j; j.state != ended {
+			p.keepOrShed(j)
+		}
+	}
+}
+
+func (p *Pool) keepOrShed(j *job) {
+	r, c := &p.room, j.client
+	if j.state != awaitingNonce && j.state != atLane { // that may wait for a nonce too
+		r.troubledAt = p.clock.Now()
+	}
+	why := p.reasonForWait(j)
+	switch {
+	case j.exposure == saved:
+	case why == "": // it can't be taken back now, but may come to wait again
+		r.young.Push(arrival{j, p.clock.Now()})
+		return
+	case j.sender != nil && j.tx.Nonce-j.sender.jobs[0].tx.Nonce >= maxSenderJobs:
+		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
+		return
+	case r.staying.admits(c.weight.staying):
+	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
+		p.end(j, errFull)
+		return
+	default:
+		p.refuse(j, &protocol.Refusal{Message: why + ": try again later", Retry: true})
+		return
+	}
+	j.weight.staying = j.weight.all
+	c.weight.staying, r.staying.total = c.weight.staying+j.weight.staying, r.staying.total+j.weight.staying
+	r.backlog++
+}
+
+// reasonForWait returns nothing if the job is under way, and can't be taken back.
+func (p *Pool) reasonForWait(j *job) string {
+	switch j.state {
+	case awaitingGroup:
+		return fmt.Sprintf("group %d is down and too many transactions wait for it", j.nature.group)
+	case awaitingNonce:
+		if first := j.sender.jobs[0]; first.state == awaitingGroup {
+			return p.reasonForWait(first)
+		}
+		return fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", j.tx.From)
+	case awaitingCredit:
+		return "a contract that this transaction uses is overloaded"
+	case queued, resting:
+		return "the gateway is overloaded"
+	}
+	return ""
+}

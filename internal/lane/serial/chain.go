@@ -1,0 +1,387 @@
+package serial
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// Runs aim at the block that begins a little ahead. The lead grows with each block that is missed, and slowly shrinks.
+const (
+	leastLead = 4 * time.Millisecond
+	mostLead  = 60 * time.Millisecond
+)
+
+// A chain is the lane's unfinished attempts, in the order in which they were predicted, which is that of the log.
+type chain struct {
+	sent, unsent []*attempt          // both may still have attempts that are over
+	unanswered   step.FIFO[*attempt] // those of sent that may have no answer yet
+	unfinished   int
+	culprit      culprit
+
+	aim      time.Duration // never goes back, so that no attempt has to wait for one that aims at a later block
+	lead     time.Duration
+	adjusted uint64 // the last block for which the lead shrank
+	missed   uint64 // and grew
+
+	runner   *predict.Runner
+	executor *execute.Executor
+	// Spare memory:
+	order    []int32
+	expected []*cell
+}
+
+func (c *chain) init(config Config) {
+	c.runner, c.executor, c.lead = predict.NewRunner(config.ChainID, config.Cache), execute.New(config.ChainID), 3*leastLead
+	c.runner.Interprets = config.Interprets
+}
+
+func (c *chain) compact() {
+	c.sent = slices.DeleteFunc(c.sent, func(a *attempt) bool { return a.phase == over })
+}
+
+// A phase says how far an attempt has come.
+type phase uint8
+
+const (
+	unsent  phase = iota // it may still be changed, or withdrawn
+	sent                 // its claims are fixed
+	spoiled              // it was sent to follow one that has been turned down, so the chain goes on without it
+	placed
+	over // it has ended, was turned down, or was withdrawn
+)
+
+// An attempt is a job's prediction.
+type attempt struct {
+	job      *job
+	phase    phase
+	run      *predict.Run // without its accesses
+	uses     []use        // in the order of its claims
+	aim      time.Duration
+	previous *attempt // at its sender's nonce before
+	void     bool     // as far as is known
+
+	fetches   []*fetch.Fetch  // while it is unsent: of the witnesses that it has guessed
+	submitted *finish.Attempt // once it is sent
+	after     []*attempt      // while it is sent: those that it must follow
+	place     *entry.Place    // once it is placed
+
+	predictedAt, sentAt, placedAt time.Duration
+}
+
+// A use is an attempt's claim on a cell.
+type use struct {
+	cell    *cell
+	from    *attempt // while it is unsent: the one whose write it reads
+	in, out common.Hash
+	write   bool
+	guessed bool // the cell had no witness
+}
+
+// isLive reports whether its sender's next nonce can follow the attempt.
+func (a *attempt) isLive() bool { return !a.void && a.phase != spoiled && a.phase != over }
+
+// isBefore reports whether the attempt has a position, and that is no later than another.
+func (a *attempt) isBefore(p entry.Position) bool { return a.place != nil && a.place.Position <= p }
+
+// predict runs a job, and appends its attempt if it can. It returns the time that this took.
+func (l *Lane) predict(j *job) time.Duration {
+	c := &l.chain
+	c.expected = l.state.absorb(j.Keys, c.expected[:0])
+	l.state.expected, j.Keys = c.expected, nil
+	c.aim = max(c.aim, l.clock.Now()+c.lead)
+	a := &attempt{job: j, aim: c.aim, previous: j.previous()}
+	run := l.run(a)
+
+	mayGuess := l.hold.job != j && j.client.guessing < j.client.guessWindow
+	if l.adopt(a, run, mayGuess) {
+		j.stage, j.attempt = chained, a
+		j.sender.unfinished++
+		j.sender.movedAt = l.clock.Now()
+		c.unsent = append(c.unsent, a)
+		c.unfinished++
+		if !j.client.isDistrusted() {
+			l.endHold(j)
+		}
+		l.wake(j.sender.at(j.Tx.Nonce + 1))
+	}
+	took := run.Cost(l.world.Lap(run.Gas))
+	l.queue.Charge(j.client.id, int64(took-j.cost))
+	l.credit.count(took)
+	j.cost = took
+	return took
+}
+
+// run runs an attempt's job on the map as it is now, for the block that it aims at.
+func (l *Lane) run(a *attempt) *predict.Run {
+	l.Counts.Runs++
+	j := a.job
+	l.state.read = l.state.read[:0]
+	run := l.chain.runner.Run(j.Tx, l.log.EnvAt(a.aim), &l.state, j.rounds, j.Heavy)
+	l.state.expected = nil
+	if l.config.Mispredict != nil {
+		l.config.Mispredict(run)
+	}
+	return run
+}
+
+// adopt makes the run that has just been made the attempt's, and applies it to the map. If that
+// is not possible it reports false, and has set the job aside or returned it.
+func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
+	defer l.chain.runner.Recycle(run)
+	j, accesses := a.job, run.Result.Accesses
+	if run.Result.OverBudget {
+		l.giveBack(j, protocol.OverBudget, nil)
+		return false
+	}
+	cells := l.state.read[:len(accesses)]
+	fetches, group := l.fetchMissing(j, cells)
+	switch {
+	case group == absent && fetches == nil:
+		l.giveBack(j, protocol.GroupAbsent, nil)
+		return false
+	case run.Lacks != protocol.CodeRef{} && fetches == nil:
+		l.awaitCode(j, run.Lacks)
+		return false
+	case !run.IsWhole() || fetches != nil && (!mayGuess || group != prompt):
+		j.rounds++
+		l.awaitOrRetry(j, fetches)
+		return false
+	case j.Exact && l.awaitWriters(cells):
+		return false
+	}
+
+	a.run, a.predictedAt = run, l.clock.Now()
+	l.setFetches(a, fetches)
+	l.chain.order = run.Order(l.chain.order[:0])
+	a.uses = slices.Grow(a.uses[:0], len(accesses))
+	for _, i := range l.chain.order {
+		access, c := &accesses[i], cells[i]
+		a.uses = append(a.uses, use{cell: c, from: c.last, in: access.Before, out: access.After, write: predict.Writes(access), guessed: !c.witnessed})
+		c.users++
+	}
+	a.apply()
+	return true
+}
+
+// apply puts the attempt's writes at the end of the chain.
+func (a *attempt) apply() {
+	for i := range a.uses {
+		if u := &a.uses[i]; u.write && !a.isBefore(u.cell.baseAt) {
+			u.cell.value, u.cell.last = u.out, a
+		}
+	}
+}
+
+// setFetches changes what an attempt waits for, and keeps count of its client's guesses.
+func (l *Lane) setFetches(a *attempt, fetches []*fetch.Fetch) {
+	if a.fetches != nil {
+		a.job.client.guessing--
+	}
+	a.fetches = fetches
+	if fetches != nil {
+		a.job.client.guessing++
+		l.Counts.Guesses++
+	}
+}
+
+// A health is the worst that is known of some groups.
+type health uint8
+
+const (
+	prompt health = iota
+	overdue
+	absent
+)
+
+// fetchMissing asks for the witnesses that a job lacks. It stops at a key whose group is down: an earlier guess may have led there.
+func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, worst health) {
+	for _, c := range cells {
+		after := l.log.Usable
+		if j.Exact && c.last == nil && c.witness.AsOf != entry.Forever {
+			after = max(after, c.baseAt, j.mustReach[c.key])
+		}
+		if c.witnessed && c.witness.AsOf >= after {
+			continue
+		}
+		if _, down := l.fetcher.Absent(c.key.Address); down {
+			return fetches, absent
+		}
+		if l.fetcher.IsOverdue(c.key.Address) {
+			worst = overdue
+		}
+		if f := l.fetcher.Want(&c.key, after); len(fetches) == 0 || fetches[len(fetches)-1] != f {
+			fetches = append(fetches, f)
+		}
+	}
+	return fetches, worst
+}
+
+func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
+	var fetches []*fetch.Fetch
+	if f := l.fetcher.WantCode(code); f != nil {
+		fetches = append(fetches, f)
+	}
+	if _, down := l.fetcher.Absent(code.Address); down && fetches != nil {
+		l.giveBack(j, protocol.GroupAbsent, nil)
+	} else {
+		l.awaitOrRetry(j, fetches)
+	}
+}
+
+func (l *Lane) awaitOrRetry(j *job, fetches []*fetch.Fetch) {
+	if fetches == nil {
+		l.retry(j, nil)
+	} else {
+		l.stepAside(j, fetches)
+	}
+}
+
+// awaitWriters has the hold for an exact attempt wait, if the chain writes any of its keys.
+func (l *Lane) awaitWriters(cells []*cell) bool {
+	for _, c := range cells {
+		if c.last != nil {
+			l.hold.writer = c.last
+			return true
+		}
+	}
+	return false
+}
+
+// sendReady submits the attempts at the front of the chain that lack nothing, and returns when it may have more to do.
+func (l *Lane) sendReady() time.Duration {
+	c, now := &l.chain, l.clock.Now()
+	var ready []*finish.Attempt
+	defer func() {
+		if ready != nil {
+			l.world.Submit(ready)
+		}
+	}()
+	for l.repair(); len(c.unsent) > 0; l.repair() {
+		a := c.unsent[0]
+		if a.phase == over {
+			c.unsent[0], c.unsent = nil, c.unsent[1:]
+			continue
+		}
+		if due := a.predictedAt + l.log.Overdue(); anyOpen(a.fetches) && now < due {
+			return due
+		}
+		if a.fetches != nil && (anyOpen(a.fetches) || slices.ContainsFunc(a.uses, func(u use) bool { return !u.cell.witnessed })) {
+			l.withdraw(a)
+			continue
+		}
+		switch l.log.Timing(a.run, a.aim, now) {
+		case predict.Early:
+			c.wasEarly(a)
+			return now + l.log.UntilNextBlock()
+		case predict.Late:
+			l.Counts.Late++
+			c.wasLate(a)
+			l.state.wrong = true
+			l.repair()
+			return now // by a clock that has moved on
+		}
+		ready = append(ready, l.send(a))
+		c.unsent[0], c.unsent = nil, c.unsent[1:]
+	}
+	return step.Never
+}
+
+func (c *chain) wasEarly(a *attempt) {
+	if block := a.run.Env.Block; block != c.adjusted {
+		c.adjusted, c.lead = block, max(c.lead-c.lead/64, leastLead)
+	}
+}
+
+func (c *chain) wasLate(a *attempt) {
+	if block := a.run.Env.Block; block != c.missed {
+		c.missed, c.lead = block, min(c.lead*3/2, mostLead)
+	}
+}
+
+func (l *Lane) send(a *attempt) *finish.Attempt {
+	j := a.job
+	if a.fetches != nil {
+		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
+		l.setFetches(a, nil)
+	}
+	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget}
+	s.Claims, s.Inputs = a.claims()
+	s.Time, s.Ancestry = a.run.Block()
+	follow := func(first *attempt) {
+		if first != nil && first.phase == sent && !slices.Contains(a.after, first) {
+			a.after, s.After = append(a.after, first), append(s.After, first.submitted)
+		}
+	}
+	follow(a.previous)
+	for i := range a.uses {
+		follow(a.uses[i].from)
+		a.uses[i].from = nil
+	}
+	a.phase, a.submitted, a.sentAt = sent, s, l.clock.Now()
+	l.chain.sent = append(l.chain.sent, a)
+	l.chain.unanswered.Push(a)
+	return s
+}
+
+// claims returns the attempt's, and the input that it expects for each.
+func (a *attempt) claims() (entry.Claims, []common.Hash) {
+	n := len(a.uses) + len(a.run.Extra)
+	claims, inputs := make(entry.Claims, len(a.uses), n), make([]common.Hash, n)
+	for i := range a.uses {
+		u, c := &a.uses[i], &claims[i]
+		c.Key, c.Write, c.Witness, inputs[i] = u.cell.key, u.write, u.cell.witness, u.in
+	}
+	return append(claims, a.run.Extra...), inputs
+}
+
+// isCongested reports whether the log is so slow to answer that more attempts would only wait.
+func (l *Lane) isCongested() bool {
+	unanswered := &l.chain.unanswered
+	return !l.log.Heard || unanswered.Len() > 0 && l.log.IsCongested(unanswered.Peek().sentAt)
+}
+
+// remove takes an attempt out of the chain. The caller says whether that makes the map wrong.
+func (l *Lane) remove(a *attempt) {
+	l.release(a)
+	s := a.job.sender
+	a.phase, a.previous, a.after, a.submitted, a.job.attempt = over, nil, nil, nil, nil
+	l.chain.unfinished--
+	s.unfinished--
+	if blocked := s.blocked; blocked != nil {
+		s.blocked = nil
+		l.wake(blocked)
+	}
+}
+
+// release ends an attempt's claims on its cells.
+func (l *Lane) release(a *attempt) {
+	l.setFetches(a, nil)
+	for i := range a.uses {
+		c := a.uses[i].cell
+		c.users--
+		if c.last == a {
+			c.value, c.last = c.base, nil
+		}
+	}
+	clear(a.uses)
+	a.uses = a.uses[:0]
+}
+
+// withdraw takes back an attempt that has not been sent, and has its job try again.
+func (l *Lane) withdraw(a *attempt) {
+	fetches := a.fetches
+	l.remove(a)
+	l.state.wrong = true
+	l.retry(a.job, fetches)
+}

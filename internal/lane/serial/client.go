@@ -1,0 +1,157 @@
+package serial
+
+import (
+	"time"
+
+	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// The queue shares the lane's time by what each client's jobs have taken of it, in runs and in holds. But a
+// prediction that is wrong also spoils those that were built on it, however idle the lane is. So the lane speculates on a
+// client's behalf only as far as that has lately gone well.
+const (
+	// A client has a window of attempts that may wait in the chain on a guess. It halves with
+	// each wrong guess that made others run again, and grows by one with each right one.
+	firstGuessWindow = 64
+	mostGuessWindow  = 4096
+
+	// An attempt that spoils other clients' by being void or turned down is a lapse, for which goodPerLapse outcomes make up.
+	// With more than toleratedLapses, nothing is built on the client's attempts: the lane holds until each has ended.
+	goodPerLapse    = 100
+	toleratedLapses = 4
+	// An idle client is forgotten after clientLife.
+	clientLife = 10 * time.Second
+
+	// The lane holds for a job whose keys have moved away from it in so many rounds, or it would never catch up with them.
+	roundsToHold = 3
+	// After maxHolds, one that is not saved is returned. One that is saved is held twice as long each time.
+	maxHolds = 8
+)
+
+type clients struct {
+	byName map[string]*client
+	kept   step.FIFO[*client]
+	lastID uint64
+}
+
+// A client is a team, or else an IP address.
+type client struct {
+	name   string
+	id     uint64
+	jobs   int
+	leftAt time.Duration
+
+	guessWindow, guessing int
+	lapses                int // in parts of 1/goodPerLapse
+}
+
+func (all *clients) join(name string) *client {
+	c := all.byName[name]
+	if c == nil {
+		all.lastID++
+		c = &client{name: name, id: all.lastID, guessWindow: firstGuessWindow}
+		all.byName[name] = c
+		all.kept.Push(c)
+	}
+	c.jobs++
+	return c
+}
+
+func (c *client) leave(now time.Duration) { c.jobs, c.leftAt = c.jobs-1, now }
+
+func (all *clients) sweep(now time.Duration) {
+	for n := min(all.kept.Len(), 1+all.kept.Len()/int(clientLife/sweepEvery/2)); n > 0; n-- {
+		if c := all.kept.Pop(); c.jobs > 0 || now-c.leftAt < clientLife {
+			all.kept.Push(c)
+		} else {
+			delete(all.byName, c.name)
+		}
+	}
+}
+
+func (c *client) isDistrusted() bool { return c.lapses > toleratedLapses*goodPerLapse }
+
+func (c *client) lapse() { c.lapses = min(c.lapses+goodPerLapse, 2*toleratedLapses*goodPerLapse) }
+
+// A hold is the lane's serving one job alone, while that waits for the network. Its client pays for the time.
+type hold struct {
+	job          *job // nil if there is none
+	since, until time.Duration
+	// Until the job has its attempt, it waits for these:
+	fetches []*fetch.Fetch
+	writer  *attempt
+}
+
+func (j *job) needsHold() bool {
+	return j.Exact || j.Heavy || j.rounds >= roundsToHold || j.client.isDistrusted()
+}
+
+func (l *Lane) beginHold(j *job) {
+	l.Counts.Holds++
+	patience, now := l.log.Overdue(), l.clock.Now()
+	if j.Replaces != 0 {
+		patience <<= min(j.holds, maxHolds)
+	}
+	if j.Heavy { // its keys may follow its block, and take a few runs to find
+		l.chain.aim = max(l.chain.aim, now+min(j.cost<<min(j.holds+1, maxHolds), time.Minute))
+	}
+	j.holds++
+	l.hold = hold{job: j, since: now, until: now + patience + 3*j.cost}
+}
+
+// continueHold returns the held job if that is to be predicted again, and reports whether the hold lasts.
+func (l *Lane) continueHold() (_ *job, isHeld bool) {
+	h := &l.hold
+	j := h.job
+	switch {
+	case l.clock.Now() < h.until:
+	case j.attempt != nil:
+		l.endHold(j)
+		return nil, false
+	case j.holds >= maxHolds && j.Replaces == 0:
+		l.giveBack(j, protocol.KeysMove, nil)
+		return nil, false
+	default:
+		fetches := h.fetches
+		l.endHold(j)
+		l.retry(j, fetches)
+		return nil, false
+	}
+	if j.attempt != nil || anyOpen(h.fetches) || h.writer != nil && h.writer.phase != over {
+		return nil, true
+	}
+	if !l.checkTurn(j) {
+		l.endHold(j)
+		return nil, false
+	}
+	return j, true
+}
+
+// endHold lets the lane go on, if it holds for this job.
+func (l *Lane) endHold(j *job) {
+	if l.hold.job == j {
+		l.queue.Charge(j.client.id, int64(l.clock.Now()-l.hold.since))
+		l.hold = hold{}
+	}
+}
+
+// retry has a job that has no attempt queue again, after those of the fetches that are open.
+func (l *Lane) retry(j *job, fetches []*fetch.Fetch) {
+	l.endHold(j)
+	if anyOpen(fetches) {
+		l.stepAside(j, fetches)
+	} else {
+		l.admit(j)
+	}
+}
+
+func anyOpen(fetches []*fetch.Fetch) bool {
+	for _, f := range fetches {
+		if !f.Over {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,129 @@
+package serial
+
+import (
+	"time"
+
+	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+)
+
+// An Offer is a gateway's transaction, decoded.
+type Offer struct {
+	protocol.Offered
+	Tx *evm.Tx
+}
+
+// Decode does the part of taking an offer that needs no step.
+func Decode(offered *protocol.Offered) (*Offer, error) {
+	tx, err := evm.Decode(offered.Raw, offered.Sender)
+	if err != nil {
+		return nil, err
+	}
+	tx.Hash = offered.Hash
+	return &Offer{*offered, tx}, nil
+}
+
+// A stage is what a job waits for.
+type stage uint8
+
+const (
+	atHand   stage = iota // nothing: it is being dealt with, or the lane holds for it
+	early                 // the nonce before its own
+	queued                // the lane's core
+	fetching              // witnesses or code, outside the chain
+	chained               // the end of its attempt
+)
+
+// A job is an offer that the lane has yet to finish or return.
+type job struct {
+	*Offer
+	gateway *gateway
+	client  *client
+	sender  *sender
+
+	stage   stage
+	place   fair.Item[*job] // in the queue, if it is queued
+	attempt *attempt        // if it is chained
+
+	credited  bool          // it holds some of its gateway's credit
+	ambiguous bool          // a submission of it went unanswered
+	arrival   time.Duration // at its gateway
+	offeredAt time.Duration
+	cost      time.Duration // of its last run
+	rounds    int           // runs that needed witnesses which they could not guess
+	holds     int
+	voids     uint8
+
+	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.
+	mustReach map[entry.Key]entry.Position
+}
+
+// Take receives a gateway's offers.
+func (l *Lane) Take(gatewayName string, offers []*Offer) {
+	g, now := l.credit.gateway(gatewayName), l.clock.Now()
+	for _, offer := range offers {
+		l.Counts.Taken++
+		s := l.senderOf(offer.Sender)
+		if twin := s.at(offer.Tx.Nonce); twin != nil {
+			l.takeTwin(twin, g, offer)
+			continue
+		}
+		j := &job{Offer: offer, gateway: g, client: l.clients.join(offer.Client), sender: s, credited: true, offeredAt: now}
+		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, l.credit.cost, j
+		l.jobs++
+		s.add(j, now)
+		l.advanceSender(s, offer.Next)
+		l.admit(j)
+	}
+}
+
+// takeTwin takes an offer whose nonce a job has already.
+func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
+	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
+		twin.Ticket, twin.credited = offer.Ticket, true
+		l.returnCredit(twin)
+		return
+	}
+	l.Counts.Returned++
+	report := l.reportTo(g, 0)
+	report.Returned = append(report.Returned, protocol.Returned{Ticket: offer.Ticket, Reason: protocol.NonceTaken})
+}
+
+// admit queues a job that has no attempt, if it is its turn.
+func (l *Lane) admit(j *job) {
+	j.stage, j.attempt = atHand, nil
+	if l.checkTurn(j) {
+		j.stage = queued
+		l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
+	}
+}
+
+// stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.
+func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
+	l.Counts.StepsAside++
+	if l.hold.job == j {
+		l.hold.fetches = fetches
+		return
+	}
+	j.stage, j.attempt = fetching, nil
+	l.fetcher.Await(fetches, func() { l.admit(j) })
+}
+
+// giveBack returns a job to its gateway.
+func (l *Lane) giveBack(j *job, reason protocol.Reason, code []protocol.CodeRef) {
+	l.Counts.Returned++
+	report := l.reportTo(j.gateway, 0)
+	report.Returned = append(report.Returned, protocol.Returned{Ticket: j.Ticket, Reason: reason, Replaces: j.Replaces, Ambiguous: j.ambiguous, Code: code})
+	l.forget(j)
+}
+
+func (l *Lane) forget(j *job) {
+	l.jobs--
+	l.endHold(j)
+	j.client.leave(l.clock.Now())
+	j.stage, j.attempt = atHand, nil
+	l.leaveSender(j)
+}

@@ -1,0 +1,196 @@
+// Package serial is the loop of a lane: it predicts the transactions of hot keys, one after another.
+//
+// It takes the next offer from a fair queue, runs it on a private map, applies the writes to that map, and appends an
+// attempt to its chain. For a key that it lacks it guesses, and goes on while the witness is fetched. Attempts are handed
+// to a finish.Finisher in the order of the chain, each once its witnesses have come and its block has begun.
+//
+// There is one way to recover. Whenever the map turns out to be wrong, because of a guess, a write from outside the lane or an attempt
+// that was turned down, the lane walks the chain from its start, and runs again whatever has other inputs. See repair.go.
+//
+// Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
+//
+// A Lane is a step function. Its driver gives it offers, the finisher's events and the sequencers' updates. It calls
+// Flush after each step, and again no later than the time that Flush returns.
+package serial
+
+import (
+	"time"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/step"
+)
+
+const (
+	// A Flush predicts for about sliceFor, so that events do not wait for longer.
+	sliceFor = 500 * time.Microsecond
+	// sweepEvery is the grain of everything that is periodic.
+	sweepEvery = 10 * time.Millisecond
+)
+
+// A World is the rest of the network. No method blocks or calls back before it returns.
+type World interface {
+	fetch.Hosts
+	// Submit gives attempts to the lane's finisher.
+	Submit([]*finish.Attempt)
+	Report(gateway string, report *protocol.ReportRequest)
+	// Lap returns how long the lane's core has worked since the last call. It has run so much gas meanwhile.
+	Lap(gas uint64) time.Duration
+}
+
+// A Config describes one lane.
+type Config struct {
+	Name    string
+	ChainID uint64
+	Cache   *cache.Cache
+	// Interprets is predict.Runner's.
+	Interprets bool
+	// Mispredict, if set, may spoil each run. That can cost time, but never a right answer.
+	Mispredict func(*predict.Run)
+}
+
+// Counts are totals since the lane began.
+type Counts struct {
+	Taken, Finished, Returned uint64 // transactions
+
+	Runs       uint64
+	Guesses    uint64 // attempts that entered the chain before their witnesses had come
+	Walks      uint64
+	Reruns     uint64 // of the runs, those made in walks
+	StepsAside uint64 // waits outside the chain, for witnesses or code
+	Holds      uint64 // times that the lane served one transaction alone
+	TurnedDown uint64
+	Late       uint64 // predictions that missed their block
+	Voids      uint64
+}
+
+// A Lane is not safe for concurrent use.
+type Lane struct {
+	Counts Counts
+
+	config  Config
+	clock   *step.Clock
+	world   World
+	log     *predict.Log
+	fetcher *fetch.Fetcher
+
+	queue   fair.Queue[*job] // of the jobs whose turn it is with their senders
+	senders senders
+	clients clients
+	jobs    int
+	hold    hold
+	credit  credit
+
+	state   state
+	chain   chain
+	sweptAt time.Duration
+}
+
+// New returns a lane with nothing to do.
+func New(config Config, clock *step.Clock, world World) *Lane {
+	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock)}
+	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
+	l.fetcher.OnWitness = l.state.witnessArrived
+	l.senders.byTag, l.clients.byName, l.credit.cost = map[uint64]*sender{}, map[string]*client{}, fair.UsualCost
+	l.state.init(config.Cache, clock, l.fetcher)
+	l.chain.init(config)
+	return l
+}
+
+// Flush predicts for a moment, sends what has gathered, and returns when the next step is due.
+func (l *Lane) Flush() time.Duration {
+	now := l.clock.Now()
+	l.config.Cache.Advance(now, l.log.Usable)
+	if now-l.sweptAt >= sweepEvery {
+		l.sweptAt = now
+		l.sweepSenders()
+		l.clients.sweep(now)
+		l.state.sweep()
+		l.chain.compact()
+	}
+	l.world.Lap(0)
+	due := l.sendReady()
+	if l.work() {
+		due = now // to send its attempts, by a clock that has moved on
+	}
+	if l.jobs > 0 {
+		due = min(due, now+sweepEvery)
+	}
+	if l.hold.job != nil {
+		due = min(due, l.hold.until)
+	}
+	return min(due, l.fetcher.Flush(), l.flushReports())
+}
+
+// work predicts jobs for one slice of time, and reports whether there were any.
+func (l *Lane) work() bool {
+	var spent time.Duration
+	for spent < sliceFor {
+		j := l.nextJob()
+		if j == nil {
+			break
+		}
+		spent += max(l.predict(j), time.Microsecond)
+	}
+	return spent > 0
+}
+
+// nextJob returns the one to predict now, or nil.
+func (l *Lane) nextJob() *job {
+	l.repair()
+	if l.hold.job != nil {
+		if j, isHeld := l.continueHold(); isHeld {
+			return j
+		}
+	}
+	for l.queue.Ready() && !l.isCongested() {
+		j := l.queue.Pop()
+		j.stage = atHand
+		if !l.checkTurn(j) {
+			continue
+		}
+		l.returnCredit(j)
+		if j.needsHold() {
+			l.beginHold(j)
+		}
+		return j
+	}
+	return nil
+}
+
+// Hear takes a page of the sequencers' updates, after the cache has.
+func (l *Lane) Hear(updates []byte) {
+	for u := range entry.Updates(updates) {
+		if u.News != entry.Written {
+			continue
+		}
+		if c := l.state.cells[u.Tag]; c != nil {
+			l.state.learn(c, u.Value, u.Position)
+		} else if s := l.senders.byTag[u.Tag]; s != nil {
+			l.advanceSender(s, protocol.NonceOf(u.Value))
+		}
+	}
+}
+
+// IsEmpty reports whether the lane holds neither a job nor a key, and so has no use for updates.
+func (l *Lane) IsEmpty() bool { return l.jobs == 0 && len(l.state.cells) == 0 }
+
+// A Status says what the lane holds now.
+type Status struct {
+	Lane                         protocol.Lane // as the sequencers name it
+	Queued, SetAside, Unfinished int           // transactions
+	QueuedFor                    time.Duration // the work that those in the queue amount to
+	Keys                         int
+}
+
+// Status describes the lane.
+func (l *Lane) Status() Status {
+	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished, QueuedFor: l.queuedFor(), Keys: len(l.state.cells)}
+	s.SetAside = l.jobs - s.Queued - s.Unfinished
+	return s
+}

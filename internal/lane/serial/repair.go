@@ -1,0 +1,178 @@
+package serial
+
+import (
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A culprit is the client whose attempt was the first to go wrong since the last walk. It pays for the work that is thrown away.
+type culprit struct {
+	client *client // nil if it was nobody's fault
+	guess  bool    // its attempt made a wrong guess, and else was void or turned down
+	// Of the walk:
+	spoiled, spoiledOthers bool
+}
+
+func (c *chain) blame(j *job, guess bool) {
+	if c.culprit.client == nil {
+		c.culprit = culprit{client: j.client, guess: guess}
+	}
+}
+
+// spoil notes an attempt that has gone wrong because of an earlier one.
+func (c *culprit) spoil(a *attempt) {
+	if c.client != nil {
+		c.spoiled, c.spoiledOthers = true, c.spoiledOthers || a.job.client != c.client
+	}
+}
+
+// repair makes the map right again, if it may be wrong. It sets every key that the chain
+// writes back to its base, and walks forward: an attempt with the inputs that it had is applied as it is, and any other is run again.
+func (l *Lane) repair() {
+	c := &l.chain
+	if !l.state.wrong {
+		return
+	}
+	l.Counts.Walks++
+	c.compact()
+	for _, attempts := range [...][]*attempt{c.sent, c.unsent} {
+		for _, a := range attempts {
+			for i := range a.uses {
+				if u := &a.uses[i]; u.write {
+					u.cell.value, u.cell.last = u.cell.base, nil
+				}
+			}
+		}
+	}
+	var gas uint64
+	for _, a := range c.sent {
+		gas += l.walkSent(a)
+	}
+	for _, a := range c.unsent {
+		if a.phase != over {
+			gas += l.walkUnsent(a)
+		}
+	}
+	l.state.wrong = false
+
+	took, blamed := l.world.Lap(gas), c.culprit
+	c.culprit = culprit{}
+	switch client := blamed.client; {
+	case client == nil:
+		return
+	case blamed.guess && blamed.spoiled:
+		client.guessWindow = max(client.guessWindow/2, 1)
+	case !blamed.guess && (blamed.spoiledOthers || client.isDistrusted()):
+		client.lapse()
+	}
+	l.queue.Charge(blamed.client.id, int64(took))
+}
+
+// walkSent follows an attempt whose claims are fixed, as its hosts will run it. It returns the gas that this took.
+func (l *Lane) walkSent(a *attempt) (gas uint64) {
+	if a.phase == sent && anyHasNoPlace(a.after) {
+		a.phase = spoiled
+		l.chain.culprit.spoil(a)
+	}
+	if a.phase == spoiled {
+		return 0
+	}
+	changed := false
+	for i := range a.uses {
+		if u := &a.uses[i]; u.in != u.cell.value && !a.isBefore(u.cell.baseAt) {
+			u.in, changed = u.cell.value, true
+		}
+	}
+	if doomed := a.previous != nil && a.previous.void; changed || doomed && !a.void {
+		l.chain.culprit.spoil(a)
+		gas = l.rerunWithinClaims(a, doomed)
+	}
+	a.apply()
+	return gas
+}
+
+// hasNoPlace reports whether an attempt that was sent has been turned down, or is about to be.
+func (a *attempt) hasNoPlace() bool { return a.phase == spoiled || a.phase == over && a.place == nil }
+
+func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
+	l.Counts.Runs++
+	l.Counts.Reruns++
+	j, env := a.job, &a.run.Env
+	claims, inputs := a.claims()
+	e := &entry.Entry{Place: entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry}, Attempt: entry.Attempt{Claims: claims, GasClaim: a.run.GasClaim(j.Tx)}}
+	o := l.chain.executor.Run(&entry.Work{Entry: e, Inputs: inputs, Doomed: doomed}, &j.Tx.Message, l.config.Cache.Codes.Get)
+	if o == nil {
+		return 0
+	}
+	wasVoid := a.void
+	a.setOutputs(o)
+	if a.void && !wasVoid && !doomed {
+		l.chain.blame(j, false)
+	}
+	return a.run.Gas
+}
+
+// setOutputs takes what the attempt yields, and reports whether that differs from what was predicted.
+func (a *attempt) setOutputs(o *entry.Outcome) (changed bool) {
+	void := o.Verdict == entry.Void
+	changed, a.void = void != a.void, void
+	for i, value := range entry.Unpack(o.Outputs, len(a.uses)) {
+		u := &a.uses[i]
+		changed, u.out = changed || u.out != value, value
+	}
+	for i := 0; void && i < len(a.uses); i++ {
+		if u := &a.uses[i]; u.cell.key.Kind == entry.Code { // Outputs leaves those out
+			u.out = u.in
+		}
+	}
+	return changed
+}
+
+// walkUnsent predicts an attempt again, in its place, unless it still stands. It returns the gas that this took.
+func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
+	c, j := &l.chain, a.job
+	if previous := a.previous; previous != nil && (previous.void || previous.hasNoPlace()) {
+		l.withdraw(a)
+		return 0
+	}
+	changed, misled := false, (*cell)(nil)
+	for i := range a.uses {
+		u := &a.uses[i]
+		u.from = u.cell.last
+		if u.in != u.cell.value {
+			changed = true
+			if u.guessed && u.from == nil && misled == nil {
+				misled = u.cell
+			}
+		}
+	}
+	late := l.log.Timing(a.run, a.aim, l.clock.Now()) == predict.Late
+	if !changed && !late {
+		a.apply()
+		return 0
+	}
+	if j.Exact || j.Heavy { // it needs a hold
+		l.withdraw(a)
+		return 0
+	}
+	if late {
+		c.aim = max(c.aim, l.clock.Now()+c.lead)
+		a.aim = c.aim
+	}
+	if misled != nil {
+		l.fetcher.Load(j.client.name, misled.key.Address)
+		c.blame(j, true)
+	} else if changed {
+		c.culprit.spoil(a)
+	}
+
+	// If its own guess was wrong, it may not hold up the chain with another.
+	l.Counts.Reruns++
+	l.release(a)
+	l.endHold(j)
+	run := l.run(a)
+	if !l.adopt(a, run, misled == nil) {
+		l.remove(a)
+	}
+	return run.Gas
+}

@@ -1,0 +1,171 @@
+package serial
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// A sender's early nonces are returned if the one that they wait for has not come within earlyFor.
+	earlyFor = 400 * time.Millisecond
+
+	// A void attempt takes all its sender's later ones with it, and after a few voids each must be exact, and go alone.
+	// So a sender has a window of unfinished attempts, which shrinks with each void, and grows by one with each outcome.
+	leastSenderWindow = 4
+	// mostSenderWindow leaves a margin for settlements that are on their way to the log.
+	mostSenderWindow = protocol.MaxPending * 7 / 8
+)
+
+type senders struct {
+	byTag   map[uint64]*sender // those with jobs, by the tag of their protocol.SenderKey
+	waiting []*sender          // those that may have early jobs
+}
+
+// A sender is one account's jobs. Nonce order overrides the order of arrival.
+type sender struct {
+	tag  uint64
+	jobs []*job // by nonce, one for each
+	next uint64 // the first nonce without an attempt in the log, as far as is known
+
+	window     int
+	unfinished int  // attempts
+	blocked    *job // waits for room in the window
+
+	movedAt   time.Duration // when it last had a job predicted, or the log took one of its nonces
+	isWaiting bool          // it is in senders.waiting
+}
+
+func (l *Lane) senderOf(address common.Address) *sender {
+	key := protocol.SenderKey(address)
+	tag := l.config.Cache.Tag(&key)
+	s := l.senders.byTag[tag]
+	if s == nil {
+		s = &sender{tag: tag, next: l.config.Cache.NextNonce(address), window: mostSenderWindow}
+		l.senders.byTag[tag] = s
+	}
+	return s
+}
+
+func (s *sender) search(nonce uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.jobs, nonce, func(j *job, nonce uint64) int { return cmp.Compare(j.Tx.Nonce, nonce) })
+}
+
+// at returns the job with a nonce, or nil.
+func (s *sender) at(nonce uint64) *job {
+	if i, found := s.search(nonce); found {
+		return s.jobs[i]
+	}
+	return nil
+}
+
+func (s *sender) add(j *job, now time.Duration) {
+	if len(s.jobs) == 0 {
+		s.movedAt = now
+	}
+	i, _ := s.search(j.Tx.Nonce)
+	s.jobs = slices.Insert(s.jobs, i, j)
+}
+
+func (l *Lane) leaveSender(j *job) {
+	s := j.sender
+	if i, _ := s.search(j.Tx.Nonce); i == 0 {
+		s.jobs[0], s.jobs = nil, s.jobs[1:]
+	} else {
+		s.jobs = slices.Delete(s.jobs, i, i+1)
+	}
+	if s.blocked == j {
+		s.blocked = nil
+	}
+	if len(s.jobs) == 0 {
+		delete(l.senders.byTag, s.tag)
+	}
+	l.wake(s.at(j.Tx.Nonce + 1))
+}
+
+// previous returns the attempt that the job's would be chained to, or nil.
+func (j *job) previous() *attempt {
+	if before := j.sender.at(j.Tx.Nonce - 1); before != nil {
+		return before.attempt
+	}
+	return nil
+}
+
+// checkTurn reports whether a job's sender lets it be predicted now. If not, it has set the job aside or returned it.
+func (l *Lane) checkTurn(j *job) bool {
+	s, nonce := j.sender, j.Tx.Nonce
+	before := s.at(nonce - 1)
+	switch {
+	case nonce < s.next && j.Replaces == 0:
+		l.giveBack(j, protocol.NonceTaken, nil)
+		return false
+	case before == nil && nonce <= s.next:
+		return true
+	case before == nil || before.attempt == nil || !before.attempt.isLive() || j.Exact:
+	case s.unfinished >= s.window:
+		s.blocked = j
+	default:
+		return true
+	}
+	j.stage = early
+	if !s.isWaiting {
+		s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, s)
+	}
+	return false
+}
+
+// wake looks at a job again if it is early. It may be nil.
+func (l *Lane) wake(j *job) {
+	if j != nil && j.stage == early {
+		l.admit(j)
+	}
+}
+
+// advanceSender takes news that the log has attempts at all of a sender's nonces below next.
+func (l *Lane) advanceSender(s *sender, next uint64) {
+	if next <= s.next {
+		return
+	}
+	from, _ := s.search(s.next)
+	s.next, s.movedAt = next, l.clock.Now()
+	to, _ := s.search(next + 1)
+	for _, j := range slices.Clone(s.jobs[from:max(from, to)]) {
+		l.wake(j)
+	}
+}
+
+// sweepSenders deals with the early jobs of senders that have stopped moving. First they give up their credit, which the missing nonce may need.
+func (l *Lane) sweepSenders() {
+	waiting := l.senders.waiting
+	l.senders.waiting = nil
+	for _, s := range waiting {
+		stalled, isStuck := l.clock.Now()-s.movedAt, false
+		if stalled <= l.log.Overdue() {
+			l.senders.waiting = append(l.senders.waiting, s)
+			continue
+		}
+		s.isWaiting = false
+		for _, j := range slices.Clone(s.jobs) {
+			// Those behind a job that is under way here are only waiting for the lane.
+			if j.stage != early {
+				isStuck = false
+			} else if s.at(j.Tx.Nonce-1) == nil {
+				isStuck = true
+			}
+			switch {
+			case j.stage != early:
+			case isStuck && stalled > earlyFor:
+				l.giveBack(j, protocol.NonceEarly, nil)
+			default:
+				l.returnCredit(j)
+			}
+		}
+		if !s.isWaiting && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.stage == early }) {
+			s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, s)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package lane
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/lane/serial"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/loop"
+)
+
+func (l *Lane) status() (status serial.Status) {
+	l.predicting.Await(func() { status = l.serial.Status() })
+	return status
+}
+
+// counts are the totals of both of a lane's loops.
+type counts struct {
+	serial.Counts
+	finisher finish.Counts
+}
+
+func (l *Lane) counts() (c counts) {
+	l.predicting.Await(func() { c.Counts = l.serial.Counts })
+	l.finishing.Await(func() { c.finisher = l.finisher.Counts })
+	return c
+}
+
+// A busyGauge says how much of the time a loop has worked, since it was last asked a second or more ago.
+type busyGauge struct {
+	mu       sync.Mutex
+	at, busy time.Duration
+	permille int
+}
+
+func (g *busyGauge) read(l *loop.Loop) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now, busy := loop.Now(), l.Busy(); now-g.at >= time.Second {
+		g.permille, g.at, g.busy = int(min(1000*(busy-g.busy)/(now-g.at), 1000)), now, busy
+	}
+	return g.permille
+}
+
+// export tells operators what the lane is doing.
+func (l *Lane) export() {
+	var busy busyGauge
+	l.env.OnHealth(func(health *protocol.HealthReply) {
+		s := l.status()
+		health.Lane = &protocol.LaneHealth{
+			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, BusyPermille: busy.read(l.predicting.Loop),
+			Queued: s.Queued, SetAside: s.SetAside, Unfinished: s.Unfinished, QueuedMs: s.QueuedFor.Milliseconds(),
+		}
+	})
+
+	total := func(name, help string, value func() float64) {
+		l.env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_lane_" + name + "_total", Help: help}, value)
+	}
+	total("busy_seconds", "Time for which the lane's serial loop has worked.", func() float64 { return l.predicting.Busy().Seconds() })
+	total("finisher_busy_seconds", "Time for which the loop that submits and finishes its attempts has worked.", func() float64 { return l.finishing.Busy().Seconds() })
+	counter := func(name, help string, count func(counts) uint64) {
+		total(name, help, func() float64 { return float64(count(l.counts())) })
+	}
+	counter("offers", "Transactions that gateways have sent.", func(c counts) uint64 { return c.Taken })
+	counter("returned", "Transactions sent back to their gateways.", func(c counts) uint64 { return c.Returned })
+	counter("evm_runs", "Runs of the EVM, before and after ordering.", func(c counts) uint64 { return c.Runs + c.finisher.Runs })
+	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })
+	counter("walks", "Walks along the chain, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
+	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })
+	counter("steps_aside", "Waits outside the chain, for witnesses or code.", func(c counts) uint64 { return c.StepsAside })
+	counter("holds", "Times that the lane served one transaction alone.", func(c counts) uint64 { return c.Holds })
+	counter("turned_down", "Attempts that got no position.", func(c counts) uint64 { return c.TurnedDown })
+	counter("late", "Predictions that missed their block.", func(c counts) uint64 { return c.Late })
+	counter("voids", "Attempts that turned out void.", func(c counts) uint64 { return c.Voids })
+	counter("repairs", "Ordered entries that were run again because an input was not as predicted.", func(c counts) uint64 { return c.finisher.Repairs })
+	counter("settled_inputs", "Ordered entries that took an input from another node's settlement.", func(c counts) uint64 { return c.finisher.Looked })
+	counter("host_outcomes", "Ordered entries whose outcome a host was asked for.", func(c counts) uint64 { return c.finisher.FromHosts })
+	counter("time_outs", "Waits for a settlement that were given up.", func(c counts) uint64 { return c.finisher.TimeOuts })
+
+	gauge := func(name, help string, value func(serial.Status) int) {
+		l.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_lane_" + name, Help: help}, func() float64 { return float64(value(l.status())) })
+	}
+	gauge("named", "1 if the sequencers have named this lane, and 0 if it stands by.", func(s serial.Status) int {
+		if s.Lane.Node == l.env.Self.Name {
+			return 1
+		}
+		return 0
+	})
+	gauge("queued", "Transactions that wait for the lane's core.", func(s serial.Status) int { return s.Queued })
+	gauge("set_aside", "Transactions that wait for an earlier nonce, witnesses or code.", func(s serial.Status) int { return s.SetAside })
+	gauge("unfinished", "Attempts that have no final outcome yet.", func(s serial.Status) int { return s.Unfinished })
+}

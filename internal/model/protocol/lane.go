@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+//msgp:tuple OfferRequest Offered ReportRequest Finished Returned CodeRef
+
+var (
+	// Offer gives a lane transactions to predict. It is answered at once. After an error they may yet run.
+	Offer = rpc.Define[OfferRequest, None](90, "Offer", gateway).Batched()
+	// ReportOffers tells a gateway what has become of its offers. It is not sent again.
+	ReportOffers = rpc.Define[ReportRequest, None](91, "ReportOffers", gateway, lane).Batched()
+)
+
+// An OfferRequest holds as many transactions as its gateway has credit for.
+type OfferRequest struct {
+	Gateway string
+	Offers  []Offered
+	// Block and Time are those of the open block, for a run that only checks signatures.
+	Block, Time uint64
+}
+
+// Offered is a transaction whose signature has been checked, and whose keys have been found and fetched.
+type Offered struct {
+	Ticket uint64 // names this offer in reports
+	Hash   common.Hash
+	Sender common.Address
+	Raw    []byte
+	Keys   entry.Claims // in the order in which the gateway's run used them
+
+	Client    string // who sent it, for fair shares
+	Flow      uint64 // which of that client's queues it is in
+	AgeMicros int64  // since it came to the gateway
+
+	Next     uint64         // the sender's first nonce without an attempt, as far as the gateway knows
+	Replaces entry.Position // its void attempt, if any
+	Exact    bool           // the sequencer takes only an exact attempt
+	Heavy    bool           // its run needs more than the usual budget of gas
+	Verifies bool           // its run checks signatures or proofs
+}
+
+// A ReportRequest may have nothing but a new rate.
+type ReportRequest struct {
+	Lane string
+	// Rate is the credit of each of the gateway's flows: so many transactions for each second that they take to reach the lane.
+	Rate     uint32
+	Taken    []uint64 // the tickets that have left the lane's queue, and so hold no credit any more
+	Finished []Finished
+	Returned []Returned
+}
+
+// Finished has the final outcome of an offer, as far as its receipt needs it.
+type Finished struct {
+	Ticket  uint64
+	Place   entry.Place
+	Outcome *entry.Outcome
+	Voids   uint8
+	// How long the last attempt waited for the lane's core, outside the log, for its position, and for its outcome.
+	QueueMicros, HoldMicros, OrderMicros, ExecuteMicros uint32
+}
+
+// A Reason says why a lane has returned a transaction.
+type Reason uint8
+
+const (
+	TryAgain    Reason = iota // nothing is wrong with the transaction
+	NonceTaken                // it, or a rival, has an attempt already or is about to
+	NonceEarly                // the nonce before it has not come
+	GroupAbsent               // it needs a group that is suspected to be down
+	OverBudget                // it is heavy, and was not offered as such
+	CodeMissing               // the log lacks some of its code
+	KeysMove                  // it has held up the lane for too long
+	LogFull                   // the log takes no new transactions
+)
+
+// Returned says that the lane will make no further attempt at an offer.
+type Returned struct {
+	Ticket    uint64
+	Reason    Reason
+	Replaces  entry.Position // its last void attempt, if any
+	Ambiguous bool           // a submission of it went unanswered, and may yet be applied
+	Code      []CodeRef      // for CodeMissing
+}
+
+// A CodeRef names a contract's code.
+type CodeRef struct {
+	Address common.Address
+	Hash    common.Hash
+}
