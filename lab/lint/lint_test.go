@@ -72,13 +72,15 @@ func layer(owner string) int {
 		return 0
 	case "evm":
 		return 1
+	case "attempt":
+		return 2
 	case "ops":
-		return 3
+		return roleLayer + 1
 	}
 	return roleLayer
 }
 
-const roleLayer = 2
+const roleLayer = 3
 
 func TestImportsPointDownAndNeverIntoAnotherRole(t *testing.T) {
 	for _, s := range sources(t) {
@@ -118,22 +120,33 @@ func TestOnlyTheAdapterAndTheOracleImportTheEVM(t *testing.T) {
 
 func TestOracleSharesNoExecutionCode(t *testing.T) {
 	for _, s := range sources(t) {
-		if s.in("ops/verify") && slices.ContainsFunc([]string{"evm", "host/schedule", "gateway"}, s.uses) {
+		if s.in("ops/verify") && slices.ContainsFunc([]string{"evm", "attempt", "host/schedule", "gateway", "lane"}, s.uses) {
 			t.Errorf("%s imports code that it is meant to check", s.path)
 		}
 	}
 }
 
+// cores are the folders of step functions, and of what those are built from.
+var cores = []string{
+	"sequencer/order", "sequencer/consensus", "sequencer/clock", "host/schedule", "host/compare", "gateway/txpool", "lane/serial",
+	"attempt/cache", "attempt/fetch", "attempt/finish", "attempt/predict", "platform/fair", "platform/step", "evm",
+}
+
 func TestCoresHaveNoIOAndNoClock(t *testing.T) {
-	checked := 0
+	all := sources(t)
+	for _, core := range cores {
+		if !slices.ContainsFunc(all, func(s source) bool { return s.in(core) }) {
+			t.Errorf("there is no folder %s", core)
+		}
+	}
+	drivers := []string{internal + "platform/peers", internal + "platform/loop", internal + "platform/workers", internal + "attempt/remote"}
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
-	for _, s := range sources(t) {
-		if !s.in("sequencer/order", "sequencer/consensus", "sequencer/clock", "host/schedule", "host/compare", "gateway/txpool", "gateway/fair", "evm") {
+	for _, s := range all {
+		if !s.in(cores...) {
 			continue
 		}
-		checked++
 		for _, i := range s.imports {
-			if top, _, _ := strings.Cut(i, "/"); top == "net" || top == "os" || top == "syscall" || i == internal+"platform/peers" {
+			if top, _, _ := strings.Cut(i, "/"); top == "net" || top == "os" || top == "syscall" || slices.Contains(drivers, i) {
 				t.Errorf("%s imports %s", s.path, i)
 			}
 		}
@@ -147,8 +160,5 @@ func TestCoresHaveNoIOAndNoClock(t *testing.T) {
 				}
 			}
 		}
-	}
-	if checked == 0 {
-		t.Error("found no cores")
 	}
 }

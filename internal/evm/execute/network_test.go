@@ -13,6 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/txpool"
@@ -21,6 +23,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/sequencer/order"
 )
 
@@ -32,7 +35,8 @@ type network struct {
 	machine *order.Machine
 	hosts   []host
 	log     map[common.Hash][]byte // the code in the log
-	codes   txpool.Codes           // the gateway's
+	codes   cache.Codes            // the gateway's
+	worker  *txpool.Worker
 	replies []func()
 
 	entry   *entry.Entry
@@ -77,28 +81,45 @@ const mostSteps = 1_000_000
 
 // send takes a transaction through a gateway's pool. Time passes only while that has nothing else to do.
 func (n *network) send(tx *evm.Tx) (result txpool.Result, err error) {
-	pool, done := txpool.New(txpool.Config{Name: "gateway", ChainID: chainID, Seed: 1, Cores: 1, Waiting: 1, Codes: n.codes}, n), false
-	worker := txpool.NewWorker(chainID)
+	clock, known, done := new(step.Clock), cache.New(1, n.codes), false
+	pool := txpool.New(txpool.Config{Name: "gateway", ChainID: chainID, Seed: 1, Cache: known, Cores: 1, Waiting: 1}, clock, n)
+	n.worker = txpool.NewWorker(chainID, known)
 	n.later(func() {
 		pool.Receive(&txpool.Request{Tx: tx, Checked: true, Done: func(r txpool.Result, e error) { result, err, done = r, e, true }})
 	})
-	for now, steps := time.Duration(0), 0; !done; steps++ {
+	for steps := 0; !done; steps++ {
 		if steps > mostSteps {
 			return result, fmt.Errorf("the pool goes round in circles: %v", pool.Status().InState)
 		}
-		pool.Step(now, nil)
-		next := pool.Flush()
-		if len(n.replies) > 0 {
-			pool.Step(now, n.replies[0])
+		switch next := min(pool.Flush(), clock.Next()); {
+		case done:
+		case len(n.replies) > 0:
+			n.replies[0]()
 			n.replies = n.replies[1:]
-		} else if task := pool.Work(); task != nil {
-			worker.Run(task)
-			pool.Step(now, func() { pool.Done(task, 0) })
-		} else if now = next; now > time.Second {
+		case next > time.Second:
 			return result, fmt.Errorf("the pool is stuck: %v", pool.Status().InState)
+		default:
+			clock.Advance(next)
 		}
 	}
-	return result, cmp.Or(n.err, err)
+	if err = cmp.Or(n.err, err); err == nil && result.Outcome.Digest != n.outcome.Digest {
+		err = errors.New("the gateway's run of the entry differs from the hosts'")
+	}
+	return result, err
+}
+
+func (n *network) Work(tasks []*txpool.Task, done func()) {
+	for _, task := range tasks {
+		n.worker.Do(task)
+	}
+	n.later(done)
+}
+
+func (n *network) Execute(runs []*finish.Run, done func()) {
+	for _, run := range runs {
+		run.Run(executor)
+	}
+	n.later(done)
 }
 
 func (n *network) later(reply func()) { n.replies = append(n.replies, reply) }
@@ -129,12 +150,12 @@ func (n *network) Slots(g entry.Group, request *protocol.SlotsRequest, done func
 	n.later(func() { done(page, nil) })
 }
 
-func (n *network) Code(c txpool.Code, done func(error)) {
+func (n *network) Code(c protocol.CodeRef, done func(error)) {
 	n.codes.Add(c.Hash, n.host(c.Address).code[c.Hash])
 	n.later(func() { done(nil) })
 }
 
-func (n *network) SendCode(missing []txpool.Code, done func([][]byte)) {
+func (n *network) SendCode(missing []protocol.CodeRef, done func([][]byte)) {
 	var all [][]byte
 	for _, c := range missing {
 		all = append(all, n.host(c.Address).code[c.Hash])
@@ -143,8 +164,8 @@ func (n *network) SendCode(missing []txpool.Code, done func([][]byte)) {
 }
 
 // Balance has every sender afford its value, so that one that can't is run all the same, as if it had just spent the money.
-func (n *network) Balance(_ common.Address, done func(common.Hash, error)) {
-	n.later(func() { done(common.MaxHash, nil) })
+func (n *network) Balance(_ common.Address, done func(entry.Witness, error)) {
+	n.later(func() { done(entry.Witness{Value: common.MaxHash}, nil) })
 }
 
 func (n *network) Nonces(senders []common.Address, _ bool, done func(*protocol.NoncesReply, error)) {
@@ -156,7 +177,7 @@ func (n *network) Find(_ common.Hash, _ uint64, done func(*entry.Place, error)) 
 	n.later(func() { done(nil, nil) })
 }
 
-func (n *network) Outcome(_ *entry.Place, _ entry.Assumptions, done func(*entry.Outcome, error)) {
+func (n *network) Outcome(_ *entry.Place, done func(*entry.Outcome, error)) {
 	n.later(func() { done(n.outcome, n.err) })
 }
 

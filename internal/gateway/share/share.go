@@ -1,13 +1,14 @@
 // Package share divides what a gateway has only so much of among its clients: memory,
 // connections, filters and the like. Clients are named as in package identity.
 //
-// A client may take more only while it holds no more than is free. So one client gets
-// about half, n greedy ones get about 1/(n+1) each, and some is left for a newcomer.
-// This is the dynamic threshold that switches use for their shared buffers. It needs no
-// setting, and no count of clients.
+// The rule is fair.HasRoom.
 package share
 
-import "sync"
+import (
+	"sync"
+
+	"weft.dev/weft/internal/platform/fair"
+)
 
 // A Pool is an amount of something. It is safe for concurrent use, and nothing waits for it.
 type Pool struct {
@@ -23,7 +24,7 @@ func NewPool(size int) *Pool { return &Pool{free: size, held: map[string]int{}} 
 func (p *Pool) Take(client string, n int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if max(p.held[client], n) > p.free {
+	if n > p.free || !fair.HasRoom(p.held[client], p.free) {
 		return false
 	}
 	p.add(client, n)

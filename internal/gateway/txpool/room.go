@@ -44,7 +44,7 @@ type room struct {
 // A tally is the bytes that all clients have of one kind of room. One client alone may have size.
 type tally struct{ total, size int }
 
-func (t *tally) admits(own int) bool { return fair.HasRoom(own, t.total, 2*t.size) }
+func (t *tally) admits(own int) bool { return fair.HasRoom(own, 2*t.size-t.total) }
 
 type arrival struct {
 	j  *job

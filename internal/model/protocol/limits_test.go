@@ -53,18 +53,23 @@ func TestTheLargestTransactionFitsInEveryMessage(t *testing.T) {
 	e := largestEntry()
 	o := largestOutcome(e)
 	whole := &SubmitRequest{
+		Gateway:     "lane-0",
+		LaneOnly:    true,
 		Code:        slices.Repeat([][]byte{make([]byte, params.MaxCodeSize)}, limits.Codes),
 		Settled:     slices.Repeat([]entry.Settlement{o.Settlement(e.Sender, 0)}, 5),
-		Leases:      slices.Repeat([]LeaseRequest{{To: "gateway-0"}}, 5*limits.Claims),
+		Misleading:  make([]entry.Key, 5*limits.Claims),
 		Submissions: slices.Repeat([]Submission{{Attempt: e.Attempt}}, 5),
 	}
-	joined := new(SubmitRequest)
+	joined := &SubmitRequest{Gateway: whole.Gateway, LaneOnly: true}
 	for _, piece := range whole.Pieces() {
 		if size := max(cross(t, piece), piece.Msgsize()); size > limits.SubmitBytes {
 			t.Fatalf("the sequencer would refuse a piece of %d bytes", size)
 		}
+		if piece.Gateway != whole.Gateway || !piece.LaneOnly {
+			t.Fatal("a piece does not say whose it is")
+		}
 		joined.Code, joined.Settled = append(joined.Code, piece.Code...), append(joined.Settled, piece.Settled...)
-		joined.Leases, joined.Submissions = append(joined.Leases, piece.Leases...), append(joined.Submissions, piece.Submissions...)
+		joined.Misleading, joined.Submissions = append(joined.Misleading, piece.Misleading...), append(joined.Submissions, piece.Submissions...)
 	}
 	if !reflect.DeepEqual(joined, whole) {
 		t.Error("the pieces do not add up to the request")

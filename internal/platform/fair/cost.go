@@ -26,4 +26,4 @@ func Cost(took time.Duration, gas uint64) time.Duration { return min(took, Longe
 //
 // So one client gets about half, n greedy ones get about 1/(n+1) each, and some is left for a newcomer. This is the
 // dynamic threshold that switches use for their shared buffers. It needs no setting, and no count of clients.
-func HasRoom(own, total, size int) bool { return own < size-total }
+func HasRoom(own, free int) bool { return free > 0 && own <= free }

@@ -116,6 +116,11 @@ func (q *Queue[T]) file(c *Item[T]) {
 		return
 	}
 	c.moveTo(&q.idle)
+	q.forgetDebts()
+}
+
+// forgetDebts drops the idle clients that the others have caught up with and, if there are still too many, those who owe least.
+func (q *Queue[T]) forgetDebts() {
 	for len(q.idle.children) > keptDebtors || len(q.idle.children) > 0 && q.idle.children[0].order <= q.served {
 		q.dropBranch(q.idle.children[0])
 	}
@@ -151,7 +156,10 @@ func (q *Queue[T]) Pop() T {
 }
 
 // Charge corrects a client's account, once an item's real cost is known.
-func (q *Queue[T]) Charge(client uint64, extra int64) { q.client(client).charge(extra) }
+func (q *Queue[T]) Charge(client uint64, extra int64) {
+	q.client(client).charge(extra)
+	q.forgetDebts()
+}
 
 func (b *Item[T]) charge(cost int64) {
 	b.order += cost

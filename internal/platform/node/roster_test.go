@@ -63,31 +63,31 @@ func TestAnotherNodesFolderIsRefused(t *testing.T) {
 	}
 }
 
-// A gateway believes what another says of a transaction's sender.
+// A gateway's lane believes what another gateway says of a transaction's sender.
 func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Gateways: 3})
 	gateway := c.Start("gateway-0", idle)
-	protocol.Forward.Handle(gateway.Server, func(context.Context, *protocol.ForwardRequest) (*protocol.ForwardReply, error) {
-		return &protocol.ForwardReply{}, nil
+	protocol.Offer.Handle(gateway.Server, func(context.Context, *protocol.OfferRequest) (*protocol.None, error) {
+		return &protocol.None{}, nil
 	})
 	kept, removed := c.Dial("gateway-1").Member("gateway-0").Peer, c.Dial("gateway-2").Member("gateway-0").Peer
-	forward := func(from *rpc.Peer) error {
-		_, err := protocol.Forward.Call(t.Context(), from, &protocol.ForwardRequest{})
+	offer := func(from *rpc.Peer) error {
+		_, err := protocol.Offer.Call(t.Context(), from, &protocol.OfferRequest{})
 		return err
 	}
-	if err := forward(removed); rpc.CodeOf(err) != rpc.NotMember {
+	if err := offer(removed); rpc.CodeOf(err) != rpc.NotMember {
 		t.Fatalf("before the gateway has heard from the log, got %v", err)
 	}
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-2" })
 	if err := c.Start("sequencer-0", idle).Learn(&protocol.Roster{Log: 1, Version: 1, Nodes: rest}); err != nil {
 		t.Fatal(err)
 	}
-	for deadline := time.Now().Add(time.Minute); forward(kept) != nil; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); offer(kept) != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("a gateway on the list got %v", forward(kept))
+			t.Fatalf("a gateway on the list got %v", offer(kept))
 		}
 	}
-	if err := forward(removed); rpc.CodeOf(err) != rpc.NotMember {
+	if err := offer(removed); rpc.CodeOf(err) != rpc.NotMember {
 		t.Errorf("got %v", err)
 	}
 }

@@ -29,20 +29,20 @@ func newLeader(t *testing.T) *leader {
 
 func (l *leader) apply(requests ...*protocol.SubmitRequest) *entry.Batch {
 	proposal := &protocol.Proposal{Requests: requests}
-	batch, replies := l.rules.Apply(proposal)
-	l.feed.Add(proposal, batch, replies, l.rules.Moved())
+	batch, _ := l.rules.Apply(proposal)
+	l.feed.Add(proposal, batch, l.rules.IsHot)
 	return batch
 }
 
-// follow returns a function that gives a gateway's next page.
-func (l *leader) follow(gateway string) func() *protocol.UpdatesReply {
-	request := &protocol.UpdatesRequest{Gateway: gateway, Seed: seed}
+// follow returns a function that gives a reader's next page.
+func (l *leader) follow() func() *protocol.UpdatesReply {
+	request := &protocol.UpdatesRequest{Seed: seed}
 	next := func() *protocol.UpdatesReply {
 		reply := l.feed.Read(request)
 		request.After = reply.Next
 		return reply
 	}
-	if first := next(); !first.IsEmpty() {
+	if first := next(); len(first.Updates) > 0 {
 		l.Fatalf("a new reader was told of the past: %+v", first)
 	}
 	return next
@@ -78,81 +78,133 @@ func claimed(k entry.Key, p entry.Position) entry.Update {
 }
 
 func left(k entry.Key, p entry.Position, value common.Hash) entry.Update {
-	return entry.Update{Tag: k.Tag(seed), Position: p, Settled: true, Value: value}
+	return entry.Update{Tag: k.Tag(seed), Position: p, News: entry.Written, Value: value}
 }
 
 func hasSent(sender byte, p entry.Position) entry.Update {
-	return left(protocol.SenderKey(common.Address{sender}), p, protocol.NonceValue(1, false))
+	return left(protocol.SenderKey(common.Address{sender}), p, protocol.NonceValue(1))
 }
 
-func TestAGatewayHearsOfAllEntriesButItsOwn(t *testing.T) {
+func TestEveryReaderHearsOfEachEntryOnce(t *testing.T) {
 	l := newLeader(t)
-	a, b, c := l.follow("a"), l.follow("b"), l.follow("c")
+	readers := []func() *protocol.UpdatesReply{l.follow(), l.follow()}
 	// c repeats a's transaction, and so makes no entry.
 	l.apply(attempt("a", 1, slot(1)), attempt("c", 1, slot(1)), attempt("b", 2, slot(2), slot(3)))
-	ofA := []entry.Update{claimed(slot(1), 1), hasSent(1, 1)}
-	ofB := []entry.Update{claimed(slot(2), 2), claimed(slot(3), 2), hasSent(2, 2)}
-	l.expect(a(), ofB...)
-	l.expect(b(), ofA...)
-	l.expect(c(), slices.Concat(ofA, ofB)...)
-	l.expect(c())
+	for _, next := range readers {
+		l.expect(next(), claimed(slot(1), 1), hasSent(1, 1), claimed(slot(2), 2), claimed(slot(3), 2), hasSent(2, 2))
+		l.expect(next())
+	}
 }
 
 func TestValuesFollowClaims(t *testing.T) {
 	l := newLeader(t)
 	entries := l.apply(attempt("a", 1, slot(1), slot(2)), attempt("a", 2, slot(3))).Entries
-	a, b := l.follow("a"), l.follow("b")
+	next := l.follow()
 	read, five, six := common.Hash{4}, common.Hash{5}, common.Hash{6}
 
 	committed := settlement("a", entries[0], entry.Committed, read, five, common.Hash{})
 	l.apply(committed)
-	l.expect(b(), left(slot(1), 1, five), left(slot(2), 1, common.Hash{}), hasSent(1, 1))
+	l.expect(next(), left(slot(1), 1, five), left(slot(2), 1, common.Hash{}))
 	l.apply(committed)
-	l.expect(b())
+	l.expect(next())
 
-	// Those who wait for a void entry's keys get the values that it left alone. Its nonce has not run.
+	// Those who wait for a void entry's keys get the values that it left alone.
 	l.apply(settlement("a", entries[1], entry.Void, read, six))
-	l.expect(b(), left(slot(3), 2, six))
-	if l.expect(a()); len(l.feed.unsettled) > 0 {
-		t.Errorf("it still keeps the claims of %d entries", len(l.feed.unsettled))
+	l.expect(next(), left(slot(3), 2, six))
+	if slices.ContainsFunc(l.feed.entries, func(p placed) bool { return p.claims != nil }) {
+		t.Error("it still keeps the claims of a settled entry")
 	}
 }
 
-func TestANonceSaysWhetherItsAttemptWaitsForAnother(t *testing.T) {
+func TestEachAttemptTellsItsSendersNextNonce(t *testing.T) {
 	l := newLeader(t)
-	b := l.follow("b")
-	expectNonce := func(p entry.Position, next uint64, waits bool) {
-		t.Helper()
-		updates := slices.Collect(entry.Updates(b().Updates))
-		if got, want := updates[len(updates)-1], left(protocol.SenderKey(common.Address{2}), p, protocol.NonceValue(next, waits)); got != want {
-			t.Fatalf("got %+v\nwant %+v", got, want)
-		}
+	next := l.follow()
+	for nonce := range uint64(3) {
+		request := attempt("a", 2)
+		request.Submissions[0].Attempt.Nonce, request.Submissions[0].Attempt.Hash = nonce, common.Hash{2, byte(nonce)}
+		l.apply(request)
+		l.expect(next(), left(protocol.SenderKey(common.Address{2}), entry.Position(nonce+1), protocol.NonceValue(nonce+1)))
 	}
-	l.apply(attempt("a", 1, slot(1)))
-	first := l.apply(attempt("a", 2, slot(1))).Entries[0]
-	expectNonce(2, 1, true)
+}
 
-	second := attempt("a", 2, slot(2))
-	second.Submissions[0].Attempt.Nonce, second.Submissions[0].Attempt.Hash = 1, common.Hash{2, 1}
-	middle := l.apply(second).Entries[0]
-	expectNonce(3, 2, true)
+func TestReadersHearWhichKeysAreHotOrMisleading(t *testing.T) {
+	l := newLeader(t)
+	sender := byte(1)
+	for ; !l.rules.IsHot(slot(1)); sender++ {
+		l.apply(attempt("a", sender, slot(1)))
+	}
+	next := l.follow()
+	request := attempt("a", sender, slot(1), slot(2))
+	request.Misleading = []entry.Key{slot(3)}
+	p := l.apply(request).Last
+	hot, misleading := claimed(slot(1), p), claimed(slot(3), 0)
+	hot.News, misleading.News = entry.ClaimedHot, entry.Misleading
+	l.expect(next(), misleading, hot, claimed(slot(2), p), hasSent(sender, p))
+}
 
-	l.apply(settlement("a", first, entry.Committed, common.Hash{}, common.Hash{}))
-	expectNonce(3, 2, false)
+func (l *leader) expectOutput(p entry.Position, k entry.Key, want protocol.Output) {
+	l.Helper()
+	request := &protocol.OutputsRequest{Sources: []protocol.Source{{Position: p, Key: k}}}
+	if got := l.feed.Outputs(request).Outputs; len(got) != 1 || got[0] != want {
+		l.Fatalf("the output of entry %d is %+v, want %+v", p, got, want)
+	}
+}
 
-	// The next waits for another sender's too, so the end of its predecessor does not free it.
-	third := attempt("a", 2, slot(3))
-	third.Submissions[0].Attempt.Nonce, third.Submissions[0].Attempt.Hash = 2, common.Hash{2, 2}
-	l.apply(attempt("a", 3, slot(3)), third)
-	expectNonce(5, 3, true)
-	l.apply(settlement("a", middle, entry.Committed, common.Hash{}, common.Hash{7}))
-	l.expect(b(), left(slot(2), 3, common.Hash{7}))
+// A receipt can rest on an output, so each must be that of the very entry which is named, or else unknown.
+func TestAnOutputIsThatOfTheNamedEntry(t *testing.T) {
+	l := newLeader(t)
+	var unknown protocol.Output
+	entries := l.apply(attempt("a", 1, slot(1), slot(2)), attempt("a", 2, slot(1))).Entries
+	l.expectOutput(1, slot(1), protocol.Output{Pending: true})
+	l.expectOutput(3, slot(1), unknown)
+
+	read, five, six, seven := common.Hash{4}, common.Hash{5}, common.Hash{6}, common.Hash{7}
+	l.apply(settlement("a", entries[1], entry.Void, read, seven))
+	l.expectOutput(1, slot(1), protocol.Output{Pending: true})
+	l.apply(settlement("a", entries[0], entry.Committed, read, five, six))
+	l.expectOutput(1, slot(1), protocol.Output{Verdict: entry.Committed, Value: five})
+	l.expectOutput(1, slot(2), protocol.Output{Verdict: entry.Committed, Value: six})
+	l.expectOutput(2, slot(1), protocol.Output{Verdict: entry.Void, Value: seven})
+	l.expectOutput(2, protocol.SenderKey(entries[1].Sender), protocol.Output{Verdict: entry.Void})
+
+	l.expectOutput(1, slot(0), unknown) // which it only reads
+	l.expectOutput(2, slot(2), unknown)
+	l.expectOutput(1+keptEntries, slot(1), unknown)
+}
+
+func TestASettlementWithoutValuesTellsOnlyTheVerdict(t *testing.T) {
+	l := newLeader(t)
+	e := l.apply(attempt("a", 1, slot(1))).Entries[0]
+	request := settlement("a", e, entry.Void, common.Hash{}, common.Hash{})
+	request.Settled[0].Outputs = nil
+	l.apply(request)
+	l.expectOutput(1, slot(1), protocol.Output{})
+	l.expectOutput(1, protocol.SenderKey(e.Sender), protocol.Output{Verdict: entry.Void})
+}
+
+func TestAnOutputThatHasBeenOverwrittenIsUnknown(t *testing.T) {
+	l := newLeader(t)
+	e := l.apply(attempt("a", 1, slot(1))).Entries[0]
+	l.apply(settlement("a", e, entry.Committed, common.Hash{}, common.Hash{5}))
+	l.apply(&protocol.SubmitRequest{Gateway: "a", Misleading: slices.Repeat([]entry.Key{slot(1)}, keptUpdates-1)})
+	l.expectOutput(1, slot(1), protocol.Output{Verdict: entry.Committed, Value: common.Hash{5}})
+	l.apply(&protocol.SubmitRequest{Gateway: "a", Misleading: []entry.Key{slot(1)}})
+	l.expectOutput(1, slot(1), protocol.Output{})
+}
+
+func TestANewLeaderKnowsNoOutputOfItsPredecessors(t *testing.T) {
+	l := newLeader(t)
+	e := l.apply(attempt("a", 1, slot(1))).Entries[0]
+	l.feed = new(Feed)
+	l.expectOutput(1, slot(1), protocol.Output{})
+	l.apply(settlement("a", e, entry.Committed, common.Hash{}, common.Hash{5}))
+	l.expectOutput(1, slot(1), protocol.Output{})
 }
 
 func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
-	const keys = 1000
+	const keys = 4000
 	l := newLeader(t)
-	slow, quick := l.follow("slow"), l.follow("quick")
+	slow, quick := l.follow(), l.follow()
 	var all []entry.Update
 	for p := entry.Position(1); len(all) < keptUpdates*3/2; p++ {
 		var writes []entry.Key
@@ -164,8 +216,8 @@ func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
 		l.apply(attempt("a", byte(p), writes...))
 		l.expect(quick(), all[len(all)-keys-1:]...)
 	}
-	if got := slices.Collect(entry.Updates(slow().Updates)); !slices.Equal(got, all[len(all)-keptUpdates:]) {
-		t.Errorf("it got %d updates, which are not the last %d", len(got), keptUpdates)
+	if got := slices.Collect(entry.Updates(slow().Updates)); !slices.Equal(got, all[len(all)-pageUpdates:]) {
+		t.Errorf("it got %d updates, which are not the last %d", len(got), pageUpdates)
 	}
 }
 
@@ -176,7 +228,7 @@ func TestAGatewayHearsAllThatANewLeaderHas(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(t)
-			b, own := l.follow("b"), l.feed
+			b, own := l.follow(), l.feed
 			old := l.apply(attempt("a", 1, slot(1), slot(2), slot(3))).Entries[0]
 			b()
 			l.feed = new(Feed) // of a leader that b never asks
@@ -188,30 +240,6 @@ func TestAGatewayHearsAllThatANewLeaderHas(t *testing.T) {
 			l.expect(b(), claimed(slot(5), 3), hasSent(3, 3))
 			l.expect(b())
 		})
-	}
-}
-
-func TestEveryGatewayHearsOfLeasesThatChangeHands(t *testing.T) {
-	l := newLeader(t)
-	readers := []func() *protocol.UpdatesReply{l.follow("a"), l.follow("b")}
-	for _, step := range []struct {
-		gateway string
-		request protocol.LeaseRequest
-		want    []protocol.Lease
-	}{
-		{"a", protocol.LeaseRequest{Action: protocol.TakeLease}, []protocol.Lease{{Key: slot(1), Holder: "a"}}},
-		{"a", protocol.LeaseRequest{Action: protocol.RenewLease}, nil},
-		{"b", protocol.LeaseRequest{Action: protocol.TakeLease}, nil},
-		{"a", protocol.LeaseRequest{Action: protocol.GiveLease, To: "b"}, []protocol.Lease{{Key: slot(1), Holder: "b"}}},
-		{"b", protocol.LeaseRequest{Action: protocol.GiveLease}, []protocol.Lease{{Key: slot(1)}}},
-	} {
-		step.request.Key = slot(1)
-		batch := l.apply(&protocol.SubmitRequest{Gateway: step.gateway, Leases: []protocol.LeaseRequest{step.request}})
-		for _, next := range readers {
-			if page := next(); !slices.Equal(page.Leases, step.want) || page.Seq != batch.Seq {
-				t.Fatalf("after %+v in batch %d, the page is %+v", step, batch.Seq, page)
-			}
-		}
 	}
 }
 

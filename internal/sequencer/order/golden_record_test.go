@@ -29,7 +29,7 @@ var goldenCluster = &cluster.File{Groups: 5, Genesis: map[common.Address]cluster
 	goldenSender(1): {Code: []byte{0}},
 }}
 
-// A recorder plays gateways and an operator, at random and carelessly, so as to reach every rule.
+// A recorder plays gateways, lanes and an operator, at random and carelessly, so as to reach every rule.
 // A rule that is added needs a line here: "go test -run GoldenLogs -cover" shows what is missed.
 type recorder struct {
 	*rand.Rand
@@ -72,6 +72,9 @@ func (r recorder) key() entry.Key {
 
 func (r recorder) request() *protocol.SubmitRequest {
 	request := &protocol.SubmitRequest{Gateway: fmt.Sprint("gateway-", min(r.IntN(3), r.IntN(3), r.IntN(3)))}
+	if r.rarely(5) {
+		request.Gateway, request.LaneOnly = fmt.Sprint("lane-", r.IntN(2)), true
+	}
 	for _, sender := range slices.SortedFunc(maps.Keys(r.m.senders.pending), common.Address.Cmp) {
 		if pending := r.m.senders.pending[sender]; r.rarely(6) {
 			e := pending[min(r.IntN(len(pending)), r.IntN(len(pending)))].Entry
@@ -82,21 +85,15 @@ func (r recorder) request() *protocol.SubmitRequest {
 	for range r.IntN(6) {
 		request.Submissions = append(request.Submissions, r.submission(request))
 	}
-	r.lease(request)
+	r.addConditions(request)
 	return request
 }
 
-func (r recorder) lease(request *protocol.SubmitRequest) {
-	if request.Load = uint32(r.IntN(700)); r.rarely(6) {
-		keys := []entry.Key{r.key(), r.key(), protocol.ContractKey(r.key().Address), protocol.SenderKey(goldenSender(r.IntN(goldenSenders)))}
-		request.Leases = []protocol.LeaseRequest{{Key: keys[r.IntN(len(keys))], Action: protocol.LeaseAction(r.IntN(4))}}
-		if r.rarely(2) {
-			request.Leases[0].To = request.Gateway
-		}
-	}
+func (r recorder) addConditions(request *protocol.SubmitRequest) {
 	for i := range request.Submissions {
 		s := &request.Submissions[i]
-		if s.Tag, s.Outside = r.Uint64(), r.rarely(8); i > 0 && r.rarely(3) {
+		s.Tag = r.Uint64()
+		if i > 0 && r.rarely(3) {
 			s.After = []uint64{request.Submissions[i-1].Tag}
 		}
 		if r.rarely(4) {

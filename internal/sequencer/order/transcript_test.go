@@ -19,19 +19,20 @@ import (
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
 //	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P]
-//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [outside]
+//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS]
 //	              each line below it is one more submission in the same request
-//	heat keys=(K,…) times=N
-//	              that many writes at once, whose answers are not shown
+//	heat keys=(K,…) times=N [apart=MS]
+//	              that many writes, whose answers are not shown
 //	settle at=P from=S nonce=N [void]
-//	lease (take|renew|ask|give=G) [keys=(K,…)] [senders=(S,…)] [contracts=(K,…)]
-//	hear          a heartbeat
+//	hot keys=(K,…)
+//	              says which of them are
+//	hear          a heartbeat, which is answered with the lane
 //	wait ms=N
 //	jump ms=N     the leader's clock jumps
-//	orphans age=N
+//	orphans age=N [gateway=G]
 //	restart       waits for a snapshot, and goes on from that
 //
-// Any of them takes gateway=G and load=N.
+// A request comes from gateway=G, by default g1, or from lane=L, a node without clients.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		file := &cluster.File{Groups: 7}
@@ -77,7 +78,7 @@ func (p *player) pass(ms int64) {
 }
 
 func (p *player) play(t *testing.T, c command) {
-	request := &protocol.SubmitRequest{Gateway: cmp.Or(c.word("gateway"), "g1"), Load: uint32(c.number("load"))}
+	request := &protocol.SubmitRequest{Gateway: cmp.Or(c.word("lane"), c.word("gateway"), "g1"), LaneOnly: c.HasArg("lane")}
 	switch c.Cmd {
 	case "submit":
 		request.Submissions = []protocol.Submission{p.submission(c)}
@@ -92,12 +93,7 @@ func (p *player) play(t *testing.T, c command) {
 			request.Code = [][]byte{[]byte(c.word("code"))}
 		}
 	case "heat":
-		for i := range c.number("times") {
-			name := []string{fmt.Sprint(c.word("keys"), i)}
-			args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}, {Key: "asof", Vals: []string{fmt.Sprint(c.number("asof"))}}}
-			request.Submissions = append(request.Submissions, p.submission(command{&datadriven.TestData{CmdArgs: args}}))
-		}
-		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+		p.heat(c, request)
 		return
 	case "settle":
 		s := entry.Settlement{Position: entry.Position(c.number("at")), Sender: address(c.word("from")), Nonce: c.number("nonce"), Verdict: entry.Committed}
@@ -105,12 +101,15 @@ func (p *player) play(t *testing.T, c command) {
 			s.Verdict = entry.Void
 		}
 		request.Settled = []entry.Settlement{s}
-	case "lease":
-		request.Leases = leaseRequests(c)
-		for i := 0; c.CmdArgs[0].Key == "hold" && i < len(request.Leases); i++ { // wherever a new lease would go
-			p.machine.grant(request.Leases[i].Key, request.Gateway)
+	case "hot":
+		for _, name := range c.words("keys") {
+			p.say("%s is %s", name, map[bool]string{true: "hot", false: "not hot"}[p.machine.IsHot(entry.Key{Address: address(name)})])
 		}
+		return
 	case "hear":
+		_, replies := p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+		p.say("the lane is %s, in term %d", replies[0].Lane.Node, replies[0].Lane.Term)
+		return
 	case "wait":
 		for range c.number("ms") / 10 {
 			p.pass(10)
@@ -121,7 +120,7 @@ func (p *player) play(t *testing.T, c command) {
 		p.say("block %d, time %d", p.machine.Head().Block, p.machine.Head().Time)
 		return
 	case "orphans":
-		for _, e := range p.machine.Orphans(&protocol.OrphansRequest{AgeMs: uint32(c.number("age"))}).Entries {
+		for _, e := range p.machine.Orphans(&protocol.OrphansRequest{Gateway: c.word("gateway"), AgeMs: uint32(c.number("age"))}).Entries {
 			p.say("%d: nonce %d of %s", e.Position, e.Nonce, nameOf(e.Sender))
 		}
 		return
@@ -141,17 +140,15 @@ func (p *player) play(t *testing.T, c command) {
 	p.report(batch, replies[0])
 }
 
-func leaseRequests(c command) (requests []protocol.LeaseRequest) {
-	actions := map[string]protocol.LeaseAction{"take": protocol.TakeLease, "renew": protocol.RenewLease, "give": protocol.GiveLease}
-	add := func(names string, key func(common.Address) entry.Key) {
-		for _, name := range c.words(names) {
-			requests = append(requests, protocol.LeaseRequest{Key: key(address(name)), Action: actions[c.CmdArgs[0].Key], To: c.word("give")})
-		}
+func (p *player) heat(c command, request *protocol.SubmitRequest) {
+	for i := range c.number("times") {
+		name := []string{fmt.Sprint(c.word("keys"), i)}
+		head := []string{fmt.Sprint(p.machine.Head().Position)}
+		args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}, {Key: "asof", Vals: head}}
+		request.Submissions = []protocol.Submission{p.submission(command{&datadriven.TestData{CmdArgs: args}})}
+		p.wallMs += int64(c.number("apart"))
+		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 	}
-	add("keys", func(a common.Address) entry.Key { return entry.Key{Address: a} })
-	add("senders", protocol.SenderKey)
-	add("contracts", protocol.ContractKey)
-	return requests
 }
 
 func (p *player) submission(c command) protocol.Submission {
@@ -169,7 +166,7 @@ func (p *player) submission(c command) protocol.Submission {
 		witness = entry.Witness{Value: crypto.Keccak256Hash([]byte(c.word("calls"))), AsOf: entry.Forever}
 		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
 	}
-	s := protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Tag: c.number("tag"), Time: c.number("time"), Outside: c.HasArg("outside")}
+	s := protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Tag: c.number("tag"), Time: c.number("time")}
 	if c.HasArg("after") {
 		s.After = []uint64{c.number("after")}
 	}
@@ -182,10 +179,6 @@ func (p *player) submission(c command) protocol.Submission {
 func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 	for _, s := range batch.Settled {
 		p.say("%d is noted as %s", s.Position, map[entry.Verdict]string{entry.Committed: "committed", entry.Void: "void"}[s.Verdict])
-	}
-	for _, l := range reply.Leases {
-		what := map[entry.Key]string{protocol.SenderKey(l.Key.Address): "sender ", protocol.ContractKey(l.Key.Address): "contract "}[l.Key]
-		p.say("%s%s is held by %s%s, last writer %d", what, nameOf(l.Key.Address), cmp.Or(l.Holder, "nobody"), map[bool]string{true: ", busy"}[l.Busy], l.Writer)
 	}
 	for _, e := range batch.Entries {
 		p.say("placed at %d, for groups %v", e.Position, e.Groups)
@@ -224,8 +217,6 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			p.say("must be exact; writers %v", a.Writers)
 		case protocol.Spoiled:
 			p.say("spoiled")
-		case protocol.Leased:
-			p.say("leased")
 		}
 	}
 }
