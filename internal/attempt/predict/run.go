@@ -42,6 +42,18 @@ type Run struct {
 	Lacks    protocol.CodeRef // the code for want of which it was aborted, if any
 	Verified bool             // see evm.Machine.Verified
 	Gas      uint64           // as much as it used, even if it did not end
+
+	firstSend *evm.Access // see isFirstSend
+}
+
+// FullResult returns Result with all its accesses, including the one that needs no witness. Only that shows all the state that the run adds.
+func (r *Run) FullResult() *evm.Result {
+	if r.firstSend == nil {
+		return r.Result
+	}
+	full := *r.Result
+	full.Accesses = append(full.Accesses, *r.firstSend)
+	return &full
 }
 
 // IsWhole reports whether the run came to its end.
@@ -181,6 +193,7 @@ func (r *Run) claimFirstSend(tx *evm.Tx) {
 	for i := 0; tx.Nonce == 0 && i < len(accesses); i++ {
 		if k := accesses[i].Key; isFirstSend(tx, &k) {
 			r.Extra = append(r.Extra, entry.Claim{Key: k, Write: true, Witness: entry.Witness{AsOf: entry.Forever}})
+			r.firstSend = new(accesses[i])
 			r.Result.Accesses = slices.Delete(accesses, i, i+1)
 			return
 		}

@@ -255,7 +255,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		return
 	case j.charge == nil && p.config.Admit != nil:
 		var refusal *protocol.Refusal
-		if j.charge, refusal = p.config.Admit(j.client.name, j.tx, result); refusal != nil {
+		if j.charge, refusal = p.config.Admit(j.client.name, j.tx, j.prepared.run.FullResult()); refusal != nil {
 			p.refuse(j, refusal)
 			return
 		}
