@@ -60,12 +60,15 @@ func (w *world) check() {
 	for _, g := range w.gateways {
 		g.checkEmpty()
 	}
-	if !hasMoves(w.report.Seed) { // a move's steps make sense only for the placement that they were made for
+	for _, p := range w.predictors {
+		p.lane.checkEmpty()
+	}
+	if !w.moves { // a move's steps make sense only for the placement that they were made for
 		for _, groups := range []int{1, 3, 16} {
 			w.replayOnGroups(groups)
 		}
 	}
-	if w.report.Depth > max(maxOutageDepth, w.log.longestChain) && scenarioOf(w.report.Seed) == outage {
+	if w.report.Depth > max(maxOutageDepth, w.log.longestChain) && w.scenario == outage {
 		failf("one group's outage led to recomputation %d deep, but no chain of unsettled entries was longer than %d", w.report.Depth, w.log.longestChain)
 	}
 }

@@ -75,7 +75,7 @@ func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
 		g.receive(r)
 		g.after(s.patience, func() {
 			if !done {
-				g.step(func() { g.pool.Abandon(r, context.Canceled) })
+				g.loop.post(func() { g.pool.Abandon(r, context.Canceled) })
 			}
 		})
 	})
@@ -146,8 +146,13 @@ func (c *clients) read() {
 // unfinished says what the network still owes, if anything.
 func (w *world) unfinished() string {
 	for _, g := range w.gateways {
-		if s := g.pool.Status(); s.Jobs > 0 || len(g.idle) < w.cores || g.fetches > 0 {
+		if s := g.pool.Status(); s.Jobs > 0 || len(g.idle) < w.cores {
 			return fmt.Sprintf("%v is still at work: %v", g, s.InState)
+		}
+	}
+	for _, p := range w.predictors {
+		if p.lane.jobs() > 0 || p.fetches > 0 {
+			return fmt.Sprintf("the lane of %v is still at work: %+v", p, p.lane.serial.Status())
 		}
 	}
 	switch {

@@ -193,7 +193,10 @@ func (c *clock) wait(start func(wake func())) {
 	}
 }
 
-// sleep waits for about that long.
-func (n *node) sleep(d time.Duration) {
-	n.w.wait(func(wake func()) { n.after(n.w.between(d/2, 3*d/2), wake) })
+// spend waits for exactly that long.
+func (n *node) spend(d time.Duration) {
+	n.w.wait(func(wake func()) { n.after(d, wake) })
 }
+
+// sleep waits for about that long.
+func (n *node) sleep(d time.Duration) { n.spend(n.w.between(d/2, 3*d/2)) }

@@ -29,7 +29,7 @@ func scenarioOf(seed uint64) scenario {
 }
 
 func (w *world) planFaults() {
-	switch scenarioOf(w.report.Seed) {
+	switch w.scenario {
 	case outage:
 		w.outage(entry.Position(1 + w.rand.IntN(100)))
 	case storm:
@@ -37,7 +37,7 @@ func (w *world) planFaults() {
 		kinds := slices.DeleteFunc([]func(){
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
-			w.pauseGateway, w.crashHolder, w.pauseHolder, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
+			w.pauseGateway, w.crashLane, w.pauseLane, w.severLane, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -111,38 +111,57 @@ func (w *world) pauseLeader()  { w.pause("the leader", w.leader()) }
 func (w *world) pauseGroup()   { w.pause("a group", nodesOf(pick(w, w.groups))...) }
 
 func (w *world) pauseGateway() { w.pause("a gateway", pick(w, w.gateways).node) }
-func (w *world) crashHolder() {
-	w.whenBusy(func(g *gateway) { w.crash("a lease holder at work", g.node) })
-}
-func (w *world) pauseHolder() {
-	w.whenBusy(func(g *gateway) { w.pause("a lease holder at work", g.node) })
+
+func (w *world) crashLane() {
+	w.whenBusy(func(what string, lane *node) { w.crash(what, lane) })
 }
 
-// whenBusy waits for a gateway that holds a lease and has attempts on their way.
-func (w *world) whenBusy(strike func(*gateway)) {
-	for _, g := range w.gateways {
-		if s := g.pool.Status(); g.up && !g.paused && s.Leases > 0 && s.InState["submitted"] > 0 && s.InState["ordered"] > 0 {
-			strike(g)
-			return
+func (w *world) pauseLane() {
+	w.whenBusy(func(what string, lane *node) { w.pause(what, lane) })
+}
+
+// severLane makes for two lanes at once. If the sequencers do not hear this one, they name another. If gateways do not, they use their own.
+func (w *world) severLane() {
+	w.whenBusy(func(what string, lane *node) { w.sever(what, lane) })
+}
+
+// whenBusy waits for a lane that has attempts on their way and, half of the time, more in its queue.
+func (w *world) whenBusy(strike func(what string, lane *node)) {
+	needsBacklog := w.chance(0.5)
+	var look func()
+	look = func() {
+		for _, p := range w.predictors {
+			switch s := p.lane.serial.Status(); {
+			case !p.up || p.paused || s.Unfinished == 0:
+			case s.Queued > 0:
+				strike("a lane with a backlog", p.node)
+				return
+			case !needsBacklog:
+				strike("a lane at work", p.node)
+				return
+			}
+		}
+		if w.now < busyTime-5*ms {
+			w.schedule(5*ms, look)
 		}
 	}
-	if w.now < busyTime-5*ms {
-		w.schedule(5*ms, func() { w.whenBusy(strike) })
-	}
+	look()
 }
 
-// severGateway cuts a gateway off from the other gateways, the sequencers or a group, while the rest still hear them all.
-func (w *world) severGateway() {
-	var gateways, sequencers []*node
-	for _, g := range w.gateways {
-		gateways = append(gateways, g.node)
+func (w *world) severGateway() { w.sever("a gateway", pick(w, w.gateways).node) }
+
+// sever cuts a node off from the other gateways and lanes, from the sequencers or from a group, while the rest still hear them all.
+func (w *world) sever(what string, g *node) {
+	var predictors, sequencers []*node
+	for _, p := range w.predictors {
+		predictors = append(predictors, p.node)
 	}
 	for _, s := range w.sequencers {
 		sequencers = append(sequencers, s.node)
 	}
-	g, others := pick(w, gateways), pick(w, [][]*node{gateways, gateways, sequencers, nodesOf(pick(w, w.groups))})
+	others := pick(w, [][]*node{predictors, predictors, sequencers, nodesOf(pick(w, w.groups))})
 	sends, hears := w.chance(0.2), w.chance(0.2)
-	w.mark("fault: a gateway is cut off from some nodes", g, others, "sends", sends, "hears", hears)
+	w.mark("fault: "+what+" is cut off from some nodes", g, others, "sends", sends, "hears", hears)
 	change := func(by int) {
 		for _, n := range others {
 			if !sends {
@@ -159,14 +178,14 @@ func (w *world) severGateway() {
 
 func (w *world) failCalls() {
 	w.weather.errors = pick(w, []float64{0.02, 0.3})
-	w.mark("fault: a pool's calls fail", w.weather.errors)
+	w.mark("fault: calls fail", w.weather.errors)
 	w.later(func() { w.weather.errors = 0 })
 }
 
 func (w *world) evictCode() {
-	g := pick(w, w.gateways)
-	w.mark("fault: a gateway's code is evicted", g)
-	clear(g.codes)
+	p := pick(w, w.predictors)
+	w.mark("fault: a node's code is evicted", p)
+	clear(p.codes)
 }
 
 func (w *world) fillLog() {

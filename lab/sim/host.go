@@ -109,21 +109,17 @@ func (h *host) copyResults() {
 }
 
 func (h *host) execute(t *schedule.Task) {
-	w, o := h.w, t.Computed
-	if o == nil {
-		o = w.execute(t, h.library)
-		core := &h.cores[slices.Index(h.cores[:], slices.Min(h.cores[:]))]
-		*core = max(*core, w.now) + time.Duration(o.GasUsed)*min(w.gasTime, slowestHostGas)
-		w.wait(func(wake func()) { h.after(*core-w.now+w.between(0, ms/2), wake) }) // so that entries finish out of order
-	} else {
-		w.mark("host spares a run by its speculation", h, o.Position)
-	}
+	w := h.w
+	o := w.execute(t, h.library)
+	core := &h.cores[slices.Index(h.cores[:], slices.Min(h.cores[:]))]
+	*core = max(*core, w.now) + time.Duration(o.GasUsed)*min(w.gasTime, slowestHostGas)
+	h.spend(*core - w.now + w.between(0, ms/2)) // so that entries finish out of order
 	for _, code := range o.Code {
 		h.code[crypto.Keccak256Hash(code)] = code
 	}
 	if t.Depth > 0 {
 		w.mark("host recomputes an entry", h, o.Position, "depth", t.Depth)
-		if scenarioOf(w.report.Seed) == healthy && !w.log.movedSince(t.Entry) {
+		if w.scenario == healthy && !w.log.movedSince(t.Entry) {
 			failf("a healthy network recomputed entry %d", o.Position)
 		}
 		w.report.Depth = max(w.report.Depth, t.Depth)
@@ -131,11 +127,7 @@ func (h *host) execute(t *schedule.Task) {
 	if t.Doomed {
 		w.mark("host voids an entry because of the sender's previous", h, o.Position)
 	}
-	if t.Speculative() {
-		w.mark("host speculates", h, o.Position)
-	} else {
-		w.history.ran(h, o)
-	}
+	w.history.ran(h, o)
 	h.graph.Finish(t, o)
 	for _, watcher := range h.watchers.AnsweredBy(t) {
 		watcher.Tell(o)
@@ -143,21 +135,25 @@ func (h *host) execute(t *schedule.Task) {
 	h.work()
 }
 
-// execute borrows an executor, because the library may suspend it.
-func (w *world) execute(t *schedule.Task, library execute.Library) *entry.Outcome {
+// withExecutor lends one that nobody else is using, because a library may suspend a run.
+func (w *world) withExecutor(use func(*execute.Executor)) {
 	if len(w.executors) == 0 {
 		w.executors = append(w.executors, execute.New(chainID))
 	}
 	x := w.executors[len(w.executors)-1]
 	w.executors = w.executors[:len(w.executors)-1]
+	use(x)
+	w.executors = append(w.executors, x)
+}
+
+func (w *world) execute(t *schedule.Task, library execute.Library) (o *entry.Outcome) {
 	var msg *evm.Message
 	if !t.Entry.IsStep() {
 		tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender)
 		must(err)
 		msg = &tx.Message
 	}
-	o := x.Run(&t.Work, msg, library)
-	w.executors = append(w.executors, x)
+	w.withExecutor(func(x *execute.Executor) { o = x.Run(&t.Work, msg, library) })
 	return o
 }
 

@@ -13,7 +13,7 @@ func hasMoves(seed uint64) bool { return seed/8%4 == 3 }
 
 // planMoves has an operator move contracts about, often the same ones, and sometimes think better of it.
 func (w *world) planMoves() {
-	if !hasMoves(w.report.Seed) {
+	if !w.moves {
 		return
 	}
 	c := &w.clients

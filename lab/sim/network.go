@@ -20,7 +20,7 @@ const (
 type weather struct {
 	loss, duplication, lateness float64
 	notes                       spoilage
-	errors                      float64 // how many of a pool's calls fail, though they have had their effect
+	errors                      float64 // how many of gateways' and lanes' calls fail, though they have had their effect
 	full                        bool    // the log takes no new transactions
 	oneWay                      bool    // the partition stops only what goes from a lower side to a higher
 }

@@ -12,13 +12,17 @@ import (
 
 type edits = []plant.Edit
 
-const pool = "gateway/txpool/"
+const (
+	pool     = "gateway/txpool/"
+	laneLoop = "lane/serial/"
+	finisher = "attempt/finish/"
+)
 
 var (
 	unnamedBlock = edits{
-		{pool + "log.go", "if a.run.result.ReadTime {", "if false {"},
-		{pool + "log.go", "if a.run.result.ReadNumber {", "if false {"},
-		{pool + "log.go", "p.holdForBlock(a)", "false"},
+		{"attempt/predict/run.go", "if r.Result.ReadTime {", "if false {"},
+		{"attempt/predict/run.go", "if r.Result.ReadNumber {", "if false {"},
+		{"attempt/predict/log.go", "if !r.Result.ReadNumber && !r.Result.ReadTime {", "if true {"},
 	}
 	endlessVoids = edits{{"sequencer/order/order.go", "voids >= maxVoids", "false"}}
 )
@@ -30,16 +34,16 @@ var planted = []struct {
 }{
 	{"attempts do not name their block, and voids have no bound", "a livelock", slices.Concat(unnamedBlock, endlessVoids)},
 	{"attempts do not name their block", "a livelock", unnamedBlock},
-	{"an answer outlives a change of its carried value", ": P", edits{{pool + "overlay.go", "u.in = value\n\t\ta.retract()", "u.in = value"}}},
-	{"an answer is final whatever was assumed", ": P", edits{{pool + "confirm.go", "waiting, holds := a.check();", "waiting, holds := false, true;"}}},
-	{"the sender's previous verdict is not compared", ": P", edits{{pool + "confirm.go", "case a.assumed.Previous == 0:", "case true:"}}},
-	{"a prediction passes for a witness", "P2: a witness", edits{{pool + "confirm.go", "case u.write && u.outKnown:", "case u.write:"}}},
-	{"a host keeps a speculation on other inputs", ": P", edits{{"host/schedule/speculate.go", "slices.Equal(s.inputs, t.Inputs)", "slices.Equal(s.inputs, s.inputs)"}}},
-	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "admission.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
-	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "admission.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
-	{"nothing is shed", "there is room for only", edits{{pool + "admission.go", "case fits(a.stayingBytes", "case true || fits(a.stayingBytes"}}},
-	{"a repair wakes nobody", "could have its locks", edits{{pool + "overlay.go", "u.cell.repairs == 0 {", "false {"}}},
-	{"a contract's cell is never evicted", "is idle, but still holds", edits{{pool + "cache.go", "c.contract.members--", ""}}},
+	{"a run on predicted inputs is final", ": P", edits{{finisher + "resolve.go", " || !slices.Equal(r.work.Inputs, a.work.Inputs) {", " {"}}},
+	{"a predicted input passes for its witness", ": P", edits{{finisher + "resolve.go", "a.work.Inputs[i] = c.Value", "_ = c.Value"}}},
+	{"a predicted input passes for another node's output", ": P", edits{{finisher + "resolve.go", "f.take(q.input, output)", "f.take(q.input, protocol.Output{Verdict: output.Verdict, Value: a.Inputs[max(q.claim, 0)]})"}}},
+	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "resolve.go", "r.work.Doomed != a.work.Doomed || ", ""}}},
+	{"a prediction passes for a witness", ": P", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
+	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
+	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
+	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},
+	{"credit that returns wakes nobody", "holds credit", edits{{pool + "lane.go", "p.grant(next, f)\n\t\tp.wake(next)", "p.grant(next, f)"}}},
+	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "c.users--", ""}}},
 	{"the leader keeps counting what a restarted follower once acknowledged", "which it knows only", edits{
 		{"sequencer/consensus/recovery.go", "if f, ok := n.follower(peer); ok {", "if f, ok := n.follower(peer); ok && false {"}}},
 }

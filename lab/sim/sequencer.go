@@ -165,7 +165,7 @@ func (s *sequencer) apply(record consensus.Record) {
 		proposal := decodeProposal(record.Data)
 		batch, replies := s.order.Apply(proposal)
 		if s.leads != 0 {
-			s.publish(proposal, batch, replies)
+			s.publish(proposal, batch)
 		}
 		s.w.logged(s, record.Data, batch)
 		for i, call := range s.rounds[record.LogEnd] {
@@ -180,8 +180,8 @@ func (s *sequencer) apply(record consensus.Record) {
 	}
 }
 
-func (s *sequencer) publish(proposal *protocol.Proposal, batch *entry.Batch, replies []*protocol.SubmitReply) {
-	s.feed.Add(proposal, batch, replies, s.order.Moved())
+func (s *sequencer) publish(proposal *protocol.Proposal, batch *entry.Batch) {
+	s.feed.Add(proposal, batch, s.order.IsHot)
 	polls := s.polls
 	s.polls = nil
 	for _, answer := range polls {
@@ -190,11 +190,13 @@ func (s *sequencer) publish(proposal *protocol.Proposal, batch *entry.Batch, rep
 }
 
 func (s *sequencer) updates(request *protocol.UpdatesRequest, reply func(*protocol.UpdatesReply, status)) {
-	if page := s.feed.Read(request); !page.IsEmpty() {
+	page := s.feed.Read(request)
+	if len(page.Updates) > 0 {
 		reply(page, answered)
-	} else {
-		s.polls = append(s.polls, func() { reply(s.feed.Read(request), answered) })
+		return
 	}
+	next := &protocol.UpdatesRequest{Seed: request.Seed, After: page.Next}
+	s.polls = append(s.polls, func() { reply(s.feed.Read(next), answered) })
 }
 
 func decodeProposal(data []byte) *protocol.Proposal {

@@ -37,7 +37,7 @@ func (h *host) await(request *protocol.AwaitRequest, reply func(*entry.Outcome, 
 		reply(h.storedOutcome(p))
 	default:
 		reply(nil, holding)
-		h.watch(p, request.Assumed, func(o *entry.Outcome) { reply(o, answered) })
+		h.watch(p, func(o *entry.Outcome) { reply(o, answered) })
 		if t == nil && request.Recompute {
 			h.spawn(func() { h.rerun(h.fetchSettled(p)) })
 		}
@@ -56,8 +56,8 @@ func (h *host) storedOutcome(p entry.Position) (*entry.Outcome, status) {
 	return result.Outcome, answered
 }
 
-func (h *host) watch(p entry.Position, assumed entry.Assumptions, tell func(*entry.Outcome)) {
-	h.watchers[p] = append(h.watchers[p], schedule.Watcher{Tell: tell, Assumed: assumed, Since: time.Time{}.Add(h.w.now)})
+func (h *host) watch(p entry.Position, tell func(*entry.Outcome)) {
+	h.watchers[p] = append(h.watchers[p], schedule.Watcher{Tell: tell, Since: time.Time{}.Add(h.w.now)})
 	if t := h.graph.Task(p); t != nil {
 		h.watchers.Start(h.graph, t)
 		h.work()
@@ -89,7 +89,7 @@ func (h *host) versions(wants []protocol.Want, newest bool, reply func(*protocol
 			h.advancing = append(h.advancing, again)
 			h.expect(missing)
 		case t != nil && t.Outcome == nil:
-			h.watch(missing, entry.Assumptions{}, func(*entry.Outcome) { again() })
+			h.watch(missing, func(*entry.Outcome) { again() })
 		default:
 			h.advancing = append(h.advancing, again)
 			h.graph.UrgeThrough(missing)

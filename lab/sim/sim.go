@@ -1,8 +1,8 @@
 // Package sim runs a whole network in one thread, on a fake clock, network and
 // disk, so that a seed replays a run exactly.
 //
-// The cores are the real ones: txpool, consensus, raftlog, order, schedule, execute,
-// evm, dryrun and store. What drives them with goroutines and sockets in production
+// The cores are the real ones: txpool, serial, finish, consensus, raftlog, order, schedule,
+// execute, evm, dryrun and store. What drives them with goroutines and sockets in production
 // is replaced here; docs/simulation.md says what that leaves out.
 //
 // The seed chooses the network's shape, its transactions and its faults. A run
@@ -77,6 +77,8 @@ type world struct {
 	report      Report
 	fingerprint *xxhash.Digest
 
+	scenario    scenario
+	moves       bool // an operator moves contracts
 	file        *cluster.File
 	weather     weather
 	severed     map[[2]*node]int // links that lose all that the first sends to the second
@@ -86,7 +88,7 @@ type world struct {
 	hostsLag    bool             // they do not hurry for those who wait, so much is in flight
 	amnesia     float64          // how often a host answers from its disk what it still has in memory
 
-	// Each gateway's:
+	// Each gateway's, and lane's:
 	cores          int
 	gasTime        time.Duration // for each unit of gas
 	waiting        int           // as in txpool.Config
@@ -97,17 +99,19 @@ type world struct {
 	sequencers []*sequencer
 	groups     [][]*host
 	gateways   []*gateway
+	predictors []*predictor // the gateways, and then the lane nodes
 	clients    clients
 	executors  []*execute.Executor // idle ones
 
-	log     ledger
-	history history
+	log        ledger
+	history    history
+	longestRun time.Duration // on a predictor
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, fingerprint: xxhash.New(),
-		report: Report{Seed: seed, Marks: map[string]int{}},
+		report: Report{Seed: seed, Marks: map[string]int{}}, scenario: scenarioOf(seed), moves: hasMoves(seed),
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
 	w.log, w.severed = newLedger(w.file.Groups), map[[2]*node]int{}
@@ -129,12 +133,15 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	for i := range 1 + w.rand.IntN(4) {
 		w.gateways = append(w.gateways, newGateway(w, i))
 	}
+	for i := range pick(w, []int{0, 0, 1, 2}) {
+		w.newPredictor(fmt.Sprint("lane-", i))
+	}
 	return w
 }
 
 // play runs the clients and the faults, and then the healed network until it has finished.
 func (w *world) play() {
-	w.note("network", "gateways", len(w.gateways), "cores", w.cores, "gas", w.gasTime, "waiting", w.waiting, "mispredictions", w.mispredictions, "hosts lag", w.hostsLag, "in order", w.inOrder)
+	w.note("network", "gateways", len(w.gateways), "lane nodes", len(w.predictors)-len(w.gateways), "cores", w.cores, "gas", w.gasTime, "waiting", w.waiting, "mispredictions", w.mispredictions, "hosts lag", w.hostsLag, "in order", w.inOrder)
 	for _, n := range w.nodes {
 		n.start()
 	}

@@ -15,11 +15,15 @@ func TestSeeds(t *testing.T) {
 	t.Parallel()
 	unreached := []string{
 		"entry chained to the sender's previous", "entry reverts", "retry claims far more gas",
-		"gateway has an outcome from a bystander", "gateway finds a lease holder unreachable", "forward is redirected",
-		"pool withdraws a prediction", "pool repairs an attempt", "pool goes ahead on a guess", "pool misses a block",
-		"pool retries a void attempt", "pool forwards a transaction", "pool takes a lease", "pool adopts an orphan",
-		"leases merge", "lease is given to an idle gateway", "host speculates", "host spares a run by its speculation",
-		"fault: a prediction has a wrong value", "fault: crash of a lease holder at work", "fault: pause of a lease holder at work",
+		"gateway has an outcome from a bystander", "gateway bypasses the lane", "two lanes are at work at once",
+		"pool misses a block", "pool retries a void attempt", "pool offers a transaction", "pool adopts an orphan", "pool times out",
+		"lane node finishes a transaction", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",
+		"lane sets a transaction aside", "lane holds for a transaction", "lane misses a block", "lane retries a void attempt",
+		"finisher repairs a run", "finisher has an input from the leader", "finisher asks the hosts", "finisher times out",
+		"fault: a prediction has a wrong value", "fault: an update has a wrong value",
+		"fault: crash of a lane at work", "fault: pause of a lane at work", "fault: a lane at work is cut off from some nodes",
+		"fault: crash of a lane with a backlog", "fault: pause of a lane with a backlog", "fault: a lane with a backlog is cut off from some nodes",
+		"fault: an offer or its answer is lost", "fault: an offer is repeated", "fault: a report is lost", "fault: a report is repeated",
 		"refusal: the gateway is overloaded", "refusal: group is down and too many transactions wait for it", "refusal: nonce too low",
 		"host catches up by results", "host gets an empty disk", "host gets an old disk",
 		"host has an input from another participant", "host recomputes an entry", "host tells an outcome from its disk",
@@ -31,11 +35,14 @@ func TestSeeds(t *testing.T) {
 		"host prefers its own run to a settlement", "host has a settlement without inputs", "host recomputes an entry from its settlement",
 		"host stands by", "host that stands by is called", "settlement is late", "settlement is lost",
 		"gateway has an outcome from another participant than the lead",
-		"submission is a duplicate", "submission has a used nonce", "submission needs its code", "submission meets a lease",
+		"submission is a duplicate", "submission has a used nonce", "submission needs its code",
 		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
-		"submission went unanswered", "submission passes the lease of an unreachable gateway",
+		"submission went unanswered",
 		"submission must be exact", "pool loads a page", "passer-by is served",
 		"follower restarts after acknowledging what is not yet committed",
+	}
+	for _, reason := range reasonMarks {
+		unreached = append(unreached, "lane returns a transaction "+reason)
 	}
 	// Any change to a core gives each seed another run, so the rarest marks may need a few more.
 	const batch, mostSeeds = 32, 1024

@@ -13,26 +13,26 @@ import (
 	"weft.dev/weft/internal/sequencer/order"
 )
 
-func (g *gateway) placement() *placement.Map { return g.w.log.placements[g.head.Placements] }
+func (p *predictor) placement() *placement.Map { return p.w.log.placements[p.head.Placements] }
 
-func (g *gateway) hear(head protocol.Head) {
-	if head.Seq > g.head.Seq {
-		g.head = head
+func (p *predictor) hear(head protocol.Head) {
+	if head.Seq > p.head.Seq {
+		p.head = head
 	}
 }
 
-func (g *gateway) latest() entry.Position {
-	head := readLeader(g.node, (*order.Machine).Head)
-	g.hear(head)
+func (p *predictor) latest() entry.Position {
+	head := readLeader(p.node, (*order.Machine).Head)
+	p.hear(head)
 	return head.Position
 }
 
 // versions asks a group until it answers. Unless newest is set, each After is the exact position.
-func (g *gateway) versions(group entry.Group, wants []protocol.Want, newest bool) (*protocol.WitnessReply, error) {
-	for ; ; g.sleep(4 * pollEvery) {
-		reply, ok := askGroup(g.node, group, func(h *host, reply func(*protocol.WitnessReply, status)) { h.versions(wants, newest, reply) })
+func (p *predictor) versions(group entry.Group, wants []protocol.Want, newest bool) (*protocol.WitnessReply, error) {
+	for ; ; p.sleep(4 * pollEvery) {
+		reply, ok := askGroup(p.node, group, func(h *host, reply func(*protocol.WitnessReply, status)) { h.versions(wants, newest, reply) })
 		if ok && reply == nil {
-			g.latest()
+			p.latest()
 			return nil, errMoved
 		} else if ok {
 			return reply, nil
@@ -41,7 +41,7 @@ func (g *gateway) versions(group entry.Group, wants []protocol.Want, newest bool
 }
 
 // A source is the dryrun.Source of a gateway.
-type source struct{ *gateway }
+type source struct{ *predictor }
 
 func (s source) Read(_ context.Context, at entry.Position, keys []entry.Key) ([]dryrun.Answer, error) {
 	answers := make([]dryrun.Answer, len(keys))

@@ -28,7 +28,7 @@ func (c *clients) start(w *world) {
 	if w.chance(0.05) {
 		c.planEndlessGap()
 	}
-	if scenarioOf(w.report.Seed) != storm && !hasMoves(w.report.Seed) {
+	if w.scenario != storm && !w.moves {
 		for range 12 {
 			c.at(w.between(rush, busyTime-outageDelay), c.passBy)
 		}
@@ -107,7 +107,7 @@ func (c *clients) planCrowd(at time.Duration) {
 	}
 }
 
-// planTwoMarkets keeps two unrelated contracts busy for long enough that their holder gives one away.
+// planTwoMarkets keeps two unrelated contracts busy so that they share the lane.
 func (c *clients) planTwoMarkets(start time.Duration) {
 	const senders, every, cost = 16, 3 * ms, 2500 * time.Microsecond
 	toil := c.mix.toil(cost, true)

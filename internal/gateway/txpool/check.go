@@ -1,0 +1,126 @@
+package txpool
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Check recounts what the pool keeps count of, and makes sure that every job has something to wake it.
+// It is for tests: it must follow a Flush, and takes time in proportion to all that the pool holds.
+func (p *Pool) Check() error {
+	if err := p.checkTotals(); err != nil {
+		return err
+	}
+	woken := map[*job]bool{}
+	for _, ref := range p.runnable.All() {
+		woken[ref.job()] = true
+	}
+	listening := map[*job]bool{}
+	for _, w := range p.writes.byTag {
+		for _, ref := range w.listeners {
+			listening[ref.job()] = true
+		}
+	}
+	tickets := map[uint64]bool{}
+	for _, ticket := range p.lane.outbox.All() {
+		tickets[ticket] = true
+	}
+	for _, sent := range p.lane.sent.All() {
+		tickets[sent.ticket] = true
+	}
+
+	var oldest *job // so that the answer does not depend on the order of a map
+	var problem string
+	for _, j := range p.byHash {
+		if woken[j] || oldest != nil && oldest.serial < j.serial {
+			continue
+		}
+		if found := p.problemOf(j, listening, tickets); found != "" {
+			oldest, problem = j, found
+		}
+	}
+	if oldest != nil {
+		return fmt.Errorf("%v (nonce %d, waiting for %s) %s", oldest.tx.Hash, oldest.tx.Nonce, stateNames[oldest.state], problem)
+	}
+	return nil
+}
+
+// problemOf says what is wrong with a job that has not been woken, if anything.
+func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]bool) string {
+	s := j.sender
+	switch {
+	case j.state.isWaiting() && (j.credit != nil || j.prepared != nil):
+		return "holds credit or a run while it waits"
+	case (j.state == queued || j.state == awaitingCredit || j.state == awaitingGroup) != (j.queue != nil):
+		return "is in the wrong queue, or in none"
+	case j.state == awaitingWrite && !listening[j]:
+		return "listens to no write"
+	case (j.state == atLane) != (j.offer != nil):
+		return "should have an offer only while it is at the lane"
+	case j.state == atLane && (p.lane.offers[j.offer.Ticket] != j || !tickets[j.offer.Ticket]):
+		return "has an offer that would never be sent again"
+	case j.state == awaitingNonce && !s.isWaiting:
+		return "has a sender that the log is not asked about"
+	case s != nil && (p.senders.byTag[s.tag] != s || !slices.Contains(s.at(j.tx.Nonce), j)):
+		return "is not among its sender's jobs"
+	}
+	return ""
+}
+
+func (p *Pool) checkTotals() error {
+	type totals struct {
+		inState                                       [ended]int
+		weight, clientsWeight                         weight
+		backlog, offers, credits, ownWrites, ofSender int
+	}
+	var counted totals
+	for _, j := range p.byHash {
+		counted.inState[j.state]++
+		counted.weight.add(j.weight)
+		counted.clientsWeight.add(j.weight)
+		if j.weight.staying > 0 {
+			counted.backlog++
+		}
+		if j.offer != nil {
+			counted.offers++
+		}
+		if j.credit != nil {
+			counted.credits++
+		}
+		if j.prepared != nil {
+			counted.ownWrites += len(j.prepared.written)
+		}
+		if j.sender != nil {
+			counted.ofSender++
+		}
+	}
+
+	r := &p.room
+	kept := totals{inState: p.inState, weight: weight{r.all.total, r.staying.total, r.active.total}, backlog: r.backlog, offers: len(p.lane.offers)}
+	for _, c := range r.clients {
+		kept.clientsWeight.add(c.weight)
+		if c.isPaused && c.weight.active == 0 {
+			return fmt.Errorf("client %q gets no core, and has nothing under way that would change that", c.name)
+		}
+	}
+	for _, f := range p.lane.flows {
+		kept.credits += f.used
+		if f.used == 0 {
+			return fmt.Errorf("%d jobs wait for the credit of a flow, and none holds any", f.waiting.Len())
+		}
+	}
+	for _, w := range p.writes.byTag {
+		kept.ownWrites += w.own
+	}
+	for _, s := range p.senders.byTag {
+		kept.ofSender += len(s.jobs)
+	}
+	if kept != counted {
+		return fmt.Errorf("the pool's totals are %+v, but its jobs come to %+v", kept, counted)
+	}
+	return nil
+}
+
+func (w *weight) add(other weight) {
+	w.all, w.staying, w.active = w.all+other.all, w.staying+other.staying, w.active+other.active
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/order"
+)
+
+// A remote is the network as one of a node's loops sees it: a fetch.Hosts and a finish.World.
+type remote struct {
+	*predictor
+	loop *loop
+}
+
+var errPlanted = errors.New("a call has failed")
+
+// background does work that waits, once the step is over, and then has the loop call done.
+func (o remote) background(work, done func()) {
+	o.loop.later(func() {
+		o.spawn(func() {
+			work()
+			o.loop.post(done)
+		})
+	})
+}
+
+// fallible is background for a call that the weather can fail, after it has had its effect.
+func fallible[T any](o remote, call func() (T, error), done func(T, error)) {
+	var value T
+	var err error
+	o.background(func() {
+		value, err = call()
+		if o.w.chance(o.w.weather.errors) {
+			value, err = *new(T), errPlanted
+		}
+	}, func() { done(value, err) })
+}
+
+func (o remote) Hung(g entry.Group) { o.w.mark("group is reported as hung", o, g) }
+
+// Execute has as many cores as it needs.
+func (o remote) Execute(runs []*finish.Run, done func()) {
+	o.loop.charge(time.Duration(len(runs)) * eventTime)
+	o.background(func() {
+		for _, r := range runs {
+			o.w.withExecutor(r.Run)
+			if r.Outcome != nil {
+				o.spend(o.w.timeOf(r.Outcome.GasUsed))
+			}
+		}
+	}, done)
+}
+
+func (o remote) Outputs(request *protocol.OutputsRequest, done func(*protocol.OutputsReply, error)) {
+	fallible(o, func() (*protocol.OutputsReply, error) {
+		reply, _ := askLeader(o.node, func(s *sequencer, reply func(*protocol.OutputsReply, status)) {
+			reply(s.feed.Outputs(request), answered)
+		})
+		for i, output := range reply.Outputs {
+			if output.Verdict != 0 {
+				o.w.mark("finisher has an input from the leader", o, request.Sources[i].Position)
+			}
+		}
+		return reply, nil
+	}, done)
+}
+
+func (o remote) GroupOf(address common.Address) entry.Group { return o.placement().GroupOf(address) }
+
+var statusMarks = map[protocol.Status]string{
+	protocol.Duplicate: "is a duplicate", protocol.NonceUsed: "has a used nonce", protocol.NonceGap: "follows a gap",
+	protocol.Stale: "has a stale witness", protocol.UnknownCode: "needs its code",
+	protocol.OtherBlock: "is for another block", protocol.Spoiled: "follows one that has no position",
+	protocol.Inexact: "must be exact", protocol.Full: "finds the log full",
+}
+
+func (o remote) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
+	w := o.w
+	for i := range request.Settled {
+		if w.chance(w.weather.notes.bare) {
+			request.Settled[i].Inputs, request.Settled[i].Outputs = nil, nil
+		}
+	}
+	var reply *protocol.SubmitReply
+	var ambiguous bool
+	fails := w.chance(w.weather.errors) // as when the last piece of a large request is rejected
+	o.background(func() {
+		reply, ambiguous = askLeader(o.node, func(s *sequencer, reply func(*protocol.SubmitReply, status)) { s.submit(request, reply) })
+		o.hear(reply.Head)
+		for i, a := range reply.Admissions {
+			hash := request.Submissions[i].Attempt.Hash
+			if a.Status != protocol.Placed {
+				w.mark("submission "+statusMarks[a.Status], o, hash)
+			} else {
+				w.note("submission is placed", o, hash, "at", a.Place.Position)
+			}
+			if ambiguous {
+				w.mark("submission went unanswered", o, hash)
+			}
+		}
+	}, func() {
+		if fails {
+			done(nil, true, errPlanted)
+		} else {
+			done(reply, ambiguous, nil)
+		}
+	})
+}
+
+func (o gatewayWorld) SendCode(missing []protocol.CodeRef, done func([][]byte)) {
+	fallible(o.remote, func() (all [][]byte, _ error) {
+		for _, c := range missing {
+			code, err := o.code(c)
+			if err != nil {
+				o.sleep(100 * ms)
+				return nil, nil
+			}
+			all = append(all, code)
+		}
+		return all, nil
+	}, func(all [][]byte, _ error) { done(all) })
+}
+
+func (o gatewayWorld) Nonces(senders []common.Address, confirmed bool, done func(*protocol.NoncesReply, error)) {
+	nonces := func(m *order.Machine) *protocol.NoncesReply {
+		return m.Nonces(&protocol.NoncesRequest{Senders: senders})
+	}
+	fallible(o.remote, func() (*protocol.NoncesReply, error) {
+		if confirmed {
+			return readLeader(o.node, nonces), nil
+		}
+		reply, _ := askLeader(o.node, func(s *sequencer, reply func(*protocol.NoncesReply, status)) { reply(nonces(s.order), answered) })
+		return reply, nil
+	}, done)
+}
+
+func (o gatewayWorld) Find(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
+	fallible(o.remote, func() (*entry.Place, error) {
+		return insist(o.node, o.w.sequencers, func(s *sequencer) (*entry.Place, status) {
+			if s.order == nil || s.order.Head().Seq < seq {
+				return nil, silent
+			}
+			if e := o.w.log.attempt(hash, s.order.Head().Position); e != nil {
+				return &e.Place, answered
+			}
+			return nil, answered
+		}), nil
+	}, done)
+}
+
+var errMoved = errors.New("a key has moved")
+
+func (o remote) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
+	wants = slices.Clone(wants)
+	for i := range wants { // a host that has not yet heard of a move is to wait for it
+		_, since := o.placement().At(wants[i].Key.Address, entry.Forever)
+		wants[i].After = max(wants[i].After, since)
+	}
+	o.fetches++
+	fallible(o, func() (*protocol.WitnessReply, error) {
+		reply, err := o.versions(group, wants, true)
+		o.after(patience, func() { o.fetches-- }) // the fetcher takes a moment over an error
+		return reply, err
+	}, done)
+}
+
+func (p *predictor) code(c protocol.CodeRef) (code []byte, err error) {
+	if code = p.codes[c.Hash]; code == nil {
+		if code, err = (source{p}).Code(context.Background(), c.Address, c.Hash); err == nil {
+			p.codes[c.Hash] = code
+		}
+	}
+	return code, err
+}
+
+func (o remote) Code(code protocol.CodeRef, done func(error)) {
+	fallible(o, func() ([]byte, error) {
+		return o.code(code)
+	}, func(_ []byte, err error) { done(err) })
+}
+
+var errNoPage = errors.New("no host gave the page")
+
+func (o remote) Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
+	fallible(o, func() (*protocol.SlotsReply, error) {
+		page, ok := askGroup(o.node, group, func(h *host, reply func(*protocol.SlotsReply, status)) { reply(h.slots(request)) })
+		if !ok {
+			return nil, errNoPage
+		}
+		return page, nil
+	}, done)
+}
+
+func (o gatewayWorld) Balance(address common.Address, done func(entry.Witness, error)) {
+	fallible(o.remote, func() (entry.Witness, error) {
+		at := o.latest()
+		value, err := o.gateway.runner.At(at).Get(context.Background(), entry.Key{Address: address, Kind: entry.Balance})
+		return entry.Witness{Value: value, AsOf: at}, err
+	}, done)
+}
+
+func (o remote) Outcome(at *entry.Place, done func(*entry.Outcome, error)) {
+	place := *at
+	fallible(o, func() (*entry.Outcome, error) { return protocol.ReceiptPart.Of(o.outcome(&place)), nil }, done)
+}
+
+// outcome asks the lead, then the other participants or, if all are silent, has a bystander recompute the entry.
+func (p *predictor) outcome(at *entry.Place) *entry.Outcome {
+	request := &protocol.AwaitRequest{Position: at.Position}
+	for ; ; p.sleep(4 * pollEvery) {
+		for i, group := range at.Groups {
+			if o, ok := askOutcome(p.node, group, request); ok {
+				if i > 0 {
+					p.w.mark("gateway has an outcome from another participant than the lead", p, at.Position)
+				}
+				return o
+			}
+		}
+		for i := range p.w.groups {
+			bystander := entry.Group((int(at.Groups[0]) + i) % len(p.w.groups))
+			if at.Involves(bystander) {
+				continue
+			}
+			if o, ok := askOutcome(p.node, bystander, &protocol.AwaitRequest{Position: at.Position, Recompute: true}); ok {
+				p.w.mark("gateway has an outcome from a bystander", p, at.Position)
+				return o
+			}
+		}
+	}
+}
