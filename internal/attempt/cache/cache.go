@@ -81,7 +81,27 @@ func (g *generations) add(k *entry.Key, tag uint64, w entry.Witness, horizon ent
 }
 
 // New returns an empty cache. Clients must not learn the seed.
-func New(seed uint64, codes Codes) *Cache { return &Cache{Seed: seed, Codes: codes} }
+func New(seed uint64, codes Codes) *Cache {
+	c := &Cache{Seed: seed, Codes: codes}
+	for i := range c.shards {
+		c.shards[i].guesses.onForget = c.dropOvertaken
+	}
+	return c
+}
+
+// dropOvertaken is called, under its shard's lock, for a guess that is being forgotten. An older witness of its key would then pass for current.
+func (c *Cache) dropOvertaken(g *guess) {
+	news := max(g.valueAt, g.writer)
+	if news < entry.Position(c.horizon.Load()) { // such a witness is of no use anyway
+		return
+	}
+	witnesses := &c.shards[g.tag%shards].witnesses
+	for _, generation := range [...]map[uint64]witnessed{witnesses.young, witnesses.old} {
+		if generation[g.tag].AsOf < news {
+			delete(generation, g.tag)
+		}
+	}
+}
 
 // Advance tells the cache the time, and the position before which nobody wants a witness.
 func (c *Cache) Advance(now time.Duration, horizon entry.Position) {

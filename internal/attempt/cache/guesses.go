@@ -39,6 +39,7 @@ type bucket [guessWays]guess
 type guessTable struct {
 	pages           []*[bucketsPerPage]bucket
 	buckets, stored uint
+	onForget        func(*guess) // may be nil
 }
 
 func (t *guessTable) bucket(i uint) *bucket { return &t.pages[i/bucketsPerPage][i%bucketsPerPage] }
@@ -78,6 +79,9 @@ func (t *guessTable) findOrAdd(tag uint64) *guess {
 		if g := &b[i]; g.tag == 0 || oldest.tag != 0 && max(g.valueAt, g.writer) < max(oldest.valueAt, oldest.writer) {
 			oldest = g
 		}
+	}
+	if oldest.tag != 0 && t.onForget != nil {
+		t.onForget(oldest)
 	}
 	*oldest = guess{tag: tag}
 	return oldest
