@@ -84,6 +84,7 @@ type nature struct {
 	group    entry.Group // the last that it waited for
 	voids    int
 	exact    bool // the sequencers take only an exact attempt
+	insists  bool // see protocol.Offered
 	funded   bool // its sender was seen to have the value
 	failures int  // rests so far
 }

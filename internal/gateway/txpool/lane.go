@@ -125,7 +125,8 @@ func (p *Pool) offer(j *job) {
 	run := j.prepared.run
 	o := &protocol.Offered{
 		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.reads)),
-		Client: j.client.name, Flow: j.credit.id, Replaces: j.replaces, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified,
+		Client: j.client.name, Flow: j.credit.id, Replaces: j.replaces,
+		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified,
 	}
 	for i := range o.Keys {
 		o.Keys[i] = p.claim(run, i)
@@ -325,6 +326,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	}
 	switch r.Reason {
 	case protocol.NonceTaken:
+		j.nature.insists = true
 		p.rest(j)
 		p.probe(j.sender)
 	case protocol.NonceEarly:

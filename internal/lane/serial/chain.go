@@ -370,7 +370,7 @@ func (l *Lane) release(a *attempt) {
 	for i := range a.uses {
 		c := a.uses[i].cell
 		c.users--
-		if c.last == a {
+		if c.last == a || c.last == nil { // its end may have changed the base
 			c.value, c.last = c.base, nil
 		}
 	}

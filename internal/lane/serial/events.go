@@ -56,7 +56,8 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 	var missing []protocol.CodeRef
 	switch status {
 	case protocol.NonceGap:
-		j.sender.next = admission.Next
+		j.sender.next = min(j.sender.next, admission.Next)
+		l.advanceSender(j.sender, admission.Next)
 	case protocol.OtherBlock:
 		if l.log.Head.Block >= a.run.Env.Block {
 			l.Counts.Late++

@@ -100,7 +100,7 @@ func (l *Lane) checkTurn(j *job) bool {
 	s, nonce := j.sender, j.Tx.Nonce
 	before := s.at(nonce - 1)
 	switch {
-	case nonce < s.next && j.Replaces == 0:
+	case nonce < s.next && j.Replaces == 0 && !j.Insists:
 		l.giveBack(j, protocol.NonceTaken, nil)
 		return false
 	case before == nil && nonce <= s.next:

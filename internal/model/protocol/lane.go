@@ -38,6 +38,7 @@ type Offered struct {
 
 	Next     uint64         // the sender's first nonce without an attempt, as far as the gateway knows
 	Replaces entry.Position // its void attempt, if any
+	Insists  bool           // a lane has returned it as NonceTaken, which may have rested on a wrong update: now the sequencers are to decide
 	Exact    bool           // the sequencer takes only an exact attempt
 	Heavy    bool           // its run needs more than the usual budget of gas
 	Verifies bool           // its run checks signatures or proofs
