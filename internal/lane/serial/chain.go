@@ -273,10 +273,12 @@ func (l *Lane) sendReady() time.Duration {
 			c.unsent[0], c.unsent = nil, c.unsent[1:]
 			continue
 		}
-		if due := a.predictedAt + l.log.Overdue(); anyOpen(a.fetches) && now < due {
+		// Its fetches left only once its run was over.
+		if due := a.predictedAt + a.job.cost + l.log.Overdue(); anyOpen(a.fetches) && now < due {
 			return due
 		}
 		if a.fetches != nil && (anyOpen(a.fetches) || slices.ContainsFunc(a.uses, func(u use) bool { return !u.cell.witnessed })) {
+			a.job.rounds++
 			l.withdraw(a)
 			continue
 		}
@@ -287,6 +289,7 @@ func (l *Lane) sendReady() time.Duration {
 		case predict.Late:
 			l.Counts.Late++
 			c.wasLate(a)
+			a.job.rounds++
 			l.state.wrong = true
 			l.repair()
 			return now // by a clock that has moved on

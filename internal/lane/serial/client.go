@@ -94,9 +94,8 @@ func (l *Lane) beginHold(j *job) {
 	if j.Replaces != 0 {
 		patience <<= min(j.holds, maxHolds)
 	}
-	if j.Heavy { // its keys may follow its block, and take a few runs to find
-		l.chain.aim = max(l.chain.aim, now+min(j.cost<<min(j.holds+1, maxHolds), time.Minute))
-	}
+	// Its keys may follow its block, and take a few runs to find.
+	l.chain.aim = max(l.chain.aim, now+min(j.cost<<min(j.holds+1, maxHolds), time.Minute))
 	j.holds++
 	l.hold = hold{job: j, since: now, until: now + patience + 3*j.cost}
 }

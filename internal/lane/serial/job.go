@@ -53,7 +53,7 @@ type job struct {
 	arrival   time.Duration // at its gateway
 	offeredAt time.Duration
 	cost      time.Duration // of its last run
-	rounds    int           // runs that needed witnesses which they could not guess
+	rounds    int           // runs that came to nothing: they lacked witnesses, or missed their block
 	holds     int
 	voids     uint8
 
