@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	defer s.fail(nil)
 
 	r := rand.New(rand.NewPCG(config.Seed, 2))
-	shape := cluster.Shape{Sequencers: 3, Relays: r.IntN(3) / 2, Gateways: 2, Groups: 3 + r.IntN(3)/2, Replicas: 3}
+	shape := cluster.Shape{Sequencers: 3, Relays: r.IntN(3) / 2, Gateways: 2, Lanes: lanesOf(config.Seed), Groups: 3 + r.IntN(3)/2, Replicas: 3}
 	if config.Seed%7 == 0 {
 		shape.Sequencers, shape.Gateways = 5, 3
 	}

@@ -34,6 +34,8 @@ func TestSeeds(t *testing.T) {
 		{Load: Load{Seed: 3}, Rounds: 1, Faults: []string{"blackout"}},
 		{Load: Load{Seed: 4}, Rounds: 1, Faults: []string{"lone-entry"}},
 		{Load: Load{Seed: 5, Hostile: true}, Rounds: 1},
+		{Load: Load{Seed: 12}, Rounds: 1, Faults: []string{"lane-in-flight"}}, // the lane is a gateway's
+		{Load: Load{Seed: 10}, Rounds: 1, Faults: []string{"lane-backlog"}},   // it is a node of its own
 	} {
 		t.Run(fmt.Sprint(config.Seed, config.Faults), func(t *testing.T) {
 			config.Rate, config.Binary, config.Dir, config.Progress = 100, binary, filepath.Join(t.TempDir(), "run"), t.Output()
@@ -41,7 +43,7 @@ func TestSeeds(t *testing.T) {
 			must(t, err)
 			must(t, result.Err())
 			t.Log(result.Counts)
-			if result.Counts.VoidsInFaults == 0 || result.Duplicates == 0 || result.Verdicts[checker.P6].Checks == 0 {
+			if result.Counts.VoidsInFaults == 0 || result.Counts.Offers == 0 || result.Duplicates == 0 || result.Verdicts[checker.P6].Checks == 0 {
 				t.Errorf("the run was too tame: %v, %d duplicates", result.Counts, result.Duplicates)
 			}
 		})

@@ -19,21 +19,22 @@ import (
 // Counts show that a run reached the rare paths. They are a little low: a node
 // is asked for its own just before it is ended.
 type Counts struct {
-	Voids, Leases, Adopted, Recomputed, LeaderChanges, OldReceipts int
+	Voids, Offers, LanesStruck, Adopted, Recomputed, LeaderChanges, OldReceipts int
 	// VoidsInFaults are those known to have been in the log, with no new attempt yet, when a fault struck a node that they needed.
 	VoidsInFaults int
 }
 
 // Add adds another run's.
 func (c *Counts) Add(other Counts) {
-	c.Voids, c.Leases, c.Adopted = c.Voids+other.Voids, c.Leases+other.Leases, c.Adopted+other.Adopted
+	c.Voids, c.Adopted = c.Voids+other.Voids, c.Adopted+other.Adopted
+	c.Offers, c.LanesStruck = c.Offers+other.Offers, c.LanesStruck+other.LanesStruck
 	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
 	c.OldReceipts, c.VoidsInFaults = c.OldReceipts+other.OldReceipts, c.VoidsInFaults+other.VoidsInFaults
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d voids (%d held for a fault), %d leases, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
-		c.Voids, c.VoidsInFaults, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
+	return fmt.Sprintf("%d voids (%d held for a fault), %d offers to lanes, %d lanes struck, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
+		c.Voids, c.VoidsInFaults, c.Offers, c.LanesStruck, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
 }
 
 type counter struct {
@@ -88,6 +89,11 @@ func (s scraper) metrics(n cluster.Node) map[string]int {
 	return metrics
 }
 
+// voidsIn adds up those of a gateway's own attempts and of its lane's.
+func voidsIn(metrics map[string]int) int {
+	return metrics["weft_gateway_voids_total"] + metrics["weft_lane_voids_total"]
+}
+
 // collect adds the counts of nodes that are about to end.
 func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 	var scrapes sync.WaitGroup
@@ -99,7 +105,7 @@ func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 		scrapes.Go(func() {
 			m := from.metrics(n)
 			c.add(Counts{
-				Voids: m["weft_gateway_voids_total"], Leases: m["weft_gateway_leases_total"],
+				Voids: voidsIn(m), Offers: m["weft_lane_offers_total"],
 				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
 				OldReceipts: m["weft_history_receipts_total"],
 			})

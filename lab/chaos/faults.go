@@ -79,7 +79,7 @@ func (s *stage) disturb(r *rand.Rand, mishapNames, troubleNames []string) {
 			start(func(r *rand.Rand) { troubles[name](s, r) })
 		}
 	}
-	roles := []cluster.Role{cluster.Sequencer, cluster.Host, cluster.Gateway, cluster.Relay, cluster.History}
+	roles := []cluster.Role{cluster.Sequencer, cluster.Host, cluster.Gateway, cluster.Relay, cluster.History, cluster.Lane}
 	sure := r.IntN(2)
 	for i, role := range roles {
 		if len(mishapNames) > 0 && len(s.role(role)) > 0 && (r.IntN(2) == 0 || i == sure) {

@@ -24,7 +24,7 @@ var planted = []struct {
 	{"the log is acknowledged before it is synced", checker.P1, "blackout", []edit{
 		{"sequencer/raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"}}},
 	{"nobody adopts a dead gateway's void attempts", checker.P1, "gateway-void", []edit{
-		{"gateway/submit/submit.go", "go p.adoptOrphans()", ""}}},
+		{"gateway/submit/submit.go", "go p.adoptOrphans(ctx)", ""}}},
 	{"a witness that is slightly out of date is believed", checker.P2, "pause", []edit{
 		{"sequencer/order/order.go", "w.position > c.AsOf {", "w.position > c.AsOf+2 || w.position > c.AsOf && c.Kind != entry.Storage {"}}},
 	{"latest is a little old", checker.P3, "pause", []edit{
@@ -95,14 +95,14 @@ func TestPlantedPruning(t *testing.T) {
 
 var hastyPruning = edit{"relay/sealed.go", "if len(seals) == 0 {", "if true {"}
 
-// wrongPredictions changes what one attempt in eight is predicted to write. Those after it are predicted, and run by hosts, on that.
-var wrongPredictions = edit{"gateway/txpool/overlay.go", "if p.link(u); u.write {",
-	"if u.write && c.key.Kind == entry.Storage && a.serial%8 == 0 { u.out[31] ^= 1 }; if p.link(u); u.write {"}
+// wrongPredictions changes what one of a lane's attempts in eight is predicted to write. Those after it are predicted on that, and first run on it.
+var wrongPredictions = edit{"lane/serial/chain.go", "		c.users++",
+	"if u := &a.uses[len(a.uses)-1]; u.write && c.key.Kind == entry.Storage && l.Counts.Runs%8 == 0 { u.out[31] ^= 1 }; c.users++"}
 
-// unconfirmed takes a host's answer as final, whatever it was told to assume.
-var unconfirmed = edit{"gateway/txpool/confirm.go", "waiting, holds := a.check();", "waiting, holds := false, true;"}
+// unconfirmed takes an ordered entry's first run as final, whatever its inputs turn out to be.
+var unconfirmed = edit{"attempt/finish/resolve.go", "|| !slices.Equal(r.work.Inputs, a.work.Inputs) {", "{"}
 
-// TestPlantedPredictions shows that nothing rests on a prediction, and that confirm.go is what sees to that.
+// TestPlantedPredictions shows that nothing rests on a prediction, and that package finish is what sees to that.
 func TestPlantedPredictions(t *testing.T) {
 	plant.SkipUnlessAsked(t)
 	run := func(t *testing.T, edits ...edit) *Result {
@@ -128,7 +128,7 @@ var plantedLimits = []struct {
 	name, failure string
 	edit          edit
 }{
-	{"a client may take all", "kept a bystander from being served", edit{"gateway/share/share.go", "max(p.held[client], n) > p.free", "n > p.free"}},
+	{"a client may take all", "kept a bystander from being served", edit{"gateway/share/share.go", "!fair.HasRoom(p.held[client], p.free)", "!fair.HasRoom(0, p.free)"}},
 	{"the EVM allows one more code", "with more code", edit{"evm/codelimit.go", "len(c.different) > limits.Codes", "len(c.different) > limits.Codes+1"}},
 }
 

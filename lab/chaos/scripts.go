@@ -15,19 +15,20 @@ import (
 
 // A script has the network to itself.
 var scripts = map[string]func(*stage, *rand.Rand){
-	"everything":    (*stage).everything,
-	"blackout":      func(s *stage, r *rand.Rand) { s.losePower(r, s.except()) },
-	"outage":        (*stage).outage,
-	"lone-entry":    (*stage).loneEntry,
-	"forget":        (*stage).forget,
-	"move":          (*stage).move,
-	"replace":       (*stage).replace,
-	"restore":       (*stage).restore,
-	"kill-writer":   (*stage).killWriter,
-	"store-away":    (*stage).takeStoreAway,
-	"stale-host":    (*stage).staleHost,
-	"gateway-void":  func(s *stage, r *rand.Rand) { s.strandVoid(); s.ambush(r, "a void", "weft_gateway_voids_total") },
-	"gateway-lease": func(s *stage, r *rand.Rand) { s.ambush(r, "a lease", "weft_gateway_leases_total") },
+	"everything":     (*stage).everything,
+	"blackout":       func(s *stage, r *rand.Rand) { s.losePower(r, s.except()) },
+	"outage":         (*stage).outage,
+	"lone-entry":     (*stage).loneEntry,
+	"forget":         (*stage).forget,
+	"move":           (*stage).move,
+	"replace":        (*stage).replace,
+	"restore":        (*stage).restore,
+	"kill-writer":    (*stage).killWriter,
+	"store-away":     (*stage).takeStoreAway,
+	"stale-host":     (*stage).staleHost,
+	"gateway-void":   func(s *stage, r *rand.Rand) { s.strandVoid(); s.ambush(r) },
+	"lane-in-flight": (*stage).laneInFlight,
+	"lane-backlog":   (*stage).laneBacklog,
 }
 
 const (

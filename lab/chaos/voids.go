@@ -54,7 +54,7 @@ func (s *stage) overtakeMint(headStart time.Duration, overtaken func(contract co
 // headStart is longer for later tries, in case the machine is busy.
 func headStart(try int) time.Duration { return time.Duration(1+try%5) * 100 * time.Millisecond }
 
-// holdVoid gets a void attempt into the log, and calls fault while no gateway hears any host, so that none can finish the
+// holdVoid gets a void attempt into the log, and calls fault while no gateway or lane hears any host, so that none can finish the
 // transaction. fault may call release to end that early. The client has left by then, and never sends the transaction again.
 // Only the log's word counts: holdVoid tries until weft_attempts says that the attempt was void.
 func (s *stage) holdVoid(fault func(group int, release func())) {
@@ -68,7 +68,7 @@ func (s *stage) holdVoid(fault func(group int, release func())) {
 		var group int
 		m := s.overtakeMint(headStart(try), func(contract common.Address) {
 			s.check(s.CallContext(s.ctx, &group, "weft_groupOf", contract))
-			end, mend := s.note(&checker.Fault{}, "no gateway hears any host"), s.board.cut(s.role(cluster.Host), s.role(cluster.Gateway))
+			end, mend := s.note(&checker.Fault{}, "no gateway or lane hears any host"), s.board.cut(s.role(cluster.Host), s.predictors())
 			release = sync.OnceFunc(func() { mend(); end() })
 		})
 		<-m.left
@@ -145,25 +145,25 @@ func (s *stage) strandVoid() {
 	})
 }
 
-// ambush makes voids and storms of mints until a gateway's metric rises, and then kills or pauses that gateway at once.
-func (s *stage) ambush(r *rand.Rand, what, metric string) {
+// ambush makes voids and storms of mints until a gateway or lane has had a void, and then kills or pauses that node at once.
+func (s *stage) ambush(r *rand.Rand) {
 	s.calm()
-	gateways, k := s.File.WithRole(cluster.Gateway), pick(r, s.knots)
+	nodes, k := s.predictorNodes(), pick(r, s.knots)
 	before := map[string]int{}
-	for _, n := range gateways {
-		before[n.Name] = patient.metrics(n)[metric]
+	for _, n := range nodes {
+		before[n.Name] = voidsIn(patient.metrics(n))
 	}
-	hasRisen := func(n cluster.Node) bool { return hasty.metrics(n)[metric] > before[n.Name] }
+	hasRisen := func(n cluster.Node) bool { return voidsIn(hasty.metrics(n)) > before[n.Name] }
 	for try, deadline := 0, time.Now().Add(patience); time.Now().Before(deadline) && s.ctx.Err() == nil; try++ {
 		s.overtakeMint(headStart(try), func(common.Address) {})
 		for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && s.ctx.Err() == nil; s.sleep(5 * time.Millisecond) {
 			s.mintStorm(k, 8)
-			if i := slices.IndexFunc(gateways, hasRisen); i >= 0 {
-				s.note(&checker.Fault{}, "%s has just had %s", gateways[i].Name, what)()
-				mishaps[pick(r, []string{"kill", "kill", "pause"})].do(s, r, []string{gateways[i].Name})
+			if i := slices.IndexFunc(nodes, hasRisen); i >= 0 {
+				s.note(&checker.Fault{}, "%s has just had a void", nodes[i].Name)()
+				mishaps[pick(r, []string{"kill", "kill", "pause"})].do(s, r, []string{nodes[i].Name})
 				return
 			}
 		}
 	}
-	s.fail(fmt.Errorf("no gateway had %s to be ambushed at: %s never rose", what, metric))
+	s.fail(errors.New("no gateway or lane had a void to be ambushed at"))
 }

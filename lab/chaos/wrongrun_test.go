@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
@@ -31,7 +32,7 @@ var wrongRuns = []edit{
 
 func TestPlantedWrongRunStillApplies(t *testing.T) { plant.Apply(t, t.TempDir(), wrongRuns) }
 
-// TestPlantedWrongRun shows that a gateway whose runs are wrong is stopped, and that a replica whose runs are wrong stops no gateway.
+// TestPlantedWrongRun shows that a gateway or lane whose runs are wrong is stopped, and that a replica whose runs are wrong stops no gateway.
 func TestPlantedWrongRun(t *testing.T) {
 	plant.SkipUnlessAsked(t)
 	binary := plant.Build(t, t.TempDir(), wrongRuns)
@@ -57,6 +58,17 @@ func TestPlantedWrongRun(t *testing.T) {
 		expectOnlyTheOther()
 	})
 
+	t.Run("in a lane", func(t *testing.T) {
+		n := startWithWrongNode(t, binary, "lane-0")
+		n.until("lane-0 is in quarantine", func() { _ = n.sendChain(0) })
+		n.until("weft node clear lane-0", func() {})
+		must(t, n.sendChain(0)) // in a gateway's lane
+		must(t, n.sendChain(1))
+		if problems := n.monitor.Look().Problems; slices.ContainsFunc(problems, func(p health.Problem) bool { return strings.Contains(p.Text, "clear gateway") }) {
+			t.Errorf("a gateway was blamed too: %+v", problems)
+		}
+	})
+
 	t.Run("in a replica", func(t *testing.T) {
 		n := startWithWrongNode(t, binary, "host-0-2")
 		for _, gateway := range []string{"gateway-0", "gateway-1"} {
@@ -80,7 +92,7 @@ type wrongNetwork struct {
 func startWithWrongNode(t *testing.T, binary, name string) *wrongNetwork {
 	t.Parallel()
 	n, err := devnet.Start(t.Context(), devnet.Config{
-		Dir: filepath.Join(t.TempDir(), "run"), Binary: binary, Shape: cluster.Shape{Gateways: 2, Groups: 1}, Env: []string{"WEFT_WRONG=" + name},
+		Dir: filepath.Join(t.TempDir(), "run"), Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Groups: 1}, Env: []string{"WEFT_WRONG=" + name},
 	})
 	must(t, err)
 	t.Cleanup(n.Stop)
@@ -107,16 +119,27 @@ func (n *wrongNetwork) until(words string, step func()) {
 }
 
 // send waits for the receipt of a new sender's empty transaction.
-func (n *wrongNetwork) send(gateway int) error {
+func (n *wrongNetwork) send(gateway int) error { return n.sendNonces(gateway, 1) }
+
+// sendChain sends so many nonces at once that they go to the lane.
+func (n *wrongNetwork) sendChain(gateway int) error { return n.sendNonces(gateway, 20) }
+
+func (n *wrongNetwork) sendNonces(gateway int, count uint64) error {
 	ctx, cancel := context.WithTimeout(n.t.Context(), 20*time.Second)
 	defer cancel()
-	key, _ := crypto.GenerateKey()
-	signer := types.LatestSignerForChainID(big.NewInt(cluster.DevChainID))
-	raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{To: &common.Address{0xcc}, Gas: 21_000}).MarshalBinary()
 	client, err := rpc.DialContext(ctx, n.URLs()[gateway])
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	return client.CallContext(ctx, new(map[string]any), "eth_sendRawTransactionSync", hexutil.Bytes(raw))
+	key, _ := crypto.GenerateKey()
+	signer := types.LatestSignerForChainID(big.NewInt(cluster.DevChainID))
+	var sends errgroup.Group
+	for nonce := range count {
+		raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &common.Address{0xcc}, Gas: 21_000}).MarshalBinary()
+		sends.Go(func() error {
+			return client.CallContext(ctx, new(map[string]any), "eth_sendRawTransactionSync", hexutil.Bytes(raw))
+		})
+	}
+	return sends.Wait()
 }
