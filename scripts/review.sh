@@ -9,7 +9,7 @@
 #   review.sh client OUT AT          on one more: sets up, loads from AT, switches to the new rules, and judges the record
 # For faults of your own, such as partitions and losses of power:
 #   review.sh record OUT AT FLAGS... only the set-up and the load; judge OUT/record.gz with weft-lab review check
-#   review.sh holder DATA            succeeds on the machine whose gateway holds most leases, if it has work in flight
+#   review.sh lane DATA              on the machine of the named lane, if that has work in flight, succeeds and prints its name
 #
 # BIN       default: bin/check              PORT    the first on loopback (32000)
 # RATE      of the review's own load (200)  MARKET  the rate of WORKLOAD (500), which is market unless it is set
@@ -48,23 +48,24 @@ do_start() {
 # of_gateways FIELD lists that address of each gateway.
 of_gateways() { awk -F'"' -v field="$1" '$2 == "role" { role = $4 } $2 == field && role == "gateway" { print $4 }' "$file"; }
 
-# leases OPS prints how many leases a gateway holds, and how many transactions it has in progress.
-leases() {
+# unfinished OPS prints how many attempts a node's lane has under way, and fails unless that is the named lane.
+unfinished() {
 	timeout 1 bash -c 'exec 3<>"/dev/tcp/${0%:*}/${0##*:}" && printf "GET /metrics HTTP/1.0\r\n\r\n" >&3 && cat <&3' "$1" 2>/dev/null |
-		awk '$1 == "weft_gateway_leased_keys" { keys = $2 } $1 == "weft_gateway_in_progress" { work = $2 } END { print keys + 0, work + 0 }' || true
+		awk '$1 == "weft_lane_named" { named = $2 } $1 == "weft_lane_unfinished" { work = $2 } END { print work + 0; exit !named }'
 }
 
-do_holder() {
-	local own ops keys work
-	own=$("$bin/weft" up status --dir "$1" | awk '/^gateway/ && $2 == "running" { print $4 }')
-	[ -n "$own" ] || return
-	read -r keys _ ops < <(for ops in $(of_gateways ops); do echo "$(leases "$ops") $ops"; done | sort -nr)
-	[ "$ops" = "$own" ] || return
-	sleep 0.3 # for the others to have looked
-	for _ in {1..20}; do
-		read -r keys work < <(leases "$own")
-		((keys > 0 && work > 0)) && echo "$(date +%s.%N) the gateway at $own holds $keys leases, and has $work transactions in progress" && return
-	done
+do_lane() {
+	local name ops work
+	while read -r name ops; do
+		unfinished "$ops" >/dev/null || continue
+		sleep 0.3 # for the others to have looked, or the next lane would be taken too
+		for _ in {1..20}; do
+			work=$(unfinished "$ops") && ((work > 0)) || continue
+			echo "$(date +%s.%N) $name is the lane, and has $work attempts under way" >&2
+			echo "$name"
+			return
+		done
+	done < <("$bin/weft" up status --dir "$1" | awk '/^(gateway|lane)/ && $2 == "running" { print $1, $4 }')
 	return 1
 }
 
@@ -81,7 +82,10 @@ act() {
 	done
 }
 
-to_holder() { if do_holder "$data"; then act "$1" role:gateway; fi; }
+to_lane() {
+	local name
+	if name=$(do_lane "$data"); then act "$1" "$name"; fi
+}
 
 to_leader() { if compgen -G "$data/nodes/sequencer-*" >/dev/null; then act "$1" leader; fi; }
 
@@ -111,19 +115,19 @@ do_faults() {
 	at 12 && act resume group:1
 	at 16 && act kill group:2
 	at 24 && act start group:2
-	at 28 && to_holder kill
-	at 31 && act start role:gateway
-	at 34 && to_holder pause
-	at 39 && act resume role:gateway
-	at 42 && to_holder kill && to_leader kill
-	at 45 && act start role:gateway role:sequencer
+	at 28 && to_lane kill
+	at 31 && act start role:gateway role:lane
+	at 34 && to_lane pause
+	at 39 && act resume role:gateway role:lane
+	at 42 && to_lane kill && to_leader kill
+	at 45 && act start role:gateway role:lane role:sequencer
 	at 48 && act wipe "${empty[@]}" && act start "${empty[@]}"
 	at 54 && put_back "${old[@]}"
 	at 59 && to_leader pause
 	at 62 && act resume role:sequencer
 	at $((64 + turn)) && install "$bin/weft-next" "$data" && act kill all && act start all
-	at 84 && put_back host-1-0 history-0 && to_holder kill # those disks are from before the switch
-	at 87 && act start role:gateway
+	at 84 && put_back host-1-0 history-0 && to_lane kill # those disks are from before the switch
+	at 87 && act start role:gateway role:lane
 	at 91 && act kill all
 	at 92 && act start all
 	at $seconds

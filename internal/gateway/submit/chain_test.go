@@ -15,9 +15,9 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 )
 
-// The runs on a contended key pass from the loop to a worker that is already at work, or has just stopped.
-// One that is lost on the way keeps its locks, and then nothing else that uses the key ends.
-func TestEveryRunOnAContendedKeyComesBackFromItsWorker(t *testing.T) {
+// A hot key's transactions pass between the loops of the pool, the lane and its finisher, and the workers of each.
+// One that is lost on the way holds up all that are chained to it.
+func TestEveryTransactionOnAHotKeyComesBackFromTheLane(t *testing.T) {
 	const senders, each, every, end = 100, 20, 50, 50
 	// It counts its calls, and logs the count. Every so often it uses more gas than a chain's run may, which breaks the chain.
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.DUP1, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)
@@ -42,6 +42,9 @@ func TestEveryRunOnAContendedKeyComesBackFromItsWorker(t *testing.T) {
 	if all.Wait(); t.Failed() || ctx.Err() != nil {
 		status, _ := p.Status()
 		t.Fatalf("not all have ended: %+v", status)
+	}
+	if _, counts := p.Status(); counts.Offers == 0 {
+		t.Error("nothing was offered to the lane")
 	}
 	slices.SortFunc(results[:], func(a, b txpool.Result) int { return cmp.Compare(a.Place.Position, b.Place.Position) })
 	for i, r := range results {

@@ -106,6 +106,7 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 }
 
 // An attempt is made from cached witnesses before anybody knows of the trouble, and the group is to lead it.
+// It is heavy, so the gateway leaves it to its hosts, and does not settle it from a run of its own.
 func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
 	for range 20 {
 		if writePastAHungLead(t) {
@@ -126,7 +127,7 @@ func writePastAHungLead(t *testing.T) bool {
 	}
 	ctx, c, p := start(t, map[common.Address]cluster.Account{
 		counter: {Code: increment(program.New())},
-		app:     {Code: increment(program.New().Call(nil, counter, 0, 0, 0, 0, 0))},
+		app:     {Code: increment(program.New().Push(1_000_000).Op(vm.MLOAD).Call(nil, counter, 0, 0, 0, 0, 0))},
 	})
 	c.Start("host-1-0", host.Run)
 	if _, err := p.Send(ctx, call(app, nil)); err != nil {
@@ -142,7 +143,7 @@ func writePastAHungLead(t *testing.T) bool {
 	if _, err := p.Send(ctx, call(counter, nil)); err != nil {
 		t.Fatalf("a transaction that needs only group 0: %v", err)
 	}
-	if status.InState["ordered"] == 1 && (<-ended).Place.Groups[0] == 1 {
+	if status.InState["outcome"] == 1 && (<-ended).Place.Groups[0] == 1 {
 		return true
 	}
 	t.Logf("that missed the moment: %+v", status)
