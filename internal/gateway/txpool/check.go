@@ -61,6 +61,8 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 		return "has an offer that would never be sent again"
 	case j.state == awaitingNonce && !s.isWaiting:
 		return "has a sender that the log is not asked about"
+	case j.state == awaitingNonce && (s.hasPassed(j) || s.isNext(j) && !s.holdsUp(j)):
+		return "could go on, but waits for its sender"
 	case s != nil && (p.senders.byTag[s.tag] != s || !slices.Contains(s.at(j.tx.Nonce), j)):
 		return "is not among its sender's jobs"
 	}

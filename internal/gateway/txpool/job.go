@@ -71,6 +71,7 @@ type job struct {
 	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
 	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
 	weight     weight
+	isOverdue  bool // it was under way at backlogAge, and has yet to be given room to stay
 	timeline   Timeline
 }
 
@@ -142,6 +143,9 @@ func (p *Pool) setState(j *job, next state) {
 		p.returnCredit(j)
 	}
 	p.weigh(j)
+	if j.isOverdue && next <= queued {
+		p.room.overdue.Push(j.ref())
+	}
 	if wasWaiting && !next.isWaiting() {
 		p.wakeSuccessors(j)
 	}

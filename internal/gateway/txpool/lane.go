@@ -331,7 +331,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.probe(j.sender)
 	case protocol.NonceEarly:
 		j.sender.stalled = true
-		p.awaitNonce(j)
+		p.tryAgain(j) // the nonce may have come since
 		p.probe(j.sender)
 	case protocol.OverBudget:
 		j.nature.heavy = true

@@ -37,6 +37,7 @@ type room struct {
 	all, staying, active tally
 
 	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
+	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
 	backlog    int
 	troubledAt time.Duration // when a job that was not itself waiting for a nonce last reached backlogAge
 }
@@ -148,7 +149,12 @@ func (p *Pool) pace(c *client) {
 func (p *Pool) shedExcess() {
 	r, now := &p.room, p.clock.Now()
 	for r.young.Len() > 0 && now-r.young.Peek().at >= backlogAge {
-		if j := r.young.Pop().j; j.state != ended {
+		if j := r.young.Pop().j; j.state != ended && j.weight.staying == 0 {
+			p.keepOrShed(j)
+		}
+	}
+	for r.overdue.Len() > 0 {
+		if j := r.overdue.Pop().job(); j != nil && j.isOverdue {
 			p.keepOrShed(j)
 		}
 	}
@@ -163,6 +169,7 @@ func (p *Pool) keepOrShed(j *job) {
 	switch {
 	case j.exposure == saved:
 	case why == "": // it can't be taken back now, but may come to wait again
+		j.isOverdue = true
 		r.young.Push(arrival{j, p.clock.Now()})
 		return
 	case j.sender != nil && j.tx.Nonce-j.sender.jobs[0].tx.Nonce >= maxSenderJobs:
@@ -176,7 +183,7 @@ func (p *Pool) keepOrShed(j *job) {
 		p.refuse(j, &protocol.Refusal{Message: why + ": try again later", Retry: true})
 		return
 	}
-	j.weight.staying = j.weight.all
+	j.weight.staying, j.isOverdue = j.weight.all, false
 	c.weight.staying, r.staying.total = c.weight.staying+j.weight.staying, r.staying.total+j.weight.staying
 	r.backlog++
 }
