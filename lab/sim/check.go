@@ -17,6 +17,9 @@ import (
 	"weft.dev/weft/internal/ops/verify"
 )
 
+// heavyRun is how long a core may be kept from others by one run, before that explains a time-out.
+const heavyRun = 10 * ms
+
 // The history is all that nodes have computed and told, in all their lives.
 type history struct {
 	outcomes    map[entry.Position]*entry.Outcome
@@ -63,6 +66,7 @@ func (w *world) check() {
 	for _, p := range w.predictors {
 		p.lane.checkEmpty()
 	}
+	w.checkTimeOuts()
 	if !w.moves { // a move's steps make sense only for the placement that they were made for
 		for _, groups := range []int{1, 3, 16} {
 			w.replayOnGroups(groups)
@@ -70,6 +74,24 @@ func (w *world) check() {
 	}
 	if w.report.Depth > max(maxOutageDepth, w.log.longestChain) && w.scenario == outage {
 		failf("one group's outage led to recomputation %d deep, but no chain of unsettled entries was longer than %d", w.report.Depth, w.log.longestChain)
+	}
+}
+
+// checkTimeOuts demands that nothing is waited for in vain while all is well. A time-out would hide such a bug.
+func (w *world) checkTimeOuts() {
+	if w.scenario != healthy || w.longestRun > heavyRun {
+		return
+	}
+	w.mark("run is held to have no time-out")
+	for _, p := range w.predictors {
+		timeOuts := p.lane.finisher.Counts.TimeOuts
+		if p.gateway != nil {
+			counts := p.gateway.pool.Counts()
+			timeOuts += counts.TimeOuts + counts.Finisher.TimeOuts
+		}
+		if timeOuts > 0 {
+			failf("%v has had %d time-outs, without a fault or a heavy run", p, timeOuts)
+		}
 	}
 }
 

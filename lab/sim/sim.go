@@ -53,12 +53,13 @@ type Report struct {
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for every mark.
-func Run(seed uint64, trace io.Writer) Report {
-	w := newWorld(seed, trace)
+func Run(seed uint64, trace io.Writer) Report { return newWorld(seed, trace).run() }
+
+func (w *world) run() Report {
 	// A loop inside one step never lets the fake clock move, so only a real one can see it.
 	defer time.AfterFunc(stuckAfter, func() {
 		debug.SetTraceback("all")
-		panic(fmt.Sprintf("seed %d has not ended in %v", seed, stuckAfter))
+		panic(fmt.Sprintf("seed %d has not ended in %v", w.report.Seed, stuckAfter))
 	}).Stop()
 	w.report.Err = catch(func() {
 		w.play()
@@ -78,7 +79,8 @@ type world struct {
 	fingerprint *xxhash.Digest
 
 	scenario    scenario
-	moves       bool // an operator moves contracts
+	moves       bool   // an operator moves contracts
+	script      func() // if set, it plans the traffic and the faults in place of the seed
 	file        *cluster.File
 	weather     weather
 	severed     map[[2]*node]int // links that lose all that the first sends to the second
@@ -145,9 +147,14 @@ func (w *world) play() {
 	for _, n := range w.nodes {
 		n.start()
 	}
-	w.planFaults()
 	w.clients.start(w)
-	w.planMoves()
+	if w.script != nil {
+		w.script()
+	} else {
+		w.planFaults()
+		w.clients.planTraffic()
+		w.planMoves()
+	}
 	w.runUntil(busyTime)
 	w.heal()
 	for w.unfinished() != "" {

@@ -10,10 +10,14 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// start plans a run's traffic: always the regulars, and some of what is hardest for a gateway.
 func (c *clients) start(w *world) {
 	c.node, c.mix = w.newNode("clients", nil), newMix(w)
 	c.up = true
+}
+
+// planTraffic has always the regulars, and some of what is hardest for a gateway.
+func (c *clients) planTraffic() {
+	w := c.w
 	rush := w.between(500*ms, 2*time.Second) // when most senders start
 	c.planRegulars(rush)
 	if w.chance(0.4) {
@@ -29,9 +33,7 @@ func (c *clients) start(w *world) {
 		c.planEndlessGap()
 	}
 	if w.scenario != storm && !w.moves {
-		for range 12 {
-			c.at(w.between(rush, busyTime-outageDelay), c.passBy)
-		}
+		c.planPassersBy(rush)
 	}
 	for range 20 {
 		c.at(w.between(0, busyTime), c.read)
@@ -147,6 +149,12 @@ func (c *clients) planFlood(rush time.Duration) {
 	heavy := c.mix.toil(lasts, w.chance(0.3))
 	for range 50 + w.rand.IntN(100) {
 		c.plan(at+w.between(0, 50*ms), c.newSender("flood"), 0, func() kind { return heavy })
+	}
+}
+
+func (c *clients) planPassersBy(from time.Duration) {
+	for range 12 {
+		c.at(c.w.between(from, busyTime-outageDelay), c.passBy)
 	}
 }
 

@@ -289,7 +289,6 @@ func (l *Lane) sendReady() time.Duration {
 		case predict.Late:
 			l.Counts.Late++
 			c.wasLate(a)
-			a.job.rounds++
 			l.state.wrong = true
 			l.repair()
 			return now // by a clock that has moved on
@@ -307,6 +306,7 @@ func (c *chain) wasEarly(a *attempt) {
 }
 
 func (c *chain) wasLate(a *attempt) {
+	a.job.misses++
 	if block := a.run.Env.Block; block != c.missed {
 		c.missed, c.lead = block, min(c.lead*3/2, mostLead)
 	}

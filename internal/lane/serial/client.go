@@ -85,7 +85,7 @@ type hold struct {
 }
 
 func (j *job) needsHold() bool {
-	return j.Exact || j.Heavy || j.rounds >= roundsToHold || j.client.isDistrusted()
+	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted()
 }
 
 func (l *Lane) beginHold(j *job) {
@@ -94,8 +94,8 @@ func (l *Lane) beginHold(j *job) {
 	if j.Replaces != 0 {
 		patience <<= min(j.holds, maxHolds)
 	}
-	// Its keys may follow its block, and take a few runs to find.
-	l.chain.aim = max(l.chain.aim, now+min(j.cost<<min(j.holds+1, maxHolds), time.Minute))
+	// Its keys may follow its block, and take a few runs to find. All who follow it wait for that block too, so the aim grows only slowly.
+	l.chain.aim = max(l.chain.aim, now+l.chain.lead+l.log.RoundTrip+j.cost*time.Duration(2+j.misses))
 	j.holds++
 	l.hold = hold{job: j, since: now, until: now + patience + 3*j.cost}
 }

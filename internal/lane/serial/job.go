@@ -53,8 +53,9 @@ type job struct {
 	arrival   time.Duration // at its gateway
 	offeredAt time.Duration
 	cost      time.Duration // of its last run
-	rounds    int           // runs that came to nothing: they lacked witnesses, or missed their block
+	rounds    int           // runs that needed witnesses which they could not guess, or which did not come
 	holds     int
+	misses    int // of its block
 	voids     uint8
 
 	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.

@@ -151,7 +151,7 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 		a.apply()
 		return 0
 	}
-	if j.Exact || j.Heavy || late && j.rounds >= roundsToHold { // it needs a hold
+	if j.Exact || j.Heavy || late && j.misses >= roundsToHold { // it needs a hold
 		l.withdraw(a)
 		return 0
 	}
