@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -24,30 +23,33 @@ import (
 
 // A mint is one on a new contract, which the first gateway has predicted on a counter that is out of date.
 type mint struct {
-	raw  []byte
-	left chan struct{} // closed when its client has stopped waiting
+	raw   []byte
+	group int           // of its contract
+	left  chan struct{} // closed when its client has stopped waiting
 }
 
 // overtakeMint has the first gateway predict a mint while it is cut off from the log, and has another mint ordered first.
 // Then it calls overtaken, and mends the cut. The mint is void unless the gateway took longer than headStart to predict it.
-func (s *stage) overtakeMint(headStart time.Duration, overtaken func(contract common.Address)) mint {
+func (s *stage) overtakeMint(headStart time.Duration, overtaken func()) mint {
 	defer time.AfterFunc(patience, func() { s.fail(errors.New("a mint on a new contract did not run")) }).Stop()
 	owner, victim := s.account(), s.role(cluster.Gateway)[:1]
 	contract := crypto.CreateAddress(owner.Address, 0) // nobody treats a new contract as contended
 	s.insist(s.ctx, 0, s.sign(&workload.Tx{From: owner, Gas: 2 * probeGas, Data: knot().Deploy()}))
 	s.insist(s.ctx, 0, s.sign(s.callKnot(contract, "mint")))
+	var group int
+	s.check(s.CallContext(s.ctx, &group, "weft_groupOf", contract))
 	s.sleep(headStart) // for that mint's settlement to leave the gateway
 
 	defer s.note(&checker.Fault{}, "%v is cut off from the log, and has a mint overtaken", victim)()
 	defer s.board.part(victim, s.role(cluster.Sequencer))()
-	m := mint{s.sign(s.callKnot(contract, "mint")), make(chan struct{})}
+	m := mint{s.sign(s.callKnot(contract, "mint")), group, make(chan struct{})}
 	s.spawn(func() {
 		defer close(m.left)
 		s.send(s.ctx, 0, m.raw, time.Second)
 	})
 	s.sleep(headStart)
 	s.insist(s.ctx, 1, s.sign(s.callKnot(contract, "mint")))
-	overtaken(contract)
+	overtaken()
 	return m
 }
 
@@ -65,16 +67,14 @@ func (s *stage) holdVoid(fault func(group int, release func())) {
 			return
 		}
 		var release func()
-		var group int
-		m := s.overtakeMint(headStart(try), func(contract common.Address) {
-			s.check(s.CallContext(s.ctx, &group, "weft_groupOf", contract))
+		m := s.overtakeMint(headStart(try), func() {
 			end, mend := s.note(&checker.Fault{}, "no gateway or lane hears any host"), s.board.cut(s.role(cluster.Host), s.predictors())
 			release = sync.OnceFunc(func() { mend(); end() })
 		})
 		<-m.left
 		held := s.isSavedWithoutReceipt(m.raw)
 		if held {
-			fault(group, release)
+			fault(m.group, release)
 		}
 		release()
 		s.awaitReady()
@@ -155,7 +155,7 @@ func (s *stage) ambush(r *rand.Rand) {
 	}
 	hasRisen := func(n cluster.Node) bool { return voidsIn(hasty.metrics(n)) > before[n.Name] }
 	for try, deadline := 0, time.Now().Add(patience); time.Now().Before(deadline) && s.ctx.Err() == nil; try++ {
-		s.overtakeMint(headStart(try), func(common.Address) {})
+		s.overtakeMint(headStart(try), func() {})
 		for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && s.ctx.Err() == nil; s.sleep(5 * time.Millisecond) {
 			s.mintStorm(k, 8)
 			if i := slices.IndexFunc(nodes, hasRisen); i >= 0 {
