@@ -22,6 +22,8 @@ const (
 	suspectAfter = 250 * time.Millisecond
 	// After hungAfter more, other groups are asked to recompute its entries. A group that is only busy would gain nothing from that.
 	hungAfter = 500 * time.Millisecond
+	// CheckAfter is how long an outcome may take before its groups are checked on. One that answers only pings would otherwise go unnoticed.
+	CheckAfter = suspectAfter
 	// retryAfter is the pause after a fetch that has failed.
 	retryAfter = 5 * time.Millisecond
 	watchEvery = 25 * time.Millisecond
@@ -163,6 +165,13 @@ func (f *Fetcher) Want(k *entry.Key, after entry.Position) *Fetch {
 	return fetch
 }
 
+// CheckOn asks for a witness only to see whether the address's group gives one.
+func (f *Fetcher) CheckOn(address common.Address) {
+	if _, suspected := f.Absent(address); !suspected {
+		f.Want(&entry.Key{Address: address, Kind: entry.Nonce}, 0)
+	}
+}
+
 // Await calls then once all the fetches are over. There must be one that is not. Those that are repeated count once.
 func (f *Fetcher) Await(fetches []*Fetch, then func()) {
 	w := &waiter{then: then}
@@ -225,7 +234,7 @@ func (f *Fetcher) watch() time.Duration {
 		case fetch.Over:
 			continue
 		case !fetch.prompt: // ask something that needs no entry
-			f.Want(&entry.Key{Address: fetch.wants[0].Key.Address, Kind: entry.Nonce}, 0)
+			f.CheckOn(fetch.wants[0].Key.Address)
 		case !g.suspected:
 			g.suspected = true
 			f.suspected++
@@ -297,7 +306,7 @@ func (f *Fetcher) WantCode(code protocol.CodeRef) *Fetch {
 			f.afterLoad(code.Address, end)
 			return
 		}
-		f.Want(&entry.Key{Address: code.Address, Kind: entry.Nonce}, 0) // to see whether its group is down
+		f.CheckOn(code.Address)
 		f.clock.After(watchEvery, end)
 	})
 	return fetch

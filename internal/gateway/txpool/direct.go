@@ -2,10 +2,13 @@ package txpool
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -50,6 +53,36 @@ func (p *Pool) order(j *job) {
 	j.exposure, j.timeline.Placed = saved, p.age(j)
 	j.timeline.Attempts++
 	p.noteAttempt(j)
+	if j.prepared != nil {
+		p.awaited.Push(awaitedOutcome{j.ref(), p.clock.Now()})
+	}
+}
+
+// An awaitedOutcome is that of one of the pool's own attempts.
+type awaitedOutcome struct {
+	jobRef
+	since time.Duration // it was placed, or last checked on
+}
+
+// checkOnParticipants sees whether the groups of the attempts that have long had no outcome are down.
+func (p *Pool) checkOnParticipants() {
+	for now := p.clock.Now(); p.awaited.Len() > 0; {
+		first := p.awaited.Peek()
+		j := first.job()
+		if j != nil && now-first.since < fetch.CheckAfter {
+			return
+		}
+		p.awaited.Pop()
+		if j == nil {
+			continue
+		}
+		for i := range j.prepared.run.Result.Accesses {
+			if access := &j.prepared.run.Result.Accesses[i]; predict.Writes(access) {
+				p.fetcher.CheckOn(access.Key.Address)
+			}
+		}
+		p.awaited.Push(awaitedOutcome{first.jobRef, now})
+	}
 }
 
 // handle takes one of the finisher's events.

@@ -100,7 +100,8 @@ type Pool struct {
 	serial   uint64 // numbers jobs
 	byHash   map[common.Hash]*job
 	inState  [ended]int
-	runnable step.FIFO[jobRef] // to be looked at in this step
+	runnable step.FIFO[jobRef]         // to be looked at in this step
+	awaited  step.FIFO[awaitedOutcome] // oldest first; some have come
 	tickedAt time.Duration
 	// witnesses has one for each access of the run that was last inspected.
 	witnesses []entry.Witness
@@ -144,6 +145,7 @@ func (p *Pool) Flush() time.Duration {
 		p.retryParked()
 		p.probeWaitingSenders()
 		p.watchLane()
+		p.checkOnParticipants()
 	}
 	due := p.releaseParked()
 	for p.runnable.Len() > 0 {

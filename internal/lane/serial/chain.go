@@ -348,6 +348,20 @@ func (a *attempt) claims() (entry.Claims, []common.Hash) {
 	return append(claims, a.run.Extra...), inputs
 }
 
+// checkOnParticipants sees whether the groups of the oldest attempt are down, if that has long had no outcome.
+func (l *Lane) checkOnParticipants() {
+	if len(l.chain.sent) == 0 {
+		return
+	}
+	if a := l.chain.sent[0]; a.phase == placed && l.clock.Now()-a.placedAt > fetch.CheckAfter {
+		for i := range a.uses {
+			if u := &a.uses[i]; u.write {
+				l.fetcher.CheckOn(u.cell.key.Address)
+			}
+		}
+	}
+}
+
 // isCongested reports whether the log is so slow to answer that more attempts would only wait.
 func (l *Lane) isCongested() bool {
 	unanswered := &l.chain.unanswered

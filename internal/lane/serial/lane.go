@@ -112,6 +112,7 @@ func (l *Lane) Flush() time.Duration {
 		l.clients.sweep(now)
 		l.state.sweep()
 		l.chain.compact()
+		l.checkOnParticipants()
 	}
 	l.world.Lap(0)
 	due := l.sendReady()
