@@ -13,8 +13,12 @@ import (
 	"weft.dev/weft/internal/platform/fair"
 )
 
-// A core is given tasks for about batchFor at once, since waking it takes as long as one.
-const batchFor = 400 * time.Microsecond
+const (
+	// A core is given tasks for about batchFor at once, since waking it takes as long as one.
+	batchFor = 400 * time.Microsecond
+	// Their costs are only estimates. So once it has worked for longestBatch, it gives the rest back.
+	longestBatch = 5 * batchFor
+)
 
 // cores holds the jobs that wait for one, in the two classes of package fair. Even the signature check waits there.
 // A flow is a client's calls to one contract.
@@ -70,7 +74,11 @@ func (p *Pool) startFast() {
 			p.awaitCore(j)
 			continue
 		}
-		tasks, cost = append(tasks, p.newTask(j)), cost+max(j.nature.cost, j.client.cost)
+		t := p.newTask(j)
+		if len(tasks) > 0 {
+			t.before = tasks[len(tasks)-1]
+		}
+		tasks, cost = append(tasks, t), cost+max(j.nature.cost, j.client.cost)
 	}
 	if tasks == nil {
 		return
@@ -120,7 +128,7 @@ func (p *Pool) participants(r *predict.Run) int {
 
 // A Task is a job's signature check, its run, or both.
 type Task struct {
-	// Took is for the driver to set.
+	// Took is for the driver to set, before it does the next task.
 	Took time.Duration
 
 	job         *job // not for the worker to use
@@ -129,7 +137,9 @@ type Task struct {
 	runs, heavy bool
 	env         evm.Env
 	rounds      int
+	before      *Task // in its batch
 
+	waited  time.Duration // for those before it
 	invalid error
 	run     *predict.Run
 	reads   []read
@@ -152,6 +162,11 @@ func (p *Pool) newTask(j *job) *Task {
 
 func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
 	j := t.job // nothing else moves a job that is running
+	if t.isGivenBack() {
+		q.Charge(j.client.id, -int64(j.nature.cost))
+		p.advance(j)
+		return
+	}
 	gas, _ := t.Gas()
 	took := fair.Cost(t.Took, gas)
 	q.Charge(j.client.id, int64(took-j.nature.cost))
@@ -176,12 +191,14 @@ func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
 	p.advance(j)
 }
 
+func (t *Task) isGivenBack() bool { return t.waited >= longestBatch }
+
 // Gas returns what the task's run used, and whether it checked a signature, for a simulation to charge.
 func (t *Task) Gas() (gas uint64, checked bool) {
 	if t.run != nil {
 		gas = t.run.Gas
 	}
-	return gas, t.checks
+	return gas, t.checks && !t.isGivenBack()
 }
 
 // Run returns the task's run, or nil, for a simulation to spoil. That can cost time, but never a right answer.
@@ -202,6 +219,12 @@ func NewWorker(chainID uint64, c *cache.Cache) *Worker {
 
 // Do does a task. It may be called on any goroutine, while the pool steps.
 func (w *Worker) Do(t *Task) {
+	if t.before != nil {
+		t.waited = t.before.waited + t.before.Took
+	}
+	if t.isGivenBack() {
+		return
+	}
 	if t.checks {
 		t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID)
 	}
