@@ -30,7 +30,8 @@ const (
 // A search is a job's rounds of running and fetching, until it has found its keys.
 type search struct {
 	rounds    int // runs that had to guess
-	certain   int // how many of the last such run's keys came before its first wrong guess, and one
+	certain   int // the most keys that any of them had before its first wrong guess, and one
+	reached   int // likewise, before its last
 	overtaken int
 	listened  bool        // it has waited for a write
 	askedFor  common.Hash // the code that it last waited for
@@ -64,7 +65,8 @@ func (p *Pool) missedBlock(j *job) {
 	if s.misses > 0 {
 		lead = max(lead, 2*(now-s.aimedAt))
 	}
-	s.aim, s.aimedAt, s.certain, s.misses = now+min(lead, time.Minute/2), now, 0, s.misses+1
+	s.aim, s.aimedAt, s.misses = now+min(lead, time.Minute/2), now, s.misses+1
+	s.certain, s.reached = 0, 0
 }
 
 // ran takes a job's new run.
@@ -85,6 +87,7 @@ type findings struct {
 	group   entry.Group
 
 	astrayAt  int    // the first access whose value was guessed wrong, or -1. The keys after it may be of no use
+	lastWrong int    // the last such access, or -1
 	overtaken bool   // another value has been written since
 	written   uint64 // the tag of a key whose write is under way, or 0
 	hot       uint64 // names the contracts of its hot keys, or is 0
@@ -92,7 +95,7 @@ type findings struct {
 
 // inspect also leaves the witnesses that it finds in p.witnesses.
 func (p *Pool) inspect(d *draft) findings {
-	f := findings{astrayAt: -1}
+	f := findings{astrayAt: -1, lastWrong: -1}
 	p.witnesses = p.witnesses[:0]
 	hot := make([]uint64, 0, 8)
 	for i := range d.reads {
@@ -120,7 +123,9 @@ func (p *Pool) inspect(d *draft) findings {
 		case !r.guessed:
 			f.overtaken = true
 		case f.astrayAt < 0:
-			f.astrayAt = i
+			f.astrayAt, f.lastWrong = i, i
+		default:
+			f.lastWrong = i
 		}
 		if known.IsBeingWritten() || p.writes.isOwn(r.tag) {
 			f.written = r.tag
@@ -173,8 +178,8 @@ func (p *Pool) review(j *job) {
 		p.awaitCredit(j)
 	case f.fetches != nil:
 		p.awaitFetches(j, f.fetches)
-	case f.astrayAt >= 0 && (f.astrayAt >= s.certain || f.absent || !d.run.IsWhole()):
-		p.searchOn(j, f.astrayAt)
+	case f.astrayAt >= 0 && (s.getsFurther(&f) || f.absent || !d.run.IsWhole()):
+		p.searchOn(j, &f)
 	case d.run.Lacks != protocol.CodeRef{}:
 		p.awaitCode(j, d.run.Lacks)
 	case !d.run.IsWhole():
@@ -202,13 +207,22 @@ func (p *Pool) awaitFetches(j *job, fetches []*fetch.Fetch) {
 	p.fetcher.Await(fetches, p.waker(j))
 }
 
-// searchOn runs a job again after a wrong guess. That is done only as long as each run gets further than the last.
+// getsFurther reports whether a run's first or last wrong guess came later than in any run before it. One key
+// that moves with the state says nothing about those after it, which may be the links of a list.
+func (s *search) getsFurther(f *findings) bool {
+	return f.astrayAt >= s.certain || f.lastWrong >= s.reached
+}
+
+// searchOn runs a job again after a wrong guess. That is done only as long as each run gets further.
 // Otherwise its keys move with the state, and only the lane can catch up with them.
-func (p *Pool) searchOn(j *job, astrayAt int) {
+func (p *Pool) searchOn(j *job, f *findings) {
 	s, accesses := &j.search, j.prepared.run.Result.Accesses
-	s.rounds, s.certain = s.rounds+1, astrayAt+1
-	if k := &accesses[astrayAt].Key; s.rounds > usualRounds && k.Kind == entry.Storage {
-		p.fetcher.Load(j.client.name, k.Address)
+	s.rounds++
+	s.certain, s.reached = max(s.certain, f.astrayAt+1), max(s.reached, f.lastWrong+1)
+	for _, i := range [...]int{f.astrayAt, f.lastWrong} {
+		if k := &accesses[i].Key; s.rounds > usualRounds && k.Kind == entry.Storage {
+			p.fetcher.Load(j.client.name, k.Address)
+		}
 	}
 	p.awaitCore(j)
 }

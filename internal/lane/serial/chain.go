@@ -103,7 +103,7 @@ func (l *Lane) predict(j *job) time.Duration {
 	a := &attempt{job: j, aim: c.aim, previous: j.previous()}
 	run := l.run(a)
 
-	mayGuess := l.hold.job != j && j.client.guessing < j.client.guessWindow
+	mayGuess := (l.hold.job != j || j.mayGuessInHold()) && j.client.guessing < j.client.guessWindow
 	if l.adopt(a, run, mayGuess) {
 		j.stage, j.attempt = chained, a
 		j.sender.unfinished++
@@ -155,6 +155,7 @@ func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
 		return false
 	case !run.IsWhole() || fetches != nil && (!mayGuess || group != prompt):
 		j.rounds++
+		l.loadPages(j, cells)
 		l.awaitOrRetry(j, fetches)
 		return false
 	case j.Exact && l.awaitWriters(cells):
@@ -225,6 +226,19 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 		}
 	}
 	return fetches, worst
+}
+
+// loadPages has a page fetched of each contract in which a job still meets new slots after several rounds.
+// Otherwise each link of a list would cost the lane a run and a round trip.
+func (l *Lane) loadPages(j *job, cells []*cell) {
+	if j.rounds < roundsToHold {
+		return
+	}
+	for _, c := range cells {
+		if !c.witnessed && c.key.Kind == entry.Storage {
+			l.fetcher.Load(j.client.name, c.key.Address)
+		}
+	}
 }
 
 func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {

@@ -88,6 +88,11 @@ func (j *job) needsHold() bool {
 	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted()
 }
 
+// mayGuessInHold reports whether a job is held only for being heavy. If its guesses are right, they spare all others a second run.
+func (j *job) mayGuessInHold() bool {
+	return j.Heavy && j.holds == 1 && !j.Exact && !j.client.isDistrusted()
+}
+
 func (l *Lane) beginHold(j *job) {
 	l.Counts.Holds++
 	patience, now := l.log.Overdue(), l.clock.Now()
