@@ -146,6 +146,9 @@ func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
 	}
 	cells := l.state.read[:len(accesses)]
 	fetches, group := l.fetchMissing(j, cells)
+	if j.Exact && lastWriter(cells) == nil {
+		l.hold.hasRenewed = true
+	}
 	switch {
 	case group == absent && fetches == nil:
 		l.giveBack(j, protocol.GroupAbsent, nil)
@@ -210,7 +213,10 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 	for _, c := range cells {
 		after := l.log.Usable
 		if j.Exact && c.last == nil && c.witness.AsOf != entry.Forever {
-			after = max(after, c.baseAt, j.mustReach[c.key])
+			after = max(after, j.mustReach[c.key])
+			if !l.hold.hasRenewed {
+				after = max(after, c.baseAt)
+			}
 		}
 		if c.witnessed && c.witness.AsOf >= after {
 			continue
@@ -263,13 +269,18 @@ func (l *Lane) awaitOrRetry(j *job, fetches []*fetch.Fetch) {
 
 // awaitWriters has the hold for an exact attempt wait, if the chain writes any of its keys.
 func (l *Lane) awaitWriters(cells []*cell) bool {
+	l.hold.writer = lastWriter(cells)
+	return l.hold.writer != nil
+}
+
+// lastWriter returns an attempt that is the last in the chain to write one of the cells, or nil.
+func lastWriter(cells []*cell) *attempt {
 	for _, c := range cells {
 		if c.last != nil {
-			l.hold.writer = c.last
-			return true
+			return c.last
 		}
 	}
-	return false
+	return nil
 }
 
 // sendReady submits the attempts at the front of the chain that lack nothing, and returns when it may have more to do.

@@ -82,6 +82,9 @@ type hold struct {
 	// Until the job has its attempt, it waits for these:
 	fetches []*fetch.Fetch
 	writer  *attempt
+	// An exact attempt has its witnesses renewed once in a hold. If writes from outside the lane overtake those, it
+	// is submitted all the same: being turned down makes their keys hot, so that the next hold stops their writers too.
+	hasRenewed bool
 }
 
 func (j *job) needsHold() bool {

@@ -147,7 +147,7 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 		}
 	}
 	late := l.log.Timing(a.run, a.aim, l.clock.Now()) == predict.Late
-	if !changed && !late {
+	if !late && (!changed || j.Exact) { // an exact one is to be turned down: see hold
 		a.apply()
 		return 0
 	}
