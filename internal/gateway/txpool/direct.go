@@ -160,7 +160,7 @@ func (p *Pool) learn(a *finish.Attempt, o *entry.Outcome) {
 func (p *Pool) noteVoid(j *job, position entry.Position) {
 	if position > j.replaces {
 		j.exposure, j.replaces, j.nature.hot = saved, position, true
-		j.nature.voids++
+		j.nature.setbacks++
 	}
 	p.stopSender(j.sender, min(j.sender.next, j.tx.Nonce))
 }

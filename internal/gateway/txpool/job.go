@@ -83,11 +83,11 @@ type nature struct {
 	flow     uint64        // names the hot keys that it uses, once it is known to be for the lane
 	coreFlow uint64
 	group    entry.Group // the last that it waited for
-	voids    int
-	exact    bool // the sequencers take only an exact attempt
-	insists  bool // see protocol.Offered
-	funded   bool // its sender was seen to have the value
-	failures int  // rests so far
+	setbacks int         // voids, and runs in the lane that went over the budget
+	exact    bool        // the sequencers take only an exact attempt
+	insists  bool        // see protocol.Offered
+	funded   bool        // its sender was seen to have the value
+	failures int         // rests so far
 }
 
 // A Timeline says where a transaction's time went.

@@ -335,6 +335,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.probe(j.sender)
 	case protocol.OverBudget:
 		j.nature.heavy = true
+		j.nature.setbacks++
 		p.tryAgain(j)
 	case protocol.CodeMissing:
 		p.sendCode(j, r.Code)

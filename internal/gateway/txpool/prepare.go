@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 	usualRounds = 2
 	// blockMargin allows for a submission's wait at the leader.
 	blockMargin = 2 * time.Millisecond
-	// After voidsToLane, even a heavy job goes to the lane, which it holds up.
-	voidsToLane = 2
+	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
+	setbacksToLane = 2
 )
 
 // A search is a job's rounds of running and fetching, until it has found its keys.
@@ -75,8 +76,12 @@ func (p *Pool) ran(j *job, d *draft, took time.Duration) {
 	j.nature.cost = took
 	if d.run.Result.OverBudget {
 		j.nature.heavy = true
-	} else {
-		j.prepared = d
+		return
+	}
+	j.prepared = d
+	// Whether it is heavy may follow the state, as when every tenth call of a contract does some chore.
+	if d.run.IsWhole() && d.run.Gas < fair.GasBudget && j.nature.setbacks < setbacksToLane {
+		j.nature.heavy = false
 	}
 }
 
@@ -148,7 +153,7 @@ func (p *Pool) mustReach(k *entry.Key, known *cache.Known) entry.Position {
 func (j *job) isForLane() bool {
 	n := &j.nature
 	if n.heavy {
-		return n.exact || n.voids >= voidsToLane
+		return n.exact || n.setbacks >= setbacksToLane
 	}
 	return n.hot || j.sender.isChained(j)
 }
