@@ -42,11 +42,8 @@ func (p *Pool) awaitCore(j *job) {
 	if j.sender != nil && j.isSlow() {
 		q = &p.cores.slow
 	}
-	flow := j.nature.coreFlow
-	if j.credit != nil { // or it would wait behind those that have yet to find that they need credit
-		flow = j.credit.id
-	}
-	p.enqueue(j, queued, q, flow)
+	// One that has waited for credit is older than those that have yet to find that they need it, and so goes before them.
+	p.enqueue(j, queued, q, j.nature.coreFlow)
 }
 
 // startTasks gives work to the free cores. The slow class gets half of them at most, and an only core last.
