@@ -99,6 +99,9 @@ func (l *Lane) predict(j *job) time.Duration {
 	c := &l.chain
 	c.expected = l.state.absorb(j.Keys, c.expected[:0])
 	l.state.expected, j.Keys = c.expected, nil
+	if l.hold.job == j {
+		l.aimHeld(j)
+	}
 	c.aim = max(c.aim, l.clock.Now()+c.lead)
 	a := &attempt{job: j, aim: c.aim, previous: j.previous()}
 	run := l.run(a)

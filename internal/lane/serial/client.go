@@ -28,6 +28,8 @@ const (
 	roundsToHold = 3
 	// After maxHolds, one that is not saved is returned. One that is saved is held twice as long each time.
 	maxHolds = 8
+	// mostAhead bounds how far ahead the runs of a held job aim.
+	mostAhead = 30 * time.Second
 )
 
 type clients struct {
@@ -102,10 +104,18 @@ func (l *Lane) beginHold(j *job) {
 	if j.Replaces != 0 {
 		patience <<= min(j.holds, maxHolds)
 	}
-	// Its keys may follow its block, and take a few runs to find. All who follow it wait for that block too, so the aim grows only slowly.
-	l.chain.aim = max(l.chain.aim, now+l.chain.lead+l.log.RoundTrip+j.cost*time.Duration(2+j.misses))
 	j.holds++
-	l.hold = hold{job: j, since: now, until: now + patience + 3*j.cost}
+	l.hold = hold{job: j, since: now, until: now + patience + max(3*j.cost, 2*j.ahead)}
+}
+
+// aimHeld chooses a block for the runs of a held job. Its keys may follow its block, and take a few runs to find.
+// All who come after it wait for that block too, so the aim moves further out only when the last one has been reached.
+func (l *Lane) aimHeld(j *job) {
+	c, now := &l.chain, l.clock.Now()
+	if c.aim < now+c.lead {
+		j.ahead = min(max(j.ahead*3/2, 2*j.cost+l.log.RoundTrip), mostAhead)
+		c.aim = now + c.lead + j.ahead
+	}
 }
 
 // continueHold returns the held job if that is to be predicted again, and reports whether the hold lasts.

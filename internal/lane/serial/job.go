@@ -54,6 +54,7 @@ type job struct {
 	offeredAt time.Duration
 	cost      time.Duration // of its last run
 	rounds    int           // runs that needed witnesses which they could not guess, or which did not come
+	ahead     time.Duration // how far its last held runs aimed
 	holds     int
 	misses    int // of its block
 	voids     uint8
