@@ -20,9 +20,10 @@ import (
 // The clients share one node, which never fails.
 type clients struct {
 	*node
-	mix    *mix
-	open   int            // requests without an answer
-	latest entry.Position // the highest in any receipt
+	mix      *mix
+	gateways []*gateway     // that they send to
+	open     int            // requests without an answer
+	latest   entry.Position // the highest in any receipt
 }
 
 // A sender is an account, and the habits of the client that sends for it.

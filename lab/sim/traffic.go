@@ -12,7 +12,7 @@ import (
 
 func (c *clients) start(w *world) {
 	c.node, c.mix = w.newNode("clients", nil), newMix(w)
-	c.up = true
+	c.up, c.gateways = true, w.gateways
 }
 
 // planTraffic has always the regulars, and some of what is hardest for a gateway.
@@ -46,9 +46,9 @@ func (c *clients) planTraffic() {
 // newSender takes the next account. It sends through one gateway, or scatters its nonces over all.
 func (c *clients) newSender(client string) *sender {
 	w := c.w
-	s := &sender{account: c.mix.accounts, client: client, gateways: w.gateways, patience: pick(w, []time.Duration{700 * ms, 3 * time.Second})}
+	s := &sender{account: c.mix.accounts, client: client, gateways: c.gateways, patience: pick(w, []time.Duration{700 * ms, 3 * time.Second})}
 	if c.mix.accounts++; w.chance(0.5) {
-		s.gateways = []*gateway{pick(w, w.gateways)}
+		s.gateways = []*gateway{pick(w, c.gateways)}
 	}
 	return s
 }
@@ -60,7 +60,7 @@ func (c *clients) plan(at time.Duration, s *sender, nonce uint64, choose func() 
 		at += w.between(0, time.Second)
 	}
 	c.at(at, func() { c.send(s, tx) })
-	elsewhere := &sender{s.account, s.client, w.gateways, s.patience}
+	elsewhere := &sender{s.account, s.client, c.gateways, s.patience}
 	if w.chance(0.1) { // perhaps much later
 		c.at(at+w.between(0, pick(w, []time.Duration{0, 20 * ms, 2 * time.Second})), func() { c.send(elsewhere, tx) })
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ecdsa"
+	"encoding/binary"
 	"math/big"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ const (
 	txGas       = 2_000_000
 
 	// The regulars are the first accounts. The others start with nothing.
-	regulars, accounts = 8, 256
+	regulars, accounts = 8, 512
 )
 
 var signer = types.LatestSignerForChainID(big.NewInt(chainID))
@@ -45,7 +46,7 @@ var theCast = sync.OnceValue(func() *cast {
 	c.code, err = verify.New(chainID).Call(messageOf(&evm.Message{Gas: evm.MaxTxGas, Data: c.knot.Deploy()}), verify.Block{})
 	must(err)
 	for i := range accounts {
-		key, err := crypto.ToECDSA(crypto.Keccak256([]byte{byte(i)}))
+		key, err := crypto.ToECDSA(crypto.Keccak256(binary.BigEndian.AppendUint16(nil, uint16(i))))
 		must(err)
 		c.keys, c.senders = append(c.keys, key), append(c.senders, crypto.PubkeyToAddress(key.PublicKey))
 	}
