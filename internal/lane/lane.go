@@ -144,9 +144,9 @@ func (w *world) Submit(attempts []*finish.Attempt) {
 func (w *world) Report(gateway string, report *protocol.ReportRequest) {
 	env := w.lane.env
 	if gateway == env.Self.Name {
-		w.Later(func() { w.lane.ownGateway(report) })
+		w.lane.ownGateway(report)
 	} else if m := env.Network.Member(gateway); m != nil {
-		w.Later(func() { protocol.ReportOffers.Go(m.Peer, report, func(*protocol.None, error) {}) })
+		w.lane.finishing.Post(func() { protocol.ReportOffers.Go(m.Peer, report, func(*protocol.None, error) {}) })
 	}
 }
 

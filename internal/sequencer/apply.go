@@ -179,8 +179,9 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	a.advance()
 	a.relay.Append(batch)
 	a.moving.Store(a.machine.Moving())
+	// Before anybody hears of the batch, and on followers too: the next leader will be asked for its outputs.
+	a.s.feed.Add(proposal, batch, a.machine.IsHot)
 	if r != nil {
-		a.s.feed.Add(proposal, batch, a.machine.IsHot) // before anybody hears of the batch, and asks for its outputs
 		for i, call := range r.submits {
 			call.reply(replies[i], nil)
 		}

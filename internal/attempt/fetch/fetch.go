@@ -69,9 +69,11 @@ type group struct {
 	id entry.Group
 	// A fetch that asks for a very recent position may have to wait for an entry. So it travels apart, and casts no suspicion.
 	prompt, patient *Fetch
-	suspected       bool
-	answeredAt      time.Duration
+	unanswered      int // prompt fetches that have been given up on. It is suspected while there are any
+	suspectedAt     time.Duration
 }
+
+func (g *group) isSuspected() bool { return g.unanswered > 0 }
 
 // A Fetch is one question to a group.
 type Fetch struct {
@@ -110,7 +112,7 @@ func (f *Fetcher) Suspects() bool { return f.suspected > 0 }
 
 // IsSuspected reports whether a group is suspected to be down.
 func (f *Fetcher) IsSuspected(g entry.Group) bool {
-	return int(g) < len(f.groups) && f.groups[g].suspected
+	return int(g) < len(f.groups) && f.groups[g].isSuspected()
 }
 
 // Absent returns an address's group, if that is suspected to be down.
@@ -119,7 +121,7 @@ func (f *Fetcher) Absent(address common.Address) (entry.Group, bool) {
 		return 0, false
 	}
 	g := f.groupOf(address)
-	return g.id, g.suspected
+	return g.id, g.isSuspected()
 }
 
 // IsOverdue reports whether an address's group has been slow to answer a fetch that is still open.
@@ -133,7 +135,7 @@ func (f *Fetcher) IsOverdue(address common.Address) bool {
 			return true
 		}
 	}
-	return g.suspected
+	return g.isSuspected()
 }
 
 // Want has a key's witness fetched, unless that is under way. The witness is no older than after.
@@ -235,10 +237,12 @@ func (f *Fetcher) watch() time.Duration {
 			continue
 		case !fetch.prompt: // ask something that needs no entry
 			f.CheckOn(fetch.wants[0].Key.Address)
-		case !g.suspected:
-			g.suspected = true
-			f.suspected++
+		case g.isSuspected():
+			g.unanswered++
+		default:
 			since := f.clock.Now()
+			g.unanswered, g.suspectedAt = 1, since
+			f.suspected++
 			f.clock.After(hungAfter, func() { f.reportHung(g, since) })
 		}
 		fetch.end()
@@ -247,7 +251,7 @@ func (f *Fetcher) watch() time.Duration {
 }
 
 func (f *Fetcher) reportHung(g *group, since time.Duration) {
-	if g.suspected && g.answeredAt < since {
+	if g.isSuspected() && g.suspectedAt == since {
 		f.hosts.Hung(g.id)
 		f.clock.After(watchEvery, func() { f.reportHung(g, since) })
 	}
@@ -263,13 +267,13 @@ func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
 			f.witness(k, witnesses[i])
 		}
 	}
-	g := fetch.group
-	g.answeredAt = f.clock.Now()
-	if g.suspected {
-		g.suspected = false
-		f.suspected--
-		if f.OnReturn != nil {
-			f.OnReturn(g.id)
+	if g := fetch.group; fetch.Over && fetch.prompt {
+		g.unanswered--
+		if !g.isSuspected() {
+			f.suspected--
+			if f.OnReturn != nil {
+				f.OnReturn(g.id)
+			}
 		}
 	}
 	fetch.end()

@@ -83,7 +83,7 @@ func (f *Fetcher) queueLoad(client uint64, address common.Address, depth int) {
 	l := &f.loads
 	c := l.byAddress[address]
 	switch {
-	case !fair.HasRoom(l.queued[client], 2*maxQueuedLoads-l.queue.Len()) || f.groupOf(address).suspected:
+	case !fair.HasRoom(l.queued[client], 2*maxQueuedLoads-l.queue.Len()) || f.groupOf(address).isSuspected():
 		return
 	case c == nil:
 		c = &contract{address: address}

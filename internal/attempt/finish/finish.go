@@ -9,8 +9,8 @@
 // So by induction along the log, a run here has the inputs that hosts will have. They run every entry too, and compare.
 // The predicted inputs only let a chain of entries run on many cores at once: a run on wrong ones is thrown away.
 //
-// A Finisher is a step function. Its driver calls Flush after each step, and again no later than the time that it returns,
-// and gives the Events to whoever made the attempts. That may be on another goroutine.
+// A Finisher is a step function. After each step its driver gives the Events to whoever made the attempts, which may be on
+// another goroutine, and then calls Flush. It steps again no later than the time that Flush returns.
 package finish
 
 import (
@@ -60,8 +60,9 @@ type Attempt struct {
 	Replaces entry.Position
 	After    []*Attempt // it is to get a position only if these have
 	// Time and Ancestry, unless they are zero, must be those of its block.
-	Time     uint64
-	Ancestry entry.Ancestry
+	Time        uint64
+	Ancestry    entry.Ancestry
+	Independent bool // see protocol.Submission
 	// ByHosts leaves its run to its hosts. Waiting for them keeps dear transactions from outrunning them.
 	ByHosts bool
 
@@ -127,8 +128,9 @@ func New(config Config, clock *step.Clock, world World) *Finisher {
 // Log returns the finisher's own view of the log, for a caller on its goroutine.
 func (f *Finisher) Log() *predict.Log { return f.log }
 
-// Events returns what has happened since the last call, in order.
+// Events concludes what it can, and returns what has happened since the last call, in order.
 func (f *Finisher) Events() []Event {
+	f.advanceChanged()
 	events := f.events
 	f.events = nil
 	return events

@@ -24,9 +24,9 @@ const (
 // A resolver finds the real inputs of a finisher's ordered attempts.
 type resolver struct {
 	byPosition map[entry.Position]*result
-	results    step.FIFO[*result] // the same, roughly in order of position
-	resolved   step.FIFO[*Attempt]
-	runs       []*Run // to hand over
+	results    step.FIFO[*result]  // the same, roughly in order of position
+	changed    step.FIFO[*Attempt] // those that may be able to go on
+	runs       []*Run              // to hand over
 	questions  []question
 	askedAt    time.Duration
 }
@@ -38,11 +38,24 @@ type ordered struct {
 	placedAt time.Duration
 
 	work    entry.Work // has each real input that has been found, and else the predicted one
-	open    int        // inputs that have not been found
+	own     int        // inputs that wait for attempts of this finisher
+	outside int        // and for other nodes' settlements
 	run     *Run       // on work as it was when the attempt was placed
 	running bool
-	byHosts bool // hosts have been asked, and nothing else matters any more
+	stage   stage
 }
+
+// A stage says where an ordered attempt's outcome is to come from.
+type stage uint8
+
+const (
+	runHere stage = iota
+	// Hosts are asked only once the attempts that it waits for here have ended. Otherwise they would have to run the whole
+	// chain before it, from group to group, and all who take part in that would soon be too busy to answer.
+	needsHosts
+	askedHosts
+	concluded
+)
 
 // A result is what later entries need of one of this finisher's. It outlives the attempt.
 type result struct {
@@ -92,7 +105,9 @@ func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
 	f.byPosition[e.Position] = a.result
 	f.results.Push(a.result)
 
-	byHosts := a.ByHosts
+	if a.ByHosts {
+		a.stage = needsHosts
+	}
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		if admission.Writers != nil {
@@ -101,16 +116,10 @@ func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
 		if c.Writer == 0 {
 			a.work.Inputs[i] = c.Value
 		} else if c.Kind == entry.Code { // no settlement has that
-			byHosts = true
+			a.stage = needsHosts
 		}
 	}
-	if byHosts {
-		f.askHosts(a)
-		return
-	}
-
 	asked := len(f.questions)
-	a.running = true // so that nothing is concluded before all its inputs are counted
 	for i := range e.Claims {
 		if c := &e.Claims[i]; c.Writer != 0 {
 			f.seek(input{a, i}, protocol.Source{Position: c.Writer, Key: c.Key})
@@ -122,60 +131,59 @@ func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
 	if len(f.questions) > asked {
 		f.Counts.Looked++
 	}
-	a.run = f.newRun(a)
-	f.runs = append(f.runs, a.run)
+	if a.stage == runHere {
+		a.run, a.running = f.newRun(a), true
+		f.runs = append(f.runs, a.run)
+	} else {
+		f.changed.Push(a)
+	}
 }
 
 func (f *Finisher) newRun(a *Attempt) *Run {
 	f.Counts.Runs++
 	r := &Run{attempt: a, work: a.work, library: f.config.Codes.Get}
-	if a.open > 0 {
+	if a.own+a.outside > 0 {
 		r.work.Inputs = slices.Clone(a.work.Inputs)
 	}
 	return r
 }
 
 func (f *Finisher) seek(in input, source protocol.Source) {
-	in.attempt.open++
-	switch writer := f.byPosition[source.Position]; {
+	switch a, writer := in.attempt, f.byPosition[source.Position]; {
 	case writer == nil:
+		a.outside++
 		f.questions = append(f.questions, question{in, source})
 	case writer.verdict == 0:
+		a.own++
 		writer.waiting = append(writer.waiting, in)
 	default:
-		f.takeFrom(writer, in)
+		in.take(writer.output(in))
 	}
 }
 
-// takeFrom gives an attempt an input from a final result.
-func (f *Finisher) takeFrom(writer *result, in input) {
+// output returns what a final result has for an input. An outcome from a host's disk has no outputs.
+func (r *result) output(in input) protocol.Output {
 	if in.claim == previousAttempt {
-		f.take(in, protocol.Output{Verdict: writer.verdict})
-		return
+		return protocol.Output{Verdict: r.verdict}
 	}
 	key := &in.attempt.Claims[in.claim].Key
-	for i := range writer.outputs {
-		if output := &writer.outputs[i]; output.Key == *key {
-			f.take(in, protocol.Output{Verdict: writer.verdict, Value: output.After})
-			return
+	for i := range r.outputs {
+		if output := &r.outputs[i]; output.Key == *key {
+			return protocol.Output{Verdict: r.verdict, Value: output.After}
 		}
 	}
-	f.askHosts(in.attempt) // an outcome from a host's disk has no outputs
+	return protocol.Output{}
 }
 
-func (f *Finisher) take(in input, output protocol.Output) {
-	a := in.attempt
-	if a.byHosts {
-		return
-	}
-	if in.claim == previousAttempt {
+// take gives an attempt an input or, if that is not known, leaves the attempt to its hosts.
+func (in input) take(output protocol.Output) {
+	switch a := in.attempt; {
+	case output.Verdict == 0:
+		a.stage = max(a.stage, needsHosts)
+	case in.claim == previousAttempt:
 		a.work.Doomed = output.Verdict == entry.Void
-	} else {
+	default:
 		a.work.Inputs[in.claim] = output.Value
-	}
-	a.open--
-	if a.open == 0 && !a.running {
-		f.resolved.Push(a)
 	}
 }
 
@@ -184,40 +192,44 @@ func (f *Finisher) flushRuns() {
 		f.world.Execute(runs, func() {
 			for _, r := range runs {
 				r.attempt.running = false
-				if r.attempt.open == 0 {
-					f.resolved.Push(r.attempt)
-				}
+				f.changed.Push(r.attempt)
 			}
-			f.concludeResolved()
 		})
 	}
 	f.runs = nil
 }
 
-// concludeResolved ends the attempts that have all their inputs and have been run, and those that this resolves in turn.
-func (f *Finisher) concludeResolved() {
-	for f.resolved.Len() > 0 {
-		a := f.resolved.Pop()
-		if a.byHosts {
-			continue
-		}
-		r := a.run
-		if r.work.Doomed != a.work.Doomed || !slices.Equal(r.work.Inputs, a.work.Inputs) {
-			// The next link of the chain is probably wrong too, so another core would cost two wake-ups for each.
-			r = f.newRun(a)
-			r.Run(f.executor)
-			f.Counts.Repairs++
-			if r.Outcome != nil {
-				f.Counts.InlineGas += r.Outcome.GasUsed
-			}
-		}
-		if r.Outcome == nil {
+// advanceChanged takes attempts as far as they can go, and then those that have waited for them.
+func (f *Finisher) advanceChanged() {
+	for f.changed.Len() > 0 {
+		switch a := f.changed.Pop(); {
+		case a.own > 0:
+		case a.stage == needsHosts:
 			f.askHosts(a)
-		} else {
-			a.result.outputs = r.Outcome.Changes
-			f.conclude(a, r.Outcome)
+		case a.stage == runHere && a.outside == 0 && !a.running:
+			f.concludeRun(a)
 		}
 	}
+}
+
+// concludeRun ends an attempt that has all its inputs. Its run counts only if it had the same.
+func (f *Finisher) concludeRun(a *Attempt) {
+	r := a.run
+	if r.work.Doomed != a.work.Doomed || !slices.Equal(r.work.Inputs, a.work.Inputs) {
+		// The next link of the chain is probably wrong too, so another core would cost two wake-ups for each.
+		r = f.newRun(a)
+		r.Run(f.executor)
+		f.Counts.Repairs++
+		if r.Outcome != nil {
+			f.Counts.InlineGas += r.Outcome.GasUsed
+		}
+	}
+	if r.Outcome == nil {
+		f.askHosts(a)
+		return
+	}
+	a.result.outputs = r.Outcome.Changes
+	f.conclude(a, r.Outcome)
 }
 
 // conclude takes an attempt's final outcome.
@@ -231,42 +243,38 @@ func (f *Finisher) conclude(a *Attempt, o *entry.Outcome) {
 	}
 	f.settle(o.Settlement(a.Tx.From, a.Tx.Nonce))
 	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.entry.Place, Outcome: o})
-	r := a.result
-	waiting := r.waiting
-	r.verdict, r.waiting, a.run = o.Verdict, nil, nil
-	for _, in := range waiting {
-		f.takeFrom(r, in)
+	a.result.verdict = o.Verdict
+	f.passOn(a)
+}
+
+// passOn gives an attempt's result to those that wait for it.
+func (f *Finisher) passOn(a *Attempt) {
+	for _, in := range a.result.waiting {
+		in.take(a.result.output(in))
+		in.attempt.own--
+		if in.attempt.own == 0 {
+			f.changed.Push(in.attempt)
+		}
 	}
+	a.stage, a.result.waiting, a.run = concluded, nil, nil
 }
 
 // askHosts gives up on running an attempt here. Hosts need nobody's settlement, and do without a group that is down.
 func (f *Finisher) askHosts(a *Attempt) {
-	if a.byHosts {
-		return
-	}
-	a.byHosts = true
+	a.stage = askedHosts
 	f.Counts.FromHosts++
 	f.world.Outcome(&a.entry.Place, func(o *entry.Outcome, err error) {
 		if err != nil {
-			f.abandon(a, err)
+			f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.entry.Place, Err: err})
+			delete(f.byPosition, a.result.position)
+			f.passOn(a)
 			return
 		}
 		for i, value := range entry.Unpack(o.Outputs, len(a.Claims)) {
 			a.result.outputs = append(a.result.outputs, entry.Change{Key: a.Claims[i].Key, After: value})
 		}
 		f.conclude(a, o)
-		f.concludeResolved()
 	})
-}
-
-// abandon ends an attempt whose outcome is not to be had.
-func (f *Finisher) abandon(a *Attempt, err error) {
-	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.entry.Place, Err: err})
-	delete(f.byPosition, a.result.position)
-	for _, in := range a.result.waiting {
-		f.askHosts(in.attempt)
-	}
-	a.result.waiting = nil
 }
 
 // flushQuestions asks the leader for what other nodes' entries have written, again and again until they are settled.
@@ -290,7 +298,6 @@ func (f *Finisher) flushQuestions() time.Duration {
 				}
 				f.answer(q, output)
 			}
-			f.concludeResolved()
 		})
 	}
 	f.questions, f.askedAt = nil, f.clock.Now()
@@ -298,18 +305,21 @@ func (f *Finisher) flushQuestions() time.Duration {
 }
 
 func (f *Finisher) answer(q question, output protocol.Output) {
-	switch a := q.attempt; {
-	case a.byHosts:
-	case output.Verdict != 0:
-		f.take(q.input, output)
-	case !output.Pending:
-		f.askHosts(a)
-	case f.clock.Now()-a.placedAt > 2*f.log.Overdue():
-		f.Counts.TimeOuts++
-		f.askHosts(a)
-	default:
-		f.questions = append(f.questions, q)
+	a := q.attempt
+	if a.stage != runHere {
+		return
 	}
+	// It goes on asking while it waits for others here, since hosts could not be asked yet.
+	if output.Pending && (a.own > 0 || f.clock.Now()-a.placedAt < 2*f.log.Overdue()) {
+		f.questions = append(f.questions, q)
+		return
+	}
+	if output.Pending {
+		f.Counts.TimeOuts++
+	}
+	q.take(output)
+	a.outside--
+	f.changed.Push(a)
 }
 
 // forgetResults drops those that are older than any witness, since the sequencers stamp no such writer.

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// Requests are spread over a round trip, so many at most.
-	requestsInFlight = 8
+	// Requests are spread over a round trip, so many at most. Half of them are for one that takes longer than usual.
+	requestsInFlight = 24
+	requestEvery     = 500 * time.Microsecond
 	heartbeatEvery   = 100 * time.Millisecond
 	// settleWithin is how long a settlement waits for a submission to travel with.
 	settleWithin = 2 * time.Millisecond
@@ -77,7 +78,7 @@ func (f *Finisher) flushLog() time.Duration {
 			due = f.nextDue
 		}
 		if f.inFlight.Len() > 0 {
-			due = max(due, f.sentAt+f.log.RoundTrip/(requestsInFlight-2))
+			due = max(due, f.sentAt+max(f.log.RoundTrip/(requestsInFlight/2), requestEvery))
 		}
 		if due > f.clock.Now() {
 			return due
@@ -113,7 +114,7 @@ func (f *Finisher) sendBatch() {
 }
 
 func (a *Attempt) submission() protocol.Submission {
-	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry}
+	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent}
 	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim}
 	for _, first := range a.After {
 		if first.entry == nil {

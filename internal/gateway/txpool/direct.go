@@ -26,6 +26,7 @@ func (p *Pool) submit(j *job) {
 	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), Replaces: j.replaces}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
+	a.Independent = !j.nature.heavy // which has nowhere else to go
 	n := len(d.reads) + len(run.Extra)
 	a.Claims, a.Inputs, d.written = make(entry.Claims, 0, n), make([]common.Hash, n), nil
 	for at, i := range run.Order(make([]int32, 0, len(d.reads))) {
@@ -193,6 +194,9 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		p.sendCode(j, missing)
 	case protocol.OtherBlock:
 		p.missedBlock(j)
+		p.tryAgain(j)
+	case protocol.Dependent: // this round trip was its one wait for a write
+		j.nature.hot, j.search.listened = j.search.listened, true
 		p.tryAgain(j)
 	case protocol.Inexact:
 		j.nature.exact, j.nature.hot = true, true

@@ -22,22 +22,23 @@ const (
 // parked holds the jobs that wait for groups. They have no position, so no entry can depend on them.
 type parked struct {
 	groups   []*absentGroup
-	released step.FIFO[*fair.Queue[*job]]
+	released step.FIFO[*absentGroup]
 }
 
 type absentGroup struct {
-	id    entry.Group
-	queue *fair.Queue[*job]
-	since time.Duration
+	id      entry.Group
+	queue   *fair.Queue[*job]
+	since   time.Duration
+	isRetry bool // its jobs were released although it has not returned
 }
 
 func (p *Pool) awaitGroup(j *job, id entry.Group) {
 	i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id })
 	if i < 0 {
-		i, p.parked.groups = len(p.parked.groups), append(p.parked.groups, &absentGroup{id, new(fair.Queue[*job]), p.clock.Now()})
+		i, p.parked.groups = len(p.parked.groups), append(p.parked.groups, &absentGroup{id: id, queue: new(fair.Queue[*job]), since: p.clock.Now()})
 	}
 	// They come back all at once, as a flow of their own, and so get only the cores that others leave.
-	j.nature.group, j.nature.coreFlow = id, uint64(id)<<1
+	j.nature.group, j.nature.needsGroup, j.nature.coreFlow = id, true, uint64(id)<<1
 	p.enqueue(j, awaitingGroup, p.parked.groups[i].queue, 0)
 	p.watchSender(j.sender)
 }
@@ -45,7 +46,7 @@ func (p *Pool) awaitGroup(j *job, id entry.Group) {
 // unpark lets all who wait for a group try again.
 func (p *Pool) unpark(id entry.Group) {
 	if i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id }); i >= 0 {
-		p.parked.released.Push(p.parked.groups[i].queue)
+		p.parked.released.Push(p.parked.groups[i])
 		p.parked.groups = slices.Delete(p.parked.groups, i, i+1)
 		p.room.troubledAt = p.clock.Now()
 	}
@@ -54,6 +55,7 @@ func (p *Pool) unpark(id entry.Group) {
 func (p *Pool) retryParked() {
 	for _, g := range slices.Clone(p.parked.groups) {
 		if p.clock.Now()-g.since >= min(max(time.Duration(g.queue.Len())*retryEach, soonestRetry), latestRetry) {
+			g.isRetry = true
 			p.unpark(g.id)
 		}
 	}
@@ -63,13 +65,15 @@ func (p *Pool) retryParked() {
 func (p *Pool) releaseParked() time.Duration {
 	released := &p.parked.released
 	for n := 0; released.Len() > 0; n++ {
-		switch q := released.Peek(); {
-		case q.Len() == 0:
+		switch g := released.Peek(); {
+		case g.queue.Len() == 0:
 			released.Pop()
 		case n >= releaseAtOnce:
 			return p.clock.Now()
 		default:
-			p.wake(dequeue(q))
+			j := dequeue(g.queue)
+			j.nature.needsGroup = !g.isRetry
+			p.wake(j)
 		}
 	}
 	return step.Never

@@ -77,17 +77,18 @@ type job struct {
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
 type nature struct {
-	cost     time.Duration // of its last run
-	heavy    bool          // it needs more than fair.GasBudget
-	hot      bool          // it has used a hot or contended key, or been void
-	flow     uint64        // names the hot keys that it uses, once it is known to be for the lane
-	coreFlow uint64
-	group    entry.Group // the last that it waited for
-	setbacks int         // voids, and runs in the lane that went over the budget
-	exact    bool        // the sequencers take only an exact attempt
-	insists  bool        // see protocol.Offered
-	funded   bool        // its sender was seen to have the value
-	failures int         // rests so far
+	cost       time.Duration // of its last run
+	heavy      bool          // it needs more than fair.GasBudget
+	hot        bool          // it has used a hot or contended key, or been void
+	flow       uint64        // names the hot keys that it uses, once it is known to be for the lane
+	coreFlow   uint64
+	group      entry.Group // the last that it waited for
+	needsGroup bool        // and that is not in doubt
+	setbacks   int         // voids, and runs in the lane that went over the budget
+	exact      bool        // the sequencers take only an exact attempt
+	insists    bool        // see protocol.Offered
+	funded     bool        // its sender was seen to have the value
+	failures   int         // rests so far
 }
 
 // A Timeline says where a transaction's time went.
@@ -123,12 +124,10 @@ func (p *Pool) setState(j *job, next state) {
 		j.queue = nil
 	}
 	wasWaiting := j.state.isWaiting()
-	p.inState[j.state]--
+	p.count(j, -1)
 	j.state = next
 	j.epoch++
-	if next != ended {
-		p.inState[next]++
-	}
+	p.count(j, +1)
 
 	if next.isWaiting() {
 		j.search = search{}
@@ -148,6 +147,15 @@ func (p *Pool) setState(j *job, next state) {
 	}
 	if wasWaiting && !next.isWaiting() {
 		p.wakeSuccessors(j)
+	}
+}
+
+func (p *Pool) count(j *job, n int) {
+	if j.state != ended {
+		p.inState[j.state] += n
+	}
+	if j.state == awaitingCredit {
+		j.client.awaitingCredit += n
 	}
 }
 
@@ -197,6 +205,8 @@ func (p *Pool) advance(j *job) {
 		p.awaitNonce(j)
 	case j.prepared != nil:
 		p.review(j)
+	case j.nature.needsGroup && p.fetcher.IsSuspected(j.nature.group):
+		p.awaitGroup(j, j.nature.group)
 	case j.nature.flow != 0 && !p.takeCredit(j):
 		p.awaitCredit(j)
 	default:
@@ -212,7 +222,7 @@ func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 	}
 	j.place.Value, j.nature.cost, j.nature.coreFlow = j, fair.UsualCost, flowOf(tx.To)
 	p.byHash[tx.Hash] = j
-	p.inState[j.state]++
+	p.count(j, +1)
 	return j
 }
 

@@ -270,14 +270,10 @@ func (p *Pool) recallAll() {
 	}
 }
 
-// recall gives up on an offer, which may yet run. It is made again, unless the log has its nonce by now.
+// recall gives up on an offer, which may yet run. It is made again: a lane that has it goes on with it, and any other returns it if the log has its nonce.
 func (p *Pool) recall(j *job) {
 	j.exposure, j.pays = max(j.exposure, ambiguous), j.pays || j.exposure == unsent
-	if j.sender.hasPassed(j) {
-		p.findOriginal(j)
-	} else {
-		p.lane.addOffer(j, j.offer)
-	}
+	p.lane.addOffer(j, j.offer)
 }
 
 // Report takes a lane's news.

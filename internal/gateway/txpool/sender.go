@@ -156,7 +156,9 @@ func (s *sender) isChained(j *job) bool {
 		return true
 	}
 	isAtLane := func(other *job) bool { return other.state == atLane }
-	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.before(j), isAtLane))
+	// Several nonces ahead of the log, it is fast too, unless they only wait for credit at other gateways, as its client's do here.
+	isAhead := j.tx.Nonce > s.next+1 && j.client.awaitingCredit == 0
+	return !s.isNext(j) && (isAhead || slices.ContainsFunc(s.before(j), isAtLane))
 }
 
 // isTooEarly reports whether the job has to wait here for its nonce.

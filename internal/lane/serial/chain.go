@@ -22,6 +22,9 @@ const (
 	mostLead  = 60 * time.Millisecond
 )
 
+// So many attempts leave their memory to later ones, unless they had very many keys.
+const keptSpares, keptUses = 4096, 128
+
 // A chain is the lane's unfinished attempts, in the order in which they were predicted, which is that of the log.
 type chain struct {
 	sent, unsent []*attempt          // both may still have attempts that are over
@@ -37,8 +40,9 @@ type chain struct {
 	runner   *predict.Runner
 	executor *execute.Executor
 	// Spare memory:
-	order    []int32
-	expected []*cell
+	order     []int32
+	expected  []*cell
+	spareUses [][]use
 }
 
 func (c *chain) init(config Config) {
@@ -171,7 +175,9 @@ func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
 	a.run, a.predictedAt = run, l.clock.Now()
 	l.setFetches(a, fetches)
 	l.chain.order = run.Order(l.chain.order[:0])
-	a.uses = slices.Grow(a.uses[:0], len(accesses))
+	if spare := l.chain.spareUses; a.uses == nil && len(spare) > 0 {
+		a.uses, l.chain.spareUses = spare[len(spare)-1], spare[:len(spare)-1]
+	}
 	for _, i := range l.chain.order {
 		access, c := &accesses[i], cells[i]
 		a.uses = append(a.uses, use{cell: c, from: c.last, in: access.Before, out: access.After, write: predict.Writes(access), guessed: !c.witnessed})
@@ -347,7 +353,8 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		l.setFetches(a, nil)
 	}
 	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget}
-	s.Claims, s.Inputs = a.claims()
+	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
+	j.claims, j.inputs = nil, nil
 	s.Time, s.Ancestry = a.run.Block()
 	follow := func(first *attempt) {
 		if first != nil && first.phase == sent && !slices.Contains(a.after, first) {
@@ -365,10 +372,13 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 	return s
 }
 
-// claims returns the attempt's, and the input that it expects for each.
-func (a *attempt) claims() (entry.Claims, []common.Hash) {
+// claims returns the attempt's, and the input that it expects for each. It uses the zeroed memory that it is given, if that is enough.
+func (a *attempt) claims(claims entry.Claims, inputs []common.Hash) (entry.Claims, []common.Hash) {
 	n := len(a.uses) + len(a.run.Extra)
-	claims, inputs := make(entry.Claims, len(a.uses), n), make([]common.Hash, n)
+	if len(claims) < n {
+		claims, inputs = make(entry.Claims, n), make([]common.Hash, n)
+	}
+	claims, inputs = claims[:len(a.uses)], inputs[:n]
 	for i := range a.uses {
 		u, c := &a.uses[i], &claims[i]
 		c.Key, c.Write, c.Witness, inputs[i] = u.cell.key, u.write, u.cell.witness, u.in
@@ -399,6 +409,10 @@ func (l *Lane) isCongested() bool {
 // remove takes an attempt out of the chain. The caller says whether that makes the map wrong.
 func (l *Lane) remove(a *attempt) {
 	l.release(a)
+	if cap(a.uses) <= keptUses && len(l.chain.spareUses) < keptSpares {
+		l.chain.spareUses = append(l.chain.spareUses, a.uses)
+	}
+	a.uses = nil
 	s := a.job.sender
 	a.phase, a.previous, a.after, a.submitted, a.job.attempt = over, nil, nil, nil, nil
 	l.chain.unfinished--

@@ -3,6 +3,8 @@ package serial
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -14,7 +16,13 @@ import (
 type Offer struct {
 	protocol.Offered
 	Tx *evm.Tx
+	// claims is memory for its first attempt. To get that takes a tenth of the time of a swap.
+	claims entry.Claims
+	inputs []common.Hash
 }
+
+// spareClaims allows for the claims that need no witness.
+const spareClaims = 2
 
 // Decode does the part of taking an offer that needs no step.
 func Decode(offered *protocol.Offered) (*Offer, error) {
@@ -23,7 +31,8 @@ func Decode(offered *protocol.Offered) (*Offer, error) {
 		return nil, err
 	}
 	tx.Hash = offered.Hash
-	return &Offer{*offered, tx}, nil
+	n := len(offered.Keys) + spareClaims
+	return &Offer{*offered, tx, make(entry.Claims, n), make([]common.Hash, n)}, nil
 }
 
 // A stage is what a job waits for.

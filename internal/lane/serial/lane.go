@@ -28,7 +28,7 @@ import (
 
 const (
 	// A Flush predicts for about sliceFor, so that events do not wait for longer.
-	sliceFor = 500 * time.Microsecond
+	sliceFor = time.Millisecond
 	// sweepEvery is the grain of everything that is periodic.
 	sweepEvery = 10 * time.Millisecond
 )

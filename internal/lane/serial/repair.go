@@ -98,7 +98,7 @@ func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
 	l.Counts.Runs++
 	l.Counts.Reruns++
 	j, env := a.job, &a.run.Env
-	claims, inputs := a.claims()
+	claims, inputs := a.claims(nil, nil)
 	e := &entry.Entry{Place: entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry}, Attempt: entry.Attempt{Claims: claims, GasClaim: a.run.GasClaim(j.Tx)}}
 	o := l.chain.executor.Run(&entry.Work{Entry: e, Inputs: inputs, Doomed: doomed}, &j.Tx.Message, l.config.Cache.Codes.Get)
 	if o == nil {

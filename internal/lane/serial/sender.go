@@ -37,7 +37,8 @@ type sender struct {
 	blocked    *job // waits for room in the window
 
 	movedAt   time.Duration // when it last had a job predicted, or the log took one of its nonces
-	isWaiting bool          // it is in senders.waiting
+	sweptAt   time.Duration
+	isWaiting bool // it is in senders.waiting
 }
 
 func (l *Lane) senderOf(address common.Address) *sender {
@@ -144,11 +145,11 @@ func (l *Lane) sweepSenders() {
 	l.senders.waiting = nil
 	for _, s := range waiting {
 		stalled, isStuck := l.clock.Now()-s.movedAt, false
-		if stalled <= l.log.Overdue() {
+		if due := max(l.log.Overdue(), s.sweptAt-s.movedAt+earlyFor/4); stalled <= due {
 			l.senders.waiting = append(l.senders.waiting, s)
 			continue
 		}
-		s.isWaiting = false
+		s.isWaiting, s.sweptAt = false, l.clock.Now()
 		for _, j := range slices.Clone(s.jobs) {
 			// Those behind a job that is under way here are only waiting for the lane.
 			if j.stage != early {

@@ -11361,8 +11361,8 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -11380,6 +11380,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestry")
 		return
 	}
+	o = msgp.AppendBool(o, z.Independent)
 	return
 }
 
@@ -11391,8 +11392,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -11442,13 +11443,18 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestry")
 		return
 	}
+	z.Independent, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Independent")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize()
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -71,6 +71,11 @@ type Submission struct {
 	// Time and Ancestry, unless they are zero, must be those of the open block.
 	Time     uint64
 	Ancestry entry.Ancestry
+	// Independent means that each of its inputs must be a witness, or come from an entry that is settled.
+	//
+	// The lane's chain takes inputs from gateways' entries. If those could in turn wait for that chain, it
+	// would cross the network twice at each, and so take longer to finish than to grow.
+	Independent bool
 }
 
 // MaxPending bounds a sender's attempts that are not yet settled. One more is a NonceGap.
@@ -118,6 +123,7 @@ const (
 	OtherBlock                    // it was predicted for an earlier or a later block
 	Spoiled                       // a submission that it was to follow has no position
 	Inexact                       // the transaction has been void so often that only an exact attempt will do
+	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
 	Full                          // the log takes no new transactions until it has room again
 )
 

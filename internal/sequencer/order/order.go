@@ -55,7 +55,7 @@ func New(file *cluster.File) *Machine {
 	m := &Machine{
 		placement: placement.New(file.Groups),
 		writers:   window{young: map[entry.Key]writer{}},
-		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}},
+		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}, unsettled: map[entry.Position]bool{}},
 		gateways:  map[string]gateway{},
 		teams:     teams.New(file.AnonymousQuota()),
 	}
@@ -159,6 +159,8 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 		answer.Status = protocol.Full
 	case !m.senders.hasAll(s.After):
 		answer.Status = protocol.Spoiled
+	case s.Independent && (previous != nil || m.hasUnsettledWriter(a.Claims)):
+		answer.Status = protocol.Dependent
 	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry:
 		answer.Status = protocol.OtherBlock
 	default:
@@ -177,7 +179,7 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	}
 	m.stamp(e)
 	m.mirror(e)
-	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag})
+	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node})
 	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
 	return placed(e)
@@ -207,6 +209,16 @@ func (m *Machine) findWriters(claims entry.Claims) {
 		}
 		m.lastWriters = append(m.lastWriters, w)
 	}
+}
+
+// hasUnsettledWriter follows findWriters.
+func (m *Machine) hasUnsettledWriter(claims entry.Claims) bool {
+	for i, w := range m.lastWriters {
+		if w.position > claims[i].AsOf && m.senders.unsettled[w.position] {
+			return true
+		}
+	}
+	return false
 }
 
 // checkExact turns down an attempt that needs more than its own witnesses.

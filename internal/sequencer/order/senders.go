@@ -13,7 +13,11 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-const maxOrphans = 4096
+const (
+	maxOrphans = 4096
+	// An attempt whose node is alive must be so many times as old to be an orphan. That node is probably only waiting, and asking hosts would add to their work.
+	livePatience = 5
+)
 
 // An attempt is the latest one at a nonce that has not been passed.
 type attempt struct {
@@ -23,6 +27,7 @@ type attempt struct {
 	SavedMs  int64  // when the transaction's first attempt was placed
 	Retries  int    // how many came before this one
 	Tag      uint64 // of its submission
+	Node     string // that submitted it
 }
 
 // senders makes each nonce run once, and in order.
@@ -33,7 +38,9 @@ type attempt struct {
 type senders struct {
 	nonces  nonces
 	pending map[common.Address][]*attempt
-	tags    map[uint64]struct{} // of those that have no verdict
+	// Of those that have no verdict:
+	tags      map[uint64]struct{}
+	unsettled map[entry.Position]bool
 }
 
 // live counts the first attempts, up to any that is known to be void.
@@ -87,6 +94,9 @@ func (s *senders) add(a *attempt) {
 	} else {
 		s.pending[sender] = append(pending, a)
 	}
+	if a.Verdict == 0 {
+		s.unsettled[a.Entry.Position] = true
+	}
 	if a.Verdict == 0 && a.Tag != 0 {
 		s.tags[a.Tag] = struct{}{}
 	}
@@ -99,6 +109,12 @@ func indexOf(pending []*attempt, nonce uint64) int {
 	return int(nonce - pending[0].Entry.Nonce)
 }
 
+func (s *senders) decide(a *attempt, verdict entry.Verdict) {
+	a.Verdict = verdict
+	delete(s.tags, a.Tag)
+	delete(s.unsettled, a.Entry.Position)
+}
+
 // settle records a verdict, unless the attempt has one or has been replaced.
 func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	pending := s.pending[note.Sender]
@@ -106,20 +122,17 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	if i < 0 || pending[i].Entry.Position != note.Position || pending[i].Verdict != 0 || note.Verdict == 0 {
 		return
 	}
-	delete(s.tags, pending[i].Tag)
+	s.decide(pending[i], note.Verdict)
+	batch.Settled = append(batch.Settled, note)
 	if note.Verdict == entry.Void {
-		pending[i].Verdict, batch.Settled = entry.Void, append(batch.Settled, note)
 		for _, a := range pending[i+1:] {
 			if a.Verdict == 0 {
-				delete(s.tags, a.Tag)
-				a.Verdict = entry.Void
+				s.decide(a, entry.Void)
 				batch.Settled = append(batch.Settled, entry.Settlement{Position: a.Entry.Position, Sender: note.Sender, Nonce: a.Entry.Nonce, Verdict: entry.Void})
 			}
 		}
 		return
 	}
-	pending[i].Verdict = note.Verdict
-	batch.Settled = append(batch.Settled, note)
 	passed := 0
 	for passed < len(pending) && pending[passed].Verdict != 0 && pending[passed].Verdict != entry.Void {
 		passed++
@@ -146,7 +159,11 @@ func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply 
 // Orphans returns attempts whose gateway seems to have dropped them.
 func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansReply {
 	orphaned := func(a *attempt) bool {
-		return (a.Verdict == 0 || a.Verdict == entry.Void) && m.clockMs-a.PlacedMs >= int64(request.AgeMs)
+		age := int64(request.AgeMs)
+		if m.alive(a.Node) {
+			age *= livePatience
+		}
+		return (a.Verdict == 0 || a.Verdict == entry.Void) && m.clockMs-a.PlacedMs >= age
 	}
 	gateways := m.live(false)
 	var addresses []common.Address

@@ -55,6 +55,7 @@ type attemptImage struct {
 	SavedMs  int64
 	Retries  int
 	Tag      uint64
+	Node     string
 }
 
 type gatewayImage struct {

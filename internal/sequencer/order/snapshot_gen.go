@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -27,6 +27,7 @@ func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.SavedMs)
 	o = msgp.AppendInt(o, z.Retries)
 	o = msgp.AppendUint64(o, z.Tag)
+	o = msgp.AppendString(o, z.Node)
 	return
 }
 
@@ -38,8 +39,8 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -87,6 +88,11 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tag")
 		return
 	}
+	z.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
 	o = bts
 	return
 }
@@ -99,7 +105,7 @@ func (z *attemptImage) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node)
 	return
 }
 
