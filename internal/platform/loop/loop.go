@@ -3,12 +3,9 @@ package loop
 
 import (
 	"context"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/platform/workers"
@@ -81,7 +78,7 @@ func (l *Loop) Run(ctx context.Context, flush func() time.Duration) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var events []func()
-	var timerAt, last time.Duration
+	var timerAt time.Duration
 	for ctx.Err() == nil {
 		l.mu.Lock()
 		events, l.events = l.events, events[:0]
@@ -101,13 +98,6 @@ func (l *Loop) Run(ctx context.Context, flush func() time.Duration) {
 		if due <= now {
 			continue
 		}
-		if nap := Nap - (now - start); nap > 50*time.Microsecond && len(events) > 0 && start-last < 2*Nap {
-			last = start
-			ts := syscall.NsecToTimespec(int64(nap))
-			syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
-			continue
-		}
-		last = start
 		if due < timerAt || timerAt <= now { // a timer that fires too soon does no harm, and to reset one takes time
 			timerAt = due
 			timer.Reset(due - now)
@@ -140,5 +130,3 @@ func (l *Loop) startLater() {
 		}
 	})
 }
-
-var Nap, _ = time.ParseDuration(os.Getenv("NAP"))

@@ -46,7 +46,7 @@ func paceCollector(role cluster.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	if role != cluster.Host && os.Getenv("NOHUGE") == "" { // a machine may have a hundred small hosts
+	if role != cluster.Host { // a machine may have a hundred small hosts
 		useHugePages(2 * int(mostGarbageBytes[role]))
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}

@@ -15,8 +15,9 @@ import (
 
 const (
 	// These last two seconds at 25,000 transactions a second, which is as long as a witness does, and take 60 MiB.
-	keptUpdates = 1 << 19
-	keptEntries = 1 << 16
+	keptUpdates  = 1 << 19
+	keptEntries  = 1 << 16
+	chunkUpdates = 1 << 12
 	// A reader that is further behind than pageUpdates skips the rest.
 	pageUpdates = 1 << 17
 )
@@ -24,10 +25,10 @@ const (
 // A Feed holds the latest updates. It is safe for concurrent use, and its zero value is empty.
 type Feed struct {
 	mu         sync.RWMutex
-	first, seq uint64   // the batches that it has been given without a gap
-	updates    []update // a ring
-	count      uint64   // of all updates so far
-	entries    []placed // by position, modulo keptEntries
+	first, seq uint64                                            // the batches that it has been given without a gap
+	updates    [keptUpdates / chunkUpdates]*[chunkUpdates]update // a ring, which takes its memory as it fills
+	count      uint64                                            // of all updates so far
+	entries    []placed                                          // by position, modulo keptEntries
 	grown      chan struct{}
 }
 
@@ -50,7 +51,7 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(e
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.first == 0 || batch.Seq != f.seq+1 {
-		f.first, f.updates, f.count, f.entries = batch.Seq, nil, 0, make([]placed, keptEntries)
+		f.first, f.count, f.entries = batch.Seq, 0, make([]placed, keptEntries)
 	}
 	f.seq = batch.Seq
 	for _, request := range proposal.Requests {
@@ -70,12 +71,15 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(e
 	}
 }
 
+func (f *Feed) update(n uint64) *update {
+	return &f.updates[n%keptUpdates/chunkUpdates][n%chunkUpdates]
+}
+
 func (f *Feed) push(u update) {
-	if len(f.updates) < keptUpdates {
-		f.updates = append(f.updates, u)
-	} else {
-		f.updates[f.count%keptUpdates] = u
+	if chunk := &f.updates[f.count%keptUpdates/chunkUpdates]; *chunk == nil {
+		*chunk = new([chunkUpdates]update)
 	}
+	*f.update(f.count) = u
 	f.count++
 }
 
@@ -128,7 +132,7 @@ func (f *Feed) Read(request *protocol.UpdatesRequest) *protocol.UpdatesReply {
 		from = max(from, request.After.Updates)
 	}
 	for n := from; n < f.count; n++ {
-		u := &f.updates[n%keptUpdates]
+		u := f.update(n)
 		reply.Updates = (&entry.Update{Tag: u.key.Tag(request.Seed), Position: u.position, News: u.news, Value: u.value}).Append(reply.Updates)
 	}
 	return reply
@@ -156,7 +160,7 @@ func (f *Feed) output(source *protocol.Source) protocol.Output {
 		return protocol.Output{Verdict: p.verdict}
 	}
 	for n := p.from; n < p.to; n++ {
-		if u := &f.updates[n%keptUpdates]; u.key == source.Key {
+		if u := f.update(n); u.key == source.Key {
 			return protocol.Output{Verdict: p.verdict, Value: u.value}
 		}
 	}
