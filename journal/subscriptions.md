@@ -18,6 +18,10 @@ A group is asked only up to its own last entry, which its host has been sent any
 reproduced from the log as it is there. Groups are fetched independently. A round that waited for all would be simpler, but then one group that
 is catching up would hold up every subscription.
 
+**What we got wrong.** The first version asked at once, and a host answered only from its store. On 8 groups that was cheap. On 120 groups of one host at 800 tx/s it took the
+hosts' CPU from about 1,780 µs a transaction to 2,880 and 3,030: each call made a quiet host hurry its relay, ask the entry's lead, and write to its store. Now a round waits 30 ms before it asks, and
+hosts take the newest events from memory. That gave 2,140, and 2,480 in a run during which the machine was overloaded. It adds about 20 ms to an event's delay.
+
 ## Matching
 
 Listing a filter under one of its fields is enough for ordinary use. But 25,000 filters that name a busy topic and an unused address would each be tried on every

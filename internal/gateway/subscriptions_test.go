@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/bench"
+	"weft.dev/weft/lab/hostile"
 )
 
 func TestSubscribersHearEveryEventOfALoad(t *testing.T) {
@@ -23,6 +26,23 @@ func TestSubscribersHearEveryEventOfALoad(t *testing.T) {
 	}
 	if heard := report.Heard; report.Mismatches.Count > 0 || heard.Closed > 0 || heard.Matched < 50 {
 		t.Errorf("%+v; %v", heard, report.Mismatches.First)
+	}
+}
+
+func TestASubscriptionGetsLargeEventsInPages(t *testing.T) {
+	u := newUser(t)
+	logs := make(chan json.RawMessage, 100)
+	_, err := u.reads.EthSubscribe(t.Context(), logs, "logs", object{})
+	u.equal("subscribing", err, nil)
+	// One contract emits them all at once, so that they take its host several pages.
+	emitter := u.create(program.New().ReturnViaCodeCopy(hostile.Log(1, 1<<19)).Bytes())
+	sends := make([]rpc.BatchElem, 12)
+	for i := range sends {
+		sends[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{u.greedy(emitter, nil)}, Result: new(string)}
+	}
+	u.equal("sending", u.sends.BatchCall(sends), nil)
+	for _, send := range sends {
+		u.equal("the next event's transaction", gjson.GetBytes(receive(t, logs), "transactionHash"), *send.Result.(*string))
 	}
 }
 

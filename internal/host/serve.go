@@ -228,15 +228,6 @@ func (e *engine) stored(ctx context.Context, p entry.Position) error {
 	return err
 }
 
-func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
-	if err := e.stored(ctx, request.Last); err != nil {
-		return nil, err
-	}
-	workers.Spare()
-	defer workers.EndSpare()
-	return e.store.Logs(request)
-}
-
 func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*protocol.ScanReply, error) {
 	if err := e.stored(ctx, request.At); err != nil {
 		return nil, err

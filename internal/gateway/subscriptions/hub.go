@@ -85,7 +85,7 @@ func NewHub(config Config) *Hub {
 }
 
 // awaitRound waits for the next multiple of the interval on the wall clock. All gateways
-// thus ask a host at about the same moment, and it brings its store up to date once for them all.
+// thus ask a host at about the same moment, and it wakes once for them all.
 func awaitRound(ctx context.Context, interval time.Duration) bool {
 	return wait.For(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
 }

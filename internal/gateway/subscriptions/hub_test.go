@@ -279,6 +279,7 @@ func TestTheCostDependsOnWatchedGroupsAndNotOnSubscriptions(t *testing.T) {
 				l.emit(entry.Log{Address: addressIn(0)}, entry.Log{Address: addressIn(2)})
 				time.Sleep(roundInterval)
 			}
+			time.Sleep(runTime) // the last round asks its groups
 			for _, s := range open {
 				s.Close()
 			}

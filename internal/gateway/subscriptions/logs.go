@@ -16,6 +16,9 @@ import (
 const (
 	// After a round that had more than manyGroups to ask, the next comes after twice the usual interval.
 	manyGroups = 100
+	// runTime is how long a round leaves its entries to be settled and run, before it asks for their events.
+	// A host that is asked sooner hurries its relay and other groups, which costs several times as much.
+	runTime = 30 * time.Millisecond
 	// releaseInterval lets the answers of several groups reach a reader together.
 	releaseInterval = 10 * time.Millisecond
 
@@ -186,7 +189,7 @@ func (f *logFollower) runRounds(ctx context.Context, after entry.Position) {
 			continue
 		}
 		lastEntries, err := source.LastEntries(ctx, after, head.Position)
-		if err != nil {
+		if err != nil || !wait.For(ctx, runTime) {
 			continue
 		}
 		after, interval = head.Position, roundInterval

@@ -1,0 +1,75 @@
+package host
+
+import (
+	"context"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/workers"
+)
+
+// logs takes the newest events from memory. Gateways that follow events ask for
+// those many times a second, and to store them first would cost a write each time.
+func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+	unstored, executed := e.unstoredResults(request.First, request.Last)
+	// This is read second, so whatever had left memory is within it.
+	storedThrough, started := e.store.Position()
+	if !executed || !started {
+		if err := e.stored(ctx, request.Last); err != nil {
+			return nil, err
+		}
+		storedThrough = request.Last
+	}
+	page := new(protocol.LogsReply)
+	if request.First <= storedThrough {
+		workers.Spare()
+		defer workers.EndSpare()
+		var err error
+		page, err = e.store.Logs(&protocol.LogsRequest{First: request.First, Last: min(request.Last, storedThrough), Filter: request.Filter})
+		if err != nil || page.Next != 0 {
+			return page, err
+		}
+	}
+	bytes, counted := 0, 0
+	for i := range unstored {
+		position := unstored[i].Record.Position
+		if position <= storedThrough {
+			continue
+		}
+		for ; counted < len(page.Events); counted++ {
+			bytes += page.Events[counted].Log.Size()
+		}
+		if bytes >= limits.PageBytes {
+			page.Next = position
+			break
+		}
+		page.Events = e.store.AppendEvents(page.Events, &unstored[i], &request.Filter)
+	}
+	return page, nil
+}
+
+// unstoredResults returns the results with events, from first to last, that the store may lack.
+// If some entry up to last has yet to run, executed is false.
+func (e *engine) unstoredResults(first, last entry.Position) (results []protocol.Result, executed bool) {
+	type finished struct {
+		entry   *entry.Entry
+		outcome *entry.Outcome
+	}
+	var found []finished
+	e.mu.Lock()
+	tasks, through := e.graph.Prefix()
+	for _, t := range tasks {
+		if p := t.Entry.Position; first <= p && p <= last && len(t.Outcome.Logs) > 0 {
+			found = append(found, finished{t.Entry, t.Outcome})
+		}
+	}
+	e.mu.Unlock()
+	if through < last {
+		return nil, false
+	}
+	for _, f := range found {
+		results = append(results, protocol.ResultOf(f.entry, f.outcome, e.env.Self.Group))
+	}
+	return results, true
+}
