@@ -130,6 +130,9 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 		s.dump()
 	}
 	s.counts.collect(patient, s.File, s.except())
+	if failure == nil && s.counts.Differing > 0 {
+		failure = fmt.Errorf("hosts found %d settlements that differ from their own results", s.counts.Differing)
+	}
 	s.counts.LeaderChanges = leaderChanges(s.dir)
 	report, err := checker.Check(rec)
 	if err = errors.Join(err, rec.Save(filepath.Join(s.dir, RecordFile))); err != nil {

@@ -22,6 +22,8 @@ type Counts struct {
 	Voids, Leases, Adopted, Recomputed, LeaderChanges, OldReceipts int
 	// VoidsInFaults are those known to have been in the log, with no new attempt yet, when a fault struck a node that they needed.
 	VoidsInFaults int
+	// Compared are the settlements that hosts compared with their own results. A run fails if any was Differing.
+	Compared, Differing int
 }
 
 // Add adds another run's.
@@ -29,11 +31,12 @@ func (c *Counts) Add(other Counts) {
 	c.Voids, c.Leases, c.Adopted = c.Voids+other.Voids, c.Leases+other.Leases, c.Adopted+other.Adopted
 	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
 	c.OldReceipts, c.VoidsInFaults = c.OldReceipts+other.OldReceipts, c.VoidsInFaults+other.VoidsInFaults
+	c.Compared, c.Differing = c.Compared+other.Compared, c.Differing+other.Differing
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d voids (%d held for a fault), %d leases, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
-		c.Voids, c.VoidsInFaults, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
+	return fmt.Sprintf("%d voids (%d held for a fault), %d leases, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history, %d settlements compared",
+		c.Voids, c.VoidsInFaults, c.Leases, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts, c.Compared)
 }
 
 type counter struct {
@@ -102,6 +105,7 @@ func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 				Voids: m["weft_gateway_voids_total"], Leases: m["weft_gateway_leases_total"],
 				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
 				OldReceipts: m["weft_history_receipts_total"],
+				Compared:    m["weft_host_settlements_compared_total"], Differing: m["weft_host_settlements_differing_total"],
 			})
 		})
 	}
