@@ -22,6 +22,13 @@ The second checksum, the node's ID and the answering host add 17 bytes to a sett
 A relay keeps about a second of a busy log in memory, and an idle host polls once a second, so some would be missed. A host looks those up in the archive, in one call every two seconds at most.
 Relays now leave the outputs out of the settlements that they send to hosts, which never read them.
 
+Alternating runs of `steady` at 200 tx/s for 10 s, on 48 nearly idle hosts with `--rtt 2ms`. The figures are sums over the hosts, with the setup. The machine was overloaded by other work, so CPU is rough. Nothing was measured at 400 groups.
+
+| | Calls of `Follow` | Look-ups | MB received | CPU seconds |
+|---|---|---|---|---|
+| Before | 6,874; 7,040 | | 30.9; 31.7 | 11.8; 12.3 |
+| After | 6,892; 6,892 | 0; 0 | 31.9; 31.8 | 12.2; 11.8 |
+
 ## Whom to believe
 
 The first plan was that any two hosts stop the node that sent the settlement. One faulty replica could still have stopped every gateway, in three ways.
@@ -37,6 +44,11 @@ The leader counts objections by suspect, not by position. A replica that stands 
 In the roster, not in the ordering rules. The roster is already replicated, saved by every node, pushed to all, and checked before each call and each reply. So a stopped node
 is refused by relays and hosts too, and the rules gained only the stamp of the source. It has a version of its own, because the roster's is also the cluster file's.
 The node does not exit, since its supervisor would only start it again.
+
+## What was tried on it
+
+`TestPlantedWrongRun` adds one to the gas in one node. In another run, of `hot-pool` at 800 tx/s, one of two gateways began to flip a bit in every slot that it wrote. Hosts counted 93 differences, that gateway was
+stopped, and the other carried on: all 7,991 receipts and the state were right. Twelve runs of chaos compared 460,000 settlements under 215 faults, and none differed.
 
 ## What is left
 
