@@ -4,7 +4,6 @@ import assert from 'node:assert/strict'
 import { spawn } from 'node:child_process'
 import { once } from 'node:events'
 import { rmSync } from 'node:fs'
-import { createInterface } from 'node:readline'
 import { after, before, describe, it } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createWalletClient, http, keccak256, parseEther, publicActions, toHex, zeroAddress } from 'viem'
@@ -15,7 +14,7 @@ import { cast, script } from './scenarios/foundry.js'
 import { ignition } from './scenarios/ignition.js'
 import { viem } from './scenarios/viem.js'
 import { nodeStates, tap } from './tools/evidence.js'
-import { foundry, hardhat, root, rpc, run } from './tools/tools.js'
+import { foundry, hardhat, root, rpc, run, startAnvil } from './tools/tools.js'
 
 const { WEFT: weft, WEFT_DIR: dir, WEFT_RPC: weftURL, WEFT_GROUPS: groups } = process.env
 const scenarios = [viem, ethers, cast, script, ignition]
@@ -34,11 +33,8 @@ const forgeReads = [
 // anvil with a new funded account, and what the scenario notes there.
 async function expect(t, scenario) {
   const mining = scenario.atOnce ? ['--no-mining'] : ['--block-time', '0.1', '--mixed-mining']
-  const anvil = spawn(foundry('anvil'), ['--port', '0', ...mining], { stdio: ['ignore', 'pipe', 'inherit'] })
+  const { anvil, url } = await startAnvil(mining)
   t.after(() => anvil.kill())
-  const url = await new Promise((resolve) =>
-    createInterface(anvil.stdout).on('line', (line) => line.startsWith('Listening on') && resolve(`http://${line.split(' ').pop()}`)),
-  )
   const key = generatePrivateKey()
   t.diagnostic(`key ${key}`)
   await rpc(url, 'anvil_setBalance', privateKeyToAddress(key), toHex(parseEther('10')))

@@ -47,7 +47,7 @@ func TestIndexers(t *testing.T) {
 	const groups, paused = 4, 1
 	config, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Replicas: 2, Gateways: 2}, Retention: 5 * time.Second})
 	load, url := startTraffic(t, network), network.URLs()[1]
-	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20)
+	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20, 1)
 	follower := followWithGoEthereum(t, url)
 	env := []string{"WEFT_RPC=" + url}
 	ponder := startPonder(t, "indexers/ponder", ".", env)
@@ -111,8 +111,8 @@ func checkAlmanac(t *testing.T, load *traffic) (compared int) {
 	return compared
 }
 
-// awaitPruning waits until only history has a block: no relay, and no host its events.
-func awaitPruning(t *testing.T, config devnet.Config, block uint64) {
+// awaitPruning waits until only history has a block: no relay has it, and no ordinary host has a position.
+func awaitPruning(t *testing.T, config devnet.Config, block uint64, p entry.Position) {
 	network, err := node.Dial(devnet.ClusterFile(config.Dir))
 	if err != nil {
 		t.Fatal(err)
@@ -125,8 +125,11 @@ func awaitPruning(t *testing.T, config devnet.Config, block uint64) {
 		})
 	}
 	for _, host := range network.WithRole(cluster.Host) {
+		if host.Archive {
+			continue
+		}
 		await(t, host.Name+" prunes", func() bool {
-			_, err := protocol.Logs.Call(t.Context(), host.Peer, &protocol.LogsRequest{First: 1, Last: 100})
+			_, err := protocol.Logs.Call(t.Context(), host.Peer, &protocol.LogsRequest{First: p, Last: p})
 			return rpc.CodeOf(err) == rpc.Pruned
 		})
 	}

@@ -117,6 +117,12 @@ func startTraffic(t *testing.T, network *devnet.Network) *traffic {
 	return l
 }
 
+// tokensAfter returns the balance of an account that has been paid an amount. Token gives every account 10^27 to begin with.
+func tokensAfter(paid int) *big.Int {
+	start := new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil)
+	return start.Add(start, big.NewInt(int64(paid)))
+}
+
 func dial(t *testing.T, url string) *ethclient.Client {
 	client, err := ethclient.Dial(url)
 	if err != nil {

@@ -26,6 +26,7 @@ are still of use, but not as a guide to the code.
 - [The store](store.md): a host's state on disk, and reads of the past.
 - [History](history.md): a receipt is for ever, in segments in object storage.
 - [Gaps in history](history-gaps.md): a gap is always an error, and history stops at a receipt that differs.
+- [Archive hosts](archive-hosts.md): old state from block 0, on a host that never prunes and is built from history.
 - [Rebuilding, voting and backups](rebuild.md)
 - [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
 - [Comparing settlements, and stopping their source](quarantine.md)

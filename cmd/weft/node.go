@@ -62,6 +62,9 @@ func nodeListCommand() *cobra.Command {
 			if n.Role == cluster.Host {
 				role = fmt.Sprint("host of group ", n.Group)
 			}
+			if n.Archive {
+				role = "archive " + role
+			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, role, n.Zone, n.Addr, n.Ops, n.RPC)
 		}
 		return table.Flush()
@@ -72,13 +75,14 @@ func nodeAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "add NAME... --role ROLE",
 		Short:   "Add nodes; hosts with the next group number make a new group",
-		Example: "  weft node add host-4-0 host-4-1 host-4-2 --role host --group 4\n  weft node add gateway-2 --role gateway --machine d1.example --cluster net/cluster.json",
+		Example: "  weft node add host-4-0 host-4-1 host-4-2 --role host --group 4\n  weft node add archive-2 --role host --group 2 --archive\n  weft node add gateway-2 --role gateway --machine d1.example --cluster net/cluster.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	var like cluster.Node
 	machine := placeFlags(cmd, &like)
 	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway or history")
 	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
+	cmd.Flags().BoolVar(&like.Archive, "archive", false, "make hosts keep their group's state at every block since the genesis")
 	wait := cmd.Flags().Bool("wait", true, "wait until the nodes are ready")
 	return editing(cmd, func(e *membership.Editor, names []string) error {
 		if cmd.Flags().Changed("group") != (like.Role == cluster.Host) {

@@ -1,5 +1,6 @@
-import { execFile } from 'node:child_process'
+import { execFile, spawn } from 'node:child_process'
 import { readFileSync } from 'node:fs'
+import { createInterface } from 'node:readline'
 import { fileURLToPath } from 'node:url'
 import { promisify } from 'node:util'
 
@@ -14,6 +15,15 @@ export const foundry = (tool) =>
 export async function run(command, args, env = {}) {
   const { stdout } = await promisify(execFile)(command, args, { cwd: root, env: { ...process.env, ...env }, timeout: 100_000 })
   return stdout.trim()
+}
+
+// anvil on a free port, once it listens. The caller kills it.
+export function startAnvil(args) {
+  const anvil = spawn(foundry('anvil'), ['--port', '0', ...args], { stdio: ['ignore', 'pipe', 'inherit'] })
+  return new Promise((resolve, reject) => {
+    anvil.on('exit', (status) => reject(new Error(`anvil ended with status ${status}`)))
+    createInterface(anvil.stdout).on('line', (line) => line.startsWith('Listening on') && resolve({ anvil, url: `http://${line.split(' ').pop()}` }))
+  })
 }
 
 export const hardhat = (args, env) => run(`${root}node_modules/.bin/hardhat`, args, env)

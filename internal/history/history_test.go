@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -473,4 +474,40 @@ func TestHistoryStopsAtAReceiptThatDiffersFromTheOneGiven(t *testing.T) {
 
 	n.dropBefore(place.Block + 1)
 	n.until("sealing goes on", func() bool { return n.sealed().Block > place.Block+2*entry.BlocksPerSecond })
+}
+
+// becomeArchive restarts a host as an archive host, on an empty disk.
+func (n *network) becomeArchive(name string) {
+	n.Stop(name)
+	changed := *n.File
+	changed.Nodes = slices.Clone(changed.Nodes)
+	changed.Nodes[slices.IndexFunc(changed.Nodes, func(m cluster.Node) bool { return m.Name == name })].Archive = true
+	n.File = &changed
+	n.SetFS(name, vfs.NewMem())
+	n.run(name)
+}
+
+func TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	last := n.trade()
+	at := object{"position": positionOf(last)}
+	n.answers = nil
+	n.remember("eth_call", object{"to": last.Get("to").Str, "data": hexutil.Bytes(token.Call("balanceOf", common.Address{1}))}, at)
+	n.remember("eth_getTransactionCount", last.Get("from").Str, at)
+	n.awaitPruning(last)
+	for _, name := range []string{"host-0-0", "host-1-0"} {
+		n.becomeArchive(name)
+		n.awaitState(name, "")
+	}
+	n.askAgain()
+
+	n.Stop("history-0")
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	n.SetFS("history-0", vfs.NewMem())
+	n.run("history-0")
+	n.awaitState("history-0", "lacks blocks 1 to")
+	name := "host-" + n.remember("weft_groupOf", last.Get("to").Str).Raw + "-0"
+	n.becomeArchive(name)
+	n.awaitState(name, "its archive ends at position 0, and history does not give what follows: pruned history unavailable")
 }

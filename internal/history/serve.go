@@ -17,6 +17,9 @@ const (
 	answerTimeout = 10 * time.Second
 	// Questions that read many records take turns, which bounds their memory and leaves room for receipts.
 	largeAtOnce = 4
+	// Archive hosts that build their stores take turns apart from clients. Each turn uses one core, for about replayTime.
+	replaysAtOnce = 2
+	replayTime    = 500 * time.Millisecond
 )
 
 var errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
@@ -57,7 +60,12 @@ func (h *historian) serve() {
 		code, err := h.catalog.Code(ctx, request.Hash)
 		return &protocol.CodeReply{Code: code}, err
 	})
+	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
+		sent, err := h.catalog.Sent(ctx, request.Address, request.At)
+		return &protocol.SenderReply{Nonce: sent, Pending: sent}, err
+	})
 	handle(h, protocol.Entries, h.entries)
+	handle(h, protocol.Replay, inTurn(semaphore.NewWeighted(replaysAtOnce), h.replayGroup))
 	handle(h, protocol.Block, func(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
 		if request.List {
 			return inTurn(large, h.block)(ctx, request)
@@ -115,6 +123,33 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 			return nil, rpc.Errorf(rpc.Invalid, "%d entries are too many for one reply", len(request.Positions))
 		}
 		reply.Entries = append(reply.Entries, r.Entry)
+	}
+	return reply, nil
+}
+
+func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+	reply := &protocol.OutcomesReply{Through: request.After, Stored: h.catalog.End().Last}
+	if request.After >= reply.Stored {
+		return reply, nil
+	}
+	records, through, err := h.catalog.Share(ctx, request.Group, request.After)
+	if err != nil {
+		return nil, err
+	}
+	runner, began, size := NewRunner(h.env.Cluster.ChainID, h.library), time.Now(), 0
+	reply.Through = through
+	for _, r := range records {
+		h.env.FollowRules(r.Entry.Rules)
+		outcome, err := runner.Run(ctx, r.Work())
+		if err != nil {
+			return nil, err
+		}
+		result := protocol.ResultOf(r.Entry, outcome, request.Group)
+		reply.Results, size = append(reply.Results, result), size+result.Msgsize()
+		if size > limits.PageBytes || time.Since(began) > replayTime {
+			reply.Through = r.Entry.Position
+			break
+		}
 	}
 	return reply, nil
 }

@@ -24,6 +24,13 @@ const (
 // If no peer is of use it does nothing, which leaves the log.
 func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
 	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
+	if r.env.Self.Archive {
+		return r.catchUpArchive(ctx, replicas)
+	}
+	// An archive host's store is far larger than this one should be, so it is only the last resort.
+	if ordinary := slices.DeleteFunc(slices.Clone(replicas), func(p peer) bool { return p.Archive }); len(ordinary) > 0 {
+		replicas = ordinary
+	}
 	if others := r.others(); !r.misled {
 		slices.SortFunc(replicas, func(a, b peer) int { return slices.Index(others, a.Member) - slices.Index(others, b.Member) })
 	}
@@ -43,6 +50,11 @@ func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
 			return err
 		}
 	}
+	return r.applyFromAny(ctx, replicas)
+}
+
+// applyFromAny tries one peer's results after another's. It fails only if the store does, or the context ends.
+func (r *replica) applyFromAny(ctx context.Context, replicas []peer) error {
 	for _, p := range replicas {
 		err := r.applyFrom(ctx, p)
 		if err == nil || r.store.Err() != nil || ctx.Err() != nil {

@@ -38,6 +38,8 @@ type replica struct {
 	stranded atomic.Bool // when last asked, the log did not reach back to the store
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
+
+	historyLacks error // why an archive host's last replay of history failed
 }
 
 // run returns errCopied, the store's failure or the context's.
@@ -99,7 +101,9 @@ func (r *replica) findLog(ctx context.Context) bool {
 	p := r.position()
 	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
 	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
-	if rpc.CodeOf(err) == rpc.Pruned {
+	if rpc.CodeOf(err) == rpc.Pruned && r.historyLacks != nil {
+		r.env.SetBroken(fmt.Sprintf("down: its archive ends at position %d, and history does not give what follows: %v", p, r.historyLacks))
+	} else if rpc.CodeOf(err) == rpc.Pruned {
 		r.env.SetBroken(fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
 			"start one that has, or use weft restore", p))
 	}

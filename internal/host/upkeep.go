@@ -48,8 +48,11 @@ type milestone struct {
 }
 
 // prune goes by this process's monotonic clock, so that no jump of a wall clock shortens the retention.
-// It keeps whatever history has not sealed.
+// It keeps whatever history has not sealed. An archive host keeps everything.
 func (r *replica) prune(ctx context.Context) error {
+	if r.env.Self.Archive {
+		return nil
+	}
 	retention := r.env.Cluster.Retention()
 	milestones := r.oldMilestones()
 	every := max(retention/prunesPerRetention, storeEvery)

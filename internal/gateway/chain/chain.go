@@ -108,10 +108,10 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 }
 
 // Sent counts an address's transactions up to a position. next is the first
-// nonce that has no attempt at all.
+// nonce that has no attempt at all or, if the position has been pruned, none that ran by then.
 func (c *Chain) Sent(ctx context.Context, head Head, address common.Address, at entry.Position) (sent, next uint64, err error) {
 	request := &protocol.SenderRequest{Seq: head.Seq, Address: address, At: at}
-	sender, err := peers.Ask(ctx, c.network.Relays(), protocol.Sender, request, peers.Patience)
+	sender, _, err := peers.AskLog(ctx, c.network, protocol.Sender, request, peers.Patience)
 	if err != nil {
 		return 0, 0, err
 	}

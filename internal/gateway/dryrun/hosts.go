@@ -76,7 +76,7 @@ func (h hosts) gather(parent context.Context, at entry.Position, keys int, parts
 	done := make(chan *part, len(parts))
 	for _, s := range parts {
 		request := &protocol.ReadRequest{At: at, Keys: s.keys}
-		peers.Go(ctx, h.network.Hosts(s.group), protocol.Read, request, peers.Patience, func(reply *protocol.ReadReply, err error) {
+		h.network.GoRead(ctx, s.group, request, func(reply *protocol.ReadReply, err error) {
 			if s.reply, s.err = reply, err; err == nil && len(reply.Values) != len(s.keys) {
 				s.err = errors.New("a host gave the wrong number of values")
 			}

@@ -79,6 +79,9 @@ func (l log) check(t *testing.T, c *catalog.Catalog, r *rand.Rand, blocks uint64
 		if code, err := c.Code(ctx, crypto.Keccak256Hash(word(10, b.Number).Bytes())); !bytes.Equal(code, word(10, b.Number).Bytes()) {
 			t.Fatalf("the code of block %d is %x, %v", b.Number, code, err)
 		}
+		for _, sender := range []common.Address{want.Entry.Sender, account(r.Uint64N(l.senders)), {1}} {
+			l.checkSent(t, c, sender, want.Entry.Position)
+		}
 		almost := want.Entry.Hash // it has the same term
 		almost[31]++
 		if attempts, err := c.Attempts(ctx, almost, blocks); attempts != nil || err != nil {
@@ -113,6 +116,19 @@ func (l log) check(t *testing.T, c *catalog.Catalog, r *rand.Rand, blocks uint64
 		if must(t, err); !slices.Equal(got, want) {
 			t.Fatalf("%d addresses and topics %v give %d events, want %d", len(filter.Addresses), filter.Topics, len(got), len(want))
 		}
+	}
+}
+
+func (l log) checkSent(t *testing.T, c *catalog.Catalog, sender common.Address, at entry.Position) {
+	t.Helper()
+	var want uint64
+	for p := at; p > 0 && want == 0 && sender != (common.Address{1}); p-- { // that one never sends
+		if r := l.record(p); r.Entry.Sender == sender && r.Verdict != entry.Void {
+			want = r.Entry.Nonce + 1
+		}
+	}
+	if sent, err := c.Sent(t.Context(), sender, at); err != nil || sent != want {
+		t.Fatalf("by position %d, %v has sent %d, %v; want %d", at, sender, sent, err, want)
 	}
 }
 

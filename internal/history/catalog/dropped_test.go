@@ -60,7 +60,8 @@ func TestAGapIsAnErrorWhetherOrNotItIsDropped(t *testing.T) {
 		}
 		_, receipt := c.Attempts(t.Context(), hashAt(before.Last+1), 30)
 		_, block := c.Locate(t.Context(), small.block(15).Ancestry.Hash(), 30)
-		for what, err := range map[string]error{"logs": logs, "a group's entries": share, "a receipt": receipt, "a block": block} {
+		_, nonce := c.Sent(t.Context(), common.Address{1}, after.Last)
+		for what, err := range map[string]error{"a nonce": nonce, "logs": logs, "a group's entries": share, "a receipt": receipt, "a block": block} {
 			if rpc.CodeOf(err) != rpc.Pruned {
 				t.Errorf("dropped before block %d: reading %s across the gap gives %v", droppedBefore, what, err)
 			}

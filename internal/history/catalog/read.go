@@ -230,6 +230,41 @@ func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash)
 	return false, nil
 }
 
+// Sent returns one more than the nonce of an account's last transaction up to a position, or 0 if it had sent none.
+func (c *Catalog) Sent(ctx context.Context, sender common.Address, at entry.Position) (uint64, error) {
+	return persist(ctx, c, func(s *contents) (uint64, error) {
+		if at > s.end().Last {
+			return 0, unsealed("position", uint64(at))
+		}
+		// It searches backwards. Everything after rest has been searched.
+		for i, rest := len(s.indexes)-1, at; rest > 0; {
+			for i >= 0 && s.indexes[i].First > rest {
+				i--
+			}
+			if i < 0 || s.indexes[i].Last < rest {
+				return 0, missing("position", uint64(rest))
+			}
+			p, err := read(ctx, c, s.indexes[i], func(f *segment.File) (uint64, error) { return f.Last(ctx, segment.Sender(sender), uint64(rest)) })
+			if err != nil {
+				return 0, err
+			}
+			if p == 0 {
+				rest = s.indexes[i].First - 1
+				continue
+			}
+			r, err := c.Record(ctx, entry.Position(p))
+			if err != nil {
+				return 0, err
+			}
+			if r.Entry.Sender == sender {
+				return r.Entry.Nonce + 1, nil
+			}
+			rest = entry.Position(p) - 1 // another account has the same term
+		}
+		return 0, nil
+	})
+}
+
 // Code returns the code with a hash, if the genesis or a sealed block has it.
 func (c *Catalog) Code(ctx context.Context, hash common.Hash) (code []byte, _ error) {
 	if code, ok := c.genesis[hash]; ok {

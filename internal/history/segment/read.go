@@ -192,6 +192,23 @@ func (f *File) Search(ctx context.Context, t Term, first, last uint64, limit int
 	return values, last, nil
 }
 
+// Last returns a term's highest value that is at most limit, or 0 if it has none.
+func (f *File) Last(ctx context.Context, t Term, limit uint64) (value uint64, err error) {
+	pages, to := f.footer.Index, Posting{t, limit}
+	after := sort.Search(len(pages), func(i int) bool { return pages[i].start().Compare(to) > 0 })
+	if after == 0 {
+		return 0, nil
+	}
+	p := pages[after-1]
+	plain, err := f.page(ctx, p)
+	for c := (cursor{p.start(), plain}); c.next() && c.Compare(to) <= 0; {
+		if c.Term == t {
+			value = c.Value
+		}
+	}
+	return value, err
+}
+
 func (p page) start() Posting { return Posting{Term(p.Key), p.Value} }
 
 // A cursor walks a page of the index.

@@ -168,5 +168,8 @@ func Logger(address common.Address) Term { return term(3, xxhash.Sum64(address[:
 // Participant leads to the positions of a group's entries.
 func Participant(g entry.Group) Term { return term(4, uint64(g)<<16) }
 
+// Sender leads to the positions of an account's transactions, without its void attempts.
+func Sender(address common.Address) Term { return term(255, xxhash.Sum64(address[:])) }
+
 // Topic leads to the positions of logs with this as their i-th topic.
 func Topic(i int, topic common.Hash) Term { return term(5+i, xxhash.Sum64(topic[:])) }

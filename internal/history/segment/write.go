@@ -165,6 +165,8 @@ func (b *Builder) postRecord(r *Record) {
 	}
 	if r.Verdict == entry.Void {
 		b.post(InBlock(entry.Voided(r.Entry.Position).Hash), r.Entry.Block)
+	} else {
+		b.post(Sender(r.Entry.Sender), position)
 	}
 	for i := range r.Logs {
 		b.post(Logger(r.Logs[i].Address), position)

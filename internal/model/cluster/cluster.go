@@ -37,6 +37,8 @@ type Node struct {
 	Addr  string      `json:"addr"`          // for other nodes, with mutual TLS
 	Ops   string      `json:"ops"`           // metrics, pprof and health, over HTTP
 	RPC   string      `json:"rpc,omitempty"` // gateways only: for clients
+	// Archive makes a host keep its group's state at every position since the genesis.
+	Archive bool `json:"archive,omitempty"`
 }
 
 // A File is the cluster file.

@@ -10,9 +10,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Name"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Role"
 	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
@@ -32,6 +32,9 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RPC"
 	o = append(o, 0xa3, 0x52, 0x50, 0x43)
 	o = msgp.AppendString(o, z.RPC)
+	// string "Archive"
+	o = append(o, 0xa7, 0x41, 0x72, 0x63, 0x68, 0x69, 0x76, 0x65)
+	o = msgp.AppendBool(o, z.Archive)
 	return
 }
 
@@ -103,6 +106,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RPC")
 				return
 			}
+		case "Archive":
+			z.Archive, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Archive")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -117,7 +126,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(string(z.Role)) + 6 + msgp.Uint16Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.Ops) + 4 + msgp.StringPrefixSize + len(z.RPC)
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(string(z.Role)) + 6 + msgp.Uint16Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.Ops) + 4 + msgp.StringPrefixSize + len(z.RPC) + 8 + msgp.BoolSize
 	return
 }
 

@@ -147,6 +147,8 @@ func (n Node) Validate() error {
 		return fmt.Errorf("node %s: role %q is not sequencer, relay, host, gateway or history", n.Name, n.Role)
 	case (n.Role == Gateway) != (n.RPC != ""):
 		return fmt.Errorf("node %s: gateways, and only they, have an rpc address", n.Name)
+	case n.Archive && n.Role != Host:
+		return fmt.Errorf("node %s: only a host can be an archive", n.Name)
 	}
 	for _, addr := range n.Addrs() {
 		host, port, _ := net.SplitHostPort(addr)

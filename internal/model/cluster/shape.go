@@ -38,11 +38,11 @@ func (s Shape) Nodes() []Node {
 	return nodes
 }
 
-// Shape counts the file's nodes. Replicas is that of group 0.
+// Shape counts the file's nodes. Replicas is that of group 0, without its archive hosts.
 func (f *File) Shape() Shape {
 	s := Shape{Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)), Groups: f.Groups, History: len(f.WithRole(History))}
 	for _, n := range f.WithRole(Host) {
-		if n.Group == 0 {
+		if n.Group == 0 && !n.Archive {
 			s.Replicas++
 		}
 	}

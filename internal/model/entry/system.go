@@ -22,6 +22,10 @@ func Opening(block uint64) SystemTransaction { return newSystemTransaction(block
 // Voided returns what a block shows for a void entry, so that its indices have no gap.
 func Voided(p Position) SystemTransaction { return newSystemTransaction(uint64(p), "void") }
 
+// systemGas is a system transaction's limit. It uses none here, but tools that replay a block on an
+// EVM of their own, such as Foundry, reject a transaction whose limit is below its intrinsic gas.
+const systemGas = 30_000
+
 // The system's key is no secret, so gateways refuse whatever else it signs.
 var (
 	systemKey, _ = crypto.ToECDSA(crypto.Keccak256([]byte("weft system"))) // that hash is a valid key
@@ -37,7 +41,7 @@ var (
 // newSystemTransaction signs with an ECDSA nonce of 1. That gives away the key, which is
 // public anyway, and makes a signature one addition: relays make one for every void.
 func newSystemTransaction(nonce uint64, data string) SystemTransaction {
-	tx := &types.LegacyTx{Nonce: nonce, To: &SystemAddress, Data: []byte(data)}
+	tx := &types.LegacyTx{Nonce: nonce, Gas: systemGas, To: &SystemAddress, Data: []byte(data)}
 	digest := types.HomesteadSigner{}.Hash(types.NewTx(tx))
 	s, v := new(uint256.Int).SetBytes(digest[:]), uint64(27)
 	s.AddMod(s, systemRD, curveOrder)

@@ -8,7 +8,7 @@ import (
 )
 
 // History nodes answer these. For what is sealed they also answer the relays' Find, Locate, Block,
-// Entries and Code, and the hosts' Await and Logs. What is not sealed yet is rpc.NotReady, and what the store
+// Entries, Code and Sender, and the hosts' Await and Logs. What is not sealed yet is rpc.NotReady, and what the store
 // has lost or the operator has dropped is rpc.Pruned.
 var (
 	// Sealed says how far the node's store reaches.
@@ -21,6 +21,9 @@ var (
 	ReadSegment = rpc.Define[ChunkRequest, Chunk](133, "ReadSegment", history, operator)
 	// RunEntries runs some for the node that seals.
 	RunEntries = rpc.Define[RunRequest, RunReply](134, "RunEntries", history)
+	// Replay runs a group's next sealed entries again, for an archive host that builds its store from the genesis.
+	// The reply's Stored is the end of history.
+	Replay = rpc.Define[ReplayRequest, OutcomesReply](135, "Replay", host)
 )
 
 // A SealedReply says how much of the log a history node's store has.
@@ -56,6 +59,12 @@ type Run struct {
 // A RunReply has a page of the outcomes, from the first on.
 type RunReply struct {
 	Outcomes []*entry.Outcome
+}
+
+// A ReplayRequest asks for a page of a group's results after a position.
+type ReplayRequest struct {
+	Group entry.Group
+	After entry.Position
 }
 
 // A SegmentsRequest asks for those that end after a block.

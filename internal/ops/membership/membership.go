@@ -93,7 +93,7 @@ func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, ma
 	if err != nil {
 		return err
 	}
-	heir.Role, heir.Group = old.Role, old.Group
+	heir.Role, heir.Group, heir.Archive = old.Role, old.Group, old.Archive
 	if heir.Zone == "" {
 		heir.Zone = old.Zone
 	}

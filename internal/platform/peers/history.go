@@ -83,3 +83,15 @@ func AskLog[Request, Reply any](ctx context.Context, n *Network, method *rpc.Met
 func (n *Network) sealedOutcome(ctx context.Context, p entry.Position, done func(*entry.Outcome, error)) {
 	go func() { done(AskHistory(ctx, n, protocol.Await, &protocol.AwaitRequest{Position: p})) }()
 }
+
+// GoRead is Go for a group's values at a position, which may be one that only its archive hosts still have.
+func (n *Network) GoRead(ctx context.Context, g entry.Group, request *protocol.ReadRequest, done func(*protocol.ReadReply, error)) {
+	Go(ctx, n.Hosts(g), protocol.Read, request, Patience, func(reply *protocol.ReadReply, err error) {
+		// Go does not wait long for an archive host once another has said "pruned", but here it is the only one that can answer.
+		if archives := n.directory.Load().archives[g]; rpc.CodeOf(err) == rpc.Pruned && len(archives) > 0 {
+			Go(ctx, archives, protocol.Read, request, historyPatience, done)
+		} else {
+			done(reply, err)
+		}
+	})
+}

@@ -66,12 +66,13 @@ type Network struct {
 }
 
 type directory struct {
-	all     []*Member
-	byName  map[string]*Member
-	roles   map[cluster.Role][]*Member
-	groups  map[entry.Group][]*Member
-	relays  []*Member
-	history []*Member
+	all      []*Member
+	byName   map[string]*Member
+	roles    map[cluster.Role][]*Member
+	groups   map[entry.Group][]*Member
+	archives map[entry.Group][]*Member
+	relays   []*Member
+	history  []*Member
 }
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
@@ -88,7 +89,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	n.update.Lock()
 	defer n.update.Unlock()
 	old := n.directory.Load()
-	d := &directory{byName: map[string]*Member{}, roles: map[cluster.Role][]*Member{}, groups: map[entry.Group][]*Member{}}
+	d := &directory{byName: map[string]*Member{}, roles: map[cluster.Role][]*Member{}, groups: map[entry.Group][]*Member{}, archives: map[entry.Group][]*Member{}}
 	for _, node := range nodes {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
@@ -106,8 +107,11 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		zone = self.Zone
 	}
 	// Everyone in a zone asks the same host of a group, so that the others can stand by.
+	// Archive hosts come last: their stores are large, and they have old reads to serve.
 	for g, hosts := range d.groups {
-		d.groups[g] = prefer(hosts, 0, zone)
+		archives := slices.DeleteFunc(slices.Clone(hosts), func(m *Member) bool { return !m.Archive })
+		d.archives[g] = prefer(archives, 0, zone)
+		d.groups[g] = slices.Concat(prefer(slices.DeleteFunc(hosts, func(m *Member) bool { return m.Archive }), 0, zone), d.archives[g])
 	}
 	spread := int(xxhash.Sum64String(n.self) >> 33)
 	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
@@ -152,7 +156,7 @@ func (n *Network) Member(name string) *Member { return n.directory.Load().byName
 // WithRole returns the nodes of a role, in the cluster file's order.
 func (n *Network) WithRole(role cluster.Role) []*Member { return n.directory.Load().roles[role] }
 
-// Hosts returns a group's hosts.
+// Hosts returns a group's hosts, with its archive hosts last.
 func (n *Network) Hosts(g entry.Group) []*Member { return n.directory.Load().groups[g] }
 
 // Groups is one more than the highest group's number.
