@@ -19,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/node"
 )
 
 // A Config says what to launch.
@@ -45,6 +46,7 @@ type Launcher struct {
 	mu       sync.Mutex // held for the whole of an action
 	children map[string]*child
 	stopped  bool
+	ports    node.Ports // of nodes that were added later, so that nobody takes them while those are down
 }
 
 // Lock claims a launcher's folder, so that its files can be prepared in peace.
@@ -97,6 +99,7 @@ func (l *Launcher) Stop() {
 		stopping.Go(func() { c.terminate(othersRemain) })
 	}
 	stopping.Wait()
+	l.ports.Release()
 	close(l.spawner)
 	l.lock.Close()
 }
@@ -148,6 +151,7 @@ func (l *Launcher) apply(action Action, n cluster.Node) error {
 		}
 	case Start:
 		if !c.alive() {
+			l.ports.Keep(n)
 			return l.spawn(n)
 		}
 	default:

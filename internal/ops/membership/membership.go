@@ -121,6 +121,7 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, machi
 	if err := e.change(ctx, request); err != nil {
 		return err
 	}
+	e.reserved.Release() // the launcher takes over, since it outlives this command
 	for _, n := range request.Add {
 		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
 		if e.dev == nil {

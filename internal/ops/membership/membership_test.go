@@ -301,3 +301,20 @@ func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o.do(launch.Start, "role:sequencer")
 	o.must(o.net.WaitReady(o.ctx, launch.All))
 }
+
+func TestAnAddedNodesPortsStayReservedWhileItIsDown(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
+	o.must(o.Add(o.ctx, []cluster.Node{{Name: "relay-0", Role: cluster.Relay}}, "", true))
+	o.reserved.Release() // as when the command ends
+	o.do(launch.Kill, "relay-0")
+	relay, err := o.File.Node("relay-0")
+	o.must(err)
+
+	var another node.Ports
+	defer another.Release()
+	wanted := []cluster.Node{relay}
+	o.must(another.Assign(wanted))
+	if wanted[0].Addr == relay.Addr {
+		t.Errorf("another network was given %s", relay.Addr)
+	}
+}

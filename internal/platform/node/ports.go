@@ -86,6 +86,13 @@ func (r *Ports) Next() (string, error) {
 	return addr, nil
 }
 
+// Keep reserves those of a node's addresses that are on loopback and that nobody has reserved.
+func (r *Ports) Keep(n cluster.Node) {
+	for _, addr := range n.Addrs() {
+		r.keep(addr)
+	}
+}
+
 // Release gives up every port.
 func (r *Ports) Release() {
 	for _, conn := range r.held {
