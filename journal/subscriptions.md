@@ -32,3 +32,20 @@ shape of filter. The few filters that have too many combinations are charged so 
 
 A reader that falls behind could be served from the hosts until it has caught up. That would bring back a cost for each subscription, at the will of
 a client, so it is closed instead. Deliveries count against the team's calls: a fourth quota would be one more number for an operator to choose.
+
+## Measured
+
+`weft bench --start weft --rtt 2ms --workload steady --rate 2000 --duration 20s`, on 8 groups and 2 gateways, with and without `--subscribers 20000`: eight alternating pairs.
+**The machine was very busy,** with a load of 36 to 126, and the runs shared 16 cores with other work. The subscriptions were on 2,000 sockets at one gateway.
+1,822 of them matched something, and got about 93,350 events in a run. In no run was an event lost, repeated or out of order.
+
+| Subscriptions | p99 of the receipts in each run, ms | Median | p99 from a receipt to its event, ms | Gateways' CPU, µs/tx | Hosts' CPU, µs/tx | Largest gateway, MiB |
+|---|---|---|---|---|---|---|
+| None | 58, 79, 122, 52, 78, 120, 51, 207 | 78 |  | 868 | 726 | 157 |
+| 20,000 | 101, 51, 80, 102, 196, 50, 85, 52 | 82 | 153, 117, 145, 151, 247, 122, 140, 124 | 908 | 742 | 446 |
+
+The last three columns are medians. The medians of the p99 differ by 5%, but runs of one kind differ fourfold, so **this does not show that the p99 stays within 10%.**
+That needs a quiet machine. Nor has it been run on 400 groups, or with a socket for each subscription.
+
+With 5,000 subscriptions at 1,000 tx/s, on the first version: while the hot pool's group was paused for 5 s, the slowest event took 225 ms. When a whole group was killed, and
+later the leader, it took 467 ms. No subscription was closed, and none missed anything.
