@@ -22,6 +22,8 @@ type Counts struct {
 	Voids, Offers, LanesStruck, Adopted, Recomputed, LeaderChanges, OldReceipts int
 	// VoidsInFaults are those known to have been in the log, with no new attempt yet, when a fault struck a node that they needed.
 	VoidsInFaults int
+	// Compared are the settlements that hosts compared with their own results. A run fails if any was Differing.
+	Compared, Differing int
 }
 
 // Add adds another run's.
@@ -30,11 +32,12 @@ func (c *Counts) Add(other Counts) {
 	c.Offers, c.LanesStruck = c.Offers+other.Offers, c.LanesStruck+other.LanesStruck
 	c.Recomputed, c.LeaderChanges = c.Recomputed+other.Recomputed, c.LeaderChanges+other.LeaderChanges
 	c.OldReceipts, c.VoidsInFaults = c.OldReceipts+other.OldReceipts, c.VoidsInFaults+other.VoidsInFaults
+	c.Compared, c.Differing = c.Compared+other.Compared, c.Differing+other.Differing
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d voids (%d held for a fault), %d offers to lanes, %d lanes struck, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history",
-		c.Voids, c.VoidsInFaults, c.Offers, c.LanesStruck, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts)
+	return fmt.Sprintf("%d voids (%d held for a fault), %d offers to lanes, %d lanes struck, %d orphans adopted, %d recomputed, %d leader changes, %d receipts from history, %d settlements compared",
+		c.Voids, c.VoidsInFaults, c.Offers, c.LanesStruck, c.Adopted, c.Recomputed, c.LeaderChanges, c.OldReceipts, c.Compared)
 }
 
 type counter struct {
@@ -108,6 +111,7 @@ func (c *counter) collect(from scraper, file *cluster.File, names []string) {
 				Voids: voidsIn(m), Offers: m["weft_lane_offers_total"],
 				Adopted: m["weft_gateway_adopted_total"], Recomputed: m["weft_host_recomputed_total"],
 				OldReceipts: m["weft_history_receipts_total"],
+				Compared:    m["weft_host_settlements_compared_total"], Differing: m["weft_host_settlements_differing_total"],
 			})
 		})
 	}

@@ -93,7 +93,7 @@ func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, ma
 	if err != nil {
 		return err
 	}
-	heir.Role, heir.Group = old.Role, old.Group
+	heir.Role, heir.Group, heir.Archive = old.Role, old.Group, old.Archive
 	if heir.Zone == "" {
 		heir.Zone = old.Zone
 	}
@@ -121,6 +121,7 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, machi
 	if err := e.change(ctx, request); err != nil {
 		return err
 	}
+	e.reserved.Release() // the launcher takes over, since it outlives this command
 	for _, n := range request.Add {
 		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
 		if e.dev == nil {
