@@ -247,7 +247,9 @@ func (p *Pool) watchLane() {
 	}
 	for l.sent.Len() > 0 && (l.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
 		if j := l.offers[l.sent.Pop().ticket]; j != nil {
-			p.counts.TimeOuts++
+			if j.sender.isNext(j) { // or else the lane is right to keep it, until the nonces before it have come
+				p.counts.TimeOuts++
+			}
 			p.recall(j)
 		}
 	}
