@@ -66,7 +66,9 @@ func (l *Lane) export() {
 	}
 	counter("offers", "Transactions that gateways have sent.", func(c counts) uint64 { return c.Taken })
 	counter("returned", "Transactions sent back to their gateways.", func(c counts) uint64 { return c.Returned })
-	counter("evm_runs", "Runs of the EVM, before and after ordering.", func(c counts) uint64 { return c.Runs + c.finisher.Runs })
+	counter("evm_runs", "Runs of the EVM, before and after ordering.", func(c counts) uint64 { return c.Runs + c.RunsAhead + c.finisher.Runs })
+	counter("runs_ahead", "Predictions that were made in batches, on several cores.", func(c counts) uint64 { return c.RunsAhead })
+	counter("runs_ahead_used", "Those of them that did not have to be repeated.", func(c counts) uint64 { return c.Stood })
 	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })
 	counter("walks", "Walks along the chain, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
 	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })

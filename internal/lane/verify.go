@@ -19,7 +19,7 @@ func (l *Lane) verify(offer *serial.Offer, env evm.Env, done func()) {
 		if runner == nil {
 			runner = predict.NewRunner(l.env.Cluster.ChainID, l.cache)
 		}
-		runner.Recycle(runner.Run(offer.Tx, env, &offered{l.cache, offer.Keys}, 0, false))
+		runner.Reuse(runner.Run(offer.Tx, env, &offered{l.cache, offer.Keys}, 0, false).Result.Accesses)
 		l.verifiers.Put(runner)
 		done()
 	})

@@ -75,6 +75,7 @@ type Runner struct {
 	run     *Run
 	guesses int // that it may still make
 	reads   []read
+	key     entry.Key // being read. A pointer to a local one would put that on the heap
 }
 
 type recentCode struct {
@@ -127,8 +128,8 @@ func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy b
 	return run
 }
 
-// Recycle takes back a run's accesses, for a later run to use.
-func (r *Runner) Recycle(run *Run) { r.machine.Recycle(run.Result) }
+// Reuse gives the runner the accesses of a run that is of no more use, as memory for its next.
+func (r *Runner) Reuse(accesses []evm.Access) { r.machine.Recycle(&evm.Result{Accesses: accesses}) }
 
 // Guess returns a value for the key that is being read, and the site to train with its real value.
 func (r *Runner) Guess(k *entry.Key, known *cache.Known) (common.Hash, cache.Site) {
@@ -163,7 +164,8 @@ func (s *state) Get(k entry.Key) (common.Hash, bool) {
 	if s.guesses <= 0 {
 		return common.Hash{}, false
 	}
-	value, seen := s.source.Read(&k, (*Runner)(s)), read{address: tail(&k.Address)}
+	s.key = k
+	value, seen := s.source.Read(&s.key, (*Runner)(s)), read{address: tail(&k.Address)}
 	if k.Kind == entry.Code {
 		seen.code = binary.LittleEndian.Uint64(value[:])
 	}

@@ -98,17 +98,38 @@ func (a *attempt) isLive() bool { return !a.void && a.phase != spoiled && a.phas
 // isBefore reports whether the attempt has a position, and that is no later than another.
 func (a *attempt) isBefore(p entry.Position) bool { return a.place != nil && a.place.Position <= p }
 
-// predict runs a job, and appends its attempt if it can. It returns the time that this took.
-func (l *Lane) predict(j *job) time.Duration {
+// aimAt returns the time for whose block new runs are made.
+func (c *chain) aimAt(now time.Duration) time.Duration {
+	c.aim = max(c.aim, now+c.lead)
+	return c.aim
+}
+
+// predict runs a job, unless it is the member of a batch that has done so, and appends its attempt if it can. It returns the time that this took.
+func (l *Lane) predict(j *job, m *member) time.Duration {
 	c := &l.chain
-	c.expected = l.state.absorb(j.Keys, c.expected[:0])
-	l.state.expected, j.Keys = c.expected, nil
 	if l.hold.job == j {
 		l.aimHeld(j)
 	}
-	c.aim = max(c.aim, l.clock.Now()+c.lead)
-	a := &attempt{job: j, aim: c.aim, previous: j.previous()}
-	run := l.run(a)
+	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
+	var run *predict.Run
+	var gas uint64
+	var ahead time.Duration
+	if m != nil && m.run != nil {
+		l.Counts.RunsAhead++
+		ahead = m.took
+	}
+	switch {
+	case l.state.stands(m):
+		l.Counts.Stood++
+		run = m.run
+	case m != nil:
+		run = l.run(a, m.expected)
+		gas = run.Gas
+	default:
+		c.expected = l.state.absorb(j.Keys, c.expected[:0])
+		run, j.Keys = l.run(a, c.expected), nil
+		gas = run.Gas
+	}
 
 	mayGuess := (l.hold.job != j || j.mayGuessInHold()) && j.client.guessing < j.client.guessWindow
 	if l.adopt(a, run, mayGuess) {
@@ -122,20 +143,21 @@ func (l *Lane) predict(j *job) time.Duration {
 		}
 		l.wake(j.sender.at(j.Tx.Nonce + 1))
 	}
-	took := run.Cost(l.world.Lap(run.Gas))
-	l.queue.Charge(j.client.id, int64(took-j.cost))
+	took := run.Cost(l.world.Lap(gas))
 	l.credit.count(took)
-	j.cost = took
+	cost := took + run.Cost(ahead)
+	l.queue.Charge(j.client.id, int64(cost-j.cost))
+	j.cost = cost
 	return took
 }
 
 // run runs an attempt's job on the map as it is now, for the block that it aims at.
-func (l *Lane) run(a *attempt) *predict.Run {
+func (l *Lane) run(a *attempt, expected []*cell) *predict.Run {
 	l.Counts.Runs++
 	j := a.job
-	l.state.read = l.state.read[:0]
+	l.state.expected, l.state.read = expected, l.state.read[:0]
 	run := l.chain.runner.Run(j.Tx, l.log.EnvAt(a.aim), &l.state, j.rounds, j.Heavy)
-	l.state.expected = nil
+	l.chain.runner.Reuse(run.Result.Accesses) // its next run comes after this one has been adopted
 	if l.config.Mispredict != nil {
 		l.config.Mispredict(run)
 	}
@@ -145,8 +167,8 @@ func (l *Lane) run(a *attempt) *predict.Run {
 // adopt makes the run that has just been made the attempt's, and applies it to the map. If that
 // is not possible it reports false, and has set the job aside or returned it.
 func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
-	defer l.chain.runner.Recycle(run)
 	j, accesses := a.job, run.Result.Accesses
+	run.Result.Accesses = nil
 	if run.Result.OverBudget {
 		l.giveBack(j, protocol.OverBudget, nil)
 		return false

@@ -42,6 +42,9 @@ func (c *credit) gateway(name string) *gateway {
 // count takes the time of a job's prediction.
 func (c *credit) count(took time.Duration) { c.cost = max(c.cost+(took-c.cost)/128, time.Microsecond) }
 
+// spread takes time that the next jobs share.
+func (c *credit) spread(took time.Duration) { c.cost += min(took, 2*aheadFor) / 128 }
+
 func (l *Lane) queuedFor() time.Duration { return time.Duration(l.queue.Len()) * l.credit.cost }
 
 // rate returns protocol.ReportRequest's.

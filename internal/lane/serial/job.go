@@ -107,9 +107,13 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 func (l *Lane) admit(j *job) {
 	j.stage, j.attempt = atHand, nil
 	if l.checkTurn(j) {
-		j.stage = queued
-		l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
+		l.enqueue(j)
 	}
+}
+
+func (l *Lane) enqueue(j *job) {
+	j.stage = queued
+	l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
 }
 
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.

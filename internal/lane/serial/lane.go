@@ -48,6 +48,8 @@ type Config struct {
 	Name    string
 	ChainID uint64
 	Cache   *cache.Cache
+	// Cores may be nil. See batch.go.
+	Cores Cores
 	// Interprets is predict.Runner's.
 	Interprets bool
 	// Mispredict, if set, may spoil each run. That can cost time, but never a right answer.
@@ -58,15 +60,16 @@ type Config struct {
 type Counts struct {
 	Taken, Finished, Returned uint64 // transactions
 
-	Runs       uint64
-	Guesses    uint64 // attempts that entered the chain before their witnesses had come
-	Walks      uint64
-	Reruns     uint64 // of the runs, those made in walks
-	StepsAside uint64 // waits outside the chain, for witnesses or code
-	Holds      uint64 // times that the lane served one transaction alone
-	TurnedDown uint64
-	Late       uint64 // predictions that missed their block
-	Voids      uint64
+	Runs             uint64 // on the loop
+	RunsAhead, Stood uint64 // in batches, and those of them that were of use
+	Guesses          uint64 // attempts that entered the chain before their witnesses had come
+	Walks            uint64
+	Reruns           uint64 // of the runs, those made in walks
+	StepsAside       uint64 // waits outside the chain, for witnesses or code
+	Holds            uint64 // times that the lane served one transaction alone
+	TurnedDown       uint64
+	Late             uint64 // predictions that missed their block
+	Voids            uint64
 }
 
 // A Lane is not safe for concurrent use.
@@ -88,6 +91,7 @@ type Lane struct {
 
 	state   state
 	chain   chain
+	batch   batch
 	sweptAt time.Duration
 }
 
@@ -132,11 +136,15 @@ func (l *Lane) Flush() time.Duration {
 func (l *Lane) work() bool {
 	var spent time.Duration
 	for spent < sliceFor {
+		if took := l.workOnBatch(); took > 0 {
+			spent += took
+			continue
+		}
 		j := l.nextJob()
 		if j == nil {
 			break
 		}
-		spent += max(l.predict(j), time.Microsecond)
+		spent += max(l.predict(j, nil), time.Microsecond)
 	}
 	return spent > 0
 }

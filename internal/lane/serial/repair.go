@@ -156,8 +156,7 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 		return 0
 	}
 	if late {
-		c.aim = max(c.aim, l.clock.Now()+c.lead)
-		a.aim = c.aim
+		a.aim = c.aimAt(l.clock.Now())
 	}
 	if misled != nil {
 		l.fetcher.Load(j.client.name, misled.key.Address)
@@ -170,7 +169,7 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 	l.Counts.Reruns++
 	l.release(a)
 	l.endHold(j)
-	run := l.run(a)
+	run := l.run(a, nil)
 	if !l.adopt(a, run, misled == nil) {
 		l.remove(a)
 	}

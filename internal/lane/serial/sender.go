@@ -32,6 +32,7 @@ type sender struct {
 	jobs []*job // by nonce, one for each
 	next uint64 // the first nonce without an attempt in the log, as far as is known
 
+	mark       mark
 	window     int
 	unfinished int  // attempts
 	blocked    *job // waits for room in the window

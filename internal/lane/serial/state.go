@@ -51,6 +51,7 @@ type cell struct {
 	witnessed bool
 	site      cache.Site // where base was guessed, until the witness has come
 
+	mark           mark
 	tag            uint64
 	usedAt, keptAt time.Duration
 }
@@ -68,15 +69,20 @@ func (s *state) find(k *entry.Key, tag uint64) (*cell, uint64) {
 	}
 }
 
+type guesser interface {
+	Guess(*entry.Key, *cache.Known) (common.Hash, cache.Site)
+}
+
 // cellOf returns a key's cell. A new one begins with what the cache knows or, if there is a guesser, with its guess.
-func (s *state) cellOf(k *entry.Key, guesser *predict.Runner) *cell {
+func (s *state) cellOf(k *entry.Key, guesser guesser) *cell {
 	tag := s.cache.Tag(k)
 	c, free := s.find(k, tag)
 	if c == nil {
 		known := s.cache.Look(k, tag)
 		c = &cell{key: *k, tag: free, base: known.Value, baseAt: known.ValueAt, witness: known.Witness, witnessed: known.Witnessed, keptAt: s.clock.Now()}
 		if !known.Witnessed && guesser != nil {
-			if c.base, c.site = guesser.Guess(k, &known); c.base != known.Value {
+			copied := known // so that the other stays on the stack
+			if c.base, c.site = guesser.Guess(&c.key, &copied); c.base != known.Value {
 				c.baseAt = 0
 			}
 		}
