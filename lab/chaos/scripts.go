@@ -7,8 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/lab/checker"
 	"weft.dev/weft/lab/workload"
 )
@@ -105,18 +109,35 @@ func (s *stage) takeDown(r *rand.Rand, g int, down func()) {
 // loneEntry is the hard case of an outage. An entry that only one group takes part in is
 // saved, then a cross-call that needs its result, and then the group goes down before
 // either has reached it. What follows that cross-call in the other group must commit.
+// The first entry is heavy, so only its hosts run it. Otherwise its gateway would settle it, and nobody would need the group.
 func (s *stage) loneEntry(r *rand.Rand) {
 	s.calm()
 	g := r.IntN(len(s.knots))
 	lone, other := s.knots[g], s.knots[(g+1)%len(s.knots)]
 	later := func(tx *workload.Tx) { s.spawn(func() { s.insist(s.load.ctx, s.any(), s.sign(tx)) }) }
+	burner := s.deployBurner()
+	heavy := func() *workload.Tx {
+		tx := s.hop(noStep, lone, burner)
+		tx.Gas = 4 * fair.GasBudget
+		return tx
+	}
+	for gateway := range s.gateways { // so that each has the code, and recent witnesses
+		s.insist(s.ctx, gateway, s.sign(heavy()))
+	}
 	defer s.note(&checker.Fault{}, "group %d hears nothing more of the log", g)()
 	defer s.board.cut(s.relays(), s.group(g))()
-	later(s.stir(lone))
+	later(heavy())
 	s.sleep(30 * time.Millisecond)
 	later(s.hop(noStep, other, lone))
-	s.sleep(30 * time.Millisecond)
+	s.sleep(150 * time.Millisecond) // it first waits for that write outside the log
 	s.takeDown(r, g, func() { later(s.stir(other)) })
+}
+
+// deployBurner returns a new contract that uses up all the gas of any call.
+func (s *stage) deployBurner() common.Address {
+	owner, returnsInvalid := s.account(), common.FromHex("60fe5f5360015ff3") // its code is the one opcode INVALID
+	s.insist(s.ctx, s.any(), s.sign(&workload.Tx{From: owner, Gas: probeGas, Data: returnsInvalid}))
+	return crypto.CreateAddress(owner.Address, 0)
 }
 
 // forget has half the followers forget entries that they acknowledged, while the only other
