@@ -51,9 +51,9 @@ func (r *Run) FullResult() *evm.Result {
 	if r.firstSend == nil {
 		return r.Result
 	}
-	full := *r.Result
+	full := new(*r.Result)
 	full.Accesses = append(full.Accesses, *r.firstSend)
-	return &full
+	return full
 }
 
 // IsWhole reports whether the run came to its end.

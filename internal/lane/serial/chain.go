@@ -168,7 +168,6 @@ func (l *Lane) run(a *attempt, expected []*cell) *predict.Run {
 // is not possible it reports false, and has set the job aside or returned it.
 func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
 	j, accesses := a.job, run.Result.Accesses
-	run.Result.Accesses = nil
 	if run.Result.OverBudget {
 		l.giveBack(j, protocol.OverBudget, nil)
 		return false
@@ -197,6 +196,7 @@ func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
 	a.run, a.predictedAt = run, l.clock.Now()
 	l.setFetches(a, fetches)
 	l.chain.order = run.Order(l.chain.order[:0])
+	run.Result.Accesses = nil // a later run has their memory
 	if spare := l.chain.spareUses; a.uses == nil && len(spare) > 0 {
 		a.uses, l.chain.spareUses = spare[len(spare)-1], spare[:len(spare)-1]
 	}

@@ -123,9 +123,9 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 		for i, value := range entry.Unpack(o.Inputs, len(a.uses)) {
 			l.state.learn(a.uses[i].cell, value, position-1)
 		}
-		for i := 0; a.void && i < len(o.Changes); i++ { // a void outcome has all its inputs there, even code
-			l.state.learn(l.state.cellOf(&o.Changes[i].Key, nil), o.Changes[i].Before, position-1)
-		}
+	}
+	for i := 0; a.void && i < len(o.Changes); i++ { // a void outcome has all its inputs there, even code
+		l.state.learn(l.state.cellOf(&o.Changes[i].Key, nil), o.Changes[i].Before, position)
 	}
 	for i := range a.uses {
 		if u := &a.uses[i]; u.write && position > u.cell.baseAt {
