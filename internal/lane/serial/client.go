@@ -12,9 +12,9 @@ import (
 // prediction that is wrong also spoils those that were built on it, however idle the lane is. So the lane speculates on a
 // client's behalf only as far as that has lately gone well.
 const (
-	// A client has a window of attempts that may wait in the chain on a guess. It halves with
-	// each wrong guess that made others run again, and grows by one with each right one.
-	firstGuessWindow = 64
+	// A client has a window of attempts that may wait in the chain on a guess. It grows by one with each that is sent, and shrinks
+	// by one with each that a wrong guess has made run again. If those were other clients', it halves too.
+	firstGuessWindow = 256
 	mostGuessWindow  = 4096
 
 	// An attempt that spoils other clients' by being void or turned down is a lapse, for which goodPerLapse outcomes make up.

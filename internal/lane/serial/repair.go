@@ -10,7 +10,8 @@ type culprit struct {
 	client *client // nil if it was nobody's fault
 	guess  bool    // its attempt made a wrong guess, and else was void or turned down
 	// Of the walk:
-	spoiled, spoiledOthers bool
+	spoiled       int  // attempts
+	spoiledOthers bool // some were other clients'
 }
 
 func (c *chain) blame(j *job, guess bool) {
@@ -22,7 +23,7 @@ func (c *chain) blame(j *job, guess bool) {
 // spoil notes an attempt that has gone wrong because of an earlier one.
 func (c *culprit) spoil(a *attempt) {
 	if c.client != nil {
-		c.spoiled, c.spoiledOthers = true, c.spoiledOthers || a.job.client != c.client
+		c.spoiled, c.spoiledOthers = c.spoiled+1, c.spoiledOthers || a.job.client != c.client
 	}
 }
 
@@ -60,9 +61,11 @@ func (l *Lane) repair() {
 	switch client := blamed.client; {
 	case client == nil:
 		return
-	case blamed.guess && blamed.spoiled:
-		client.guessWindow = max(client.guessWindow/2, 1)
-	case !blamed.guess && (blamed.spoiledOthers || client.isDistrusted()):
+	case blamed.guess && blamed.spoiledOthers:
+		client.guessWindow = max(client.guessWindow/2-blamed.spoiled, 1)
+	case blamed.guess:
+		client.guessWindow = max(client.guessWindow-blamed.spoiled, 1)
+	case blamed.spoiledOthers || client.isDistrusted():
 		client.lapse()
 	}
 	l.queue.Charge(blamed.client.id, int64(took))
