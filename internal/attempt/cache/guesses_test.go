@@ -40,18 +40,20 @@ func TestGuessesOutliveTheGrowthOfTheirTable(t *testing.T) {
 }
 
 func TestAnUpdateDoesNotOverrideAWitnessForTheSamePosition(t *testing.T) {
-	var p Pool
-	var c cell
-	right, wrong := entry.Witness{Value: common.Hash{1}, AsOf: 5}, entry.Witness{Value: common.Hash{2}, AsOf: 5}
-	if p.learn(&c, entry.Witness{Value: wrong.Value}, false); c.current() != wrong.Value {
+	c, k := New(1, nil), &entry.Key{}
+	tag := c.Tag(k)
+	right, wrong := entry.Witness{Value: common.Hash{1}, AsOf: 5}, common.Hash{2}
+	c.Learn(tag, wrong, 1)
+	if c.Look(k, tag).Value != wrong {
 		t.Error("a key without a witness did not take a guess")
 	}
-	p.learn(&c, right, true)
-	if p.learn(&c, wrong, false); c.current() != right.Value {
+	c.Witness(k, tag, right)
+	c.Learn(tag, wrong, right.AsOf)
+	if c.Look(k, tag).Value != right.Value {
 		t.Error("the update has replaced the witness's value")
 	}
-	wrong.AsOf++
-	if p.learn(&c, wrong, false); c.current() != wrong.Value || c.witness != right {
-		t.Errorf("after a later update the value is %v, and the witness %v", c.current(), c.witness)
+	c.Learn(tag, wrong, right.AsOf+1)
+	if known := c.Look(k, tag); known.Value != wrong || known.Witness != right {
+		t.Errorf("after a later update the value is %v, and the witness %v", known.Value, known.Witness)
 	}
 }

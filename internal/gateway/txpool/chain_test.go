@@ -11,105 +11,80 @@ import (
 
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 )
 
-// A chainedCore does all of a gateway's work, and can be further ahead of the pool than the network's cores are.
-type chainedCore struct {
-	*gateway
-	ahead   int // the most tasks that it finishes before the pool takes any
-	chained int // tasks that followed another
-}
-
-func (c *chainedCore) work() {
-	for task := c.Work(); task != nil; task = c.Work() {
-		var finished []*txpool.Task
-		for task != nil {
-			c.worker.Run(task)
-			if finished, task = append(finished, task), task.Next(); task != nil {
-				c.chained++
-			}
-			for ; len(finished) >= c.ahead || task == nil && len(finished) > 0; finished = finished[1:] {
-				c.Step(c.n.now, func() { c.Done(finished[0], 10*time.Microsecond) })
-			}
-		}
-	}
-}
-
-// Every eleventh mint does what its earlier runs did not, and so spoils those behind it in its chain.
+// Every eleventh mint does what its earlier runs did not, and so spoils those behind it in the lane's chain.
 func TestAChainThatBreaksLosesNoJob(t *testing.T) {
 	const mints, every = 200, 11
 	table := map[common.Hash]common.Hash{}
 	for i := 1; i <= mints; i++ {
 		table[word(1000+i)] = word(5000 + i)
 	}
-	for name, detour := range map[string]*program.Program{
-		"over its budget": burn(program.New()),
-		"an unknown key":  program.New().Op(vm.PUSH0, vm.SLOAD).Push(1000).Op(vm.ADD, vm.SLOAD, vm.SLOAD),
+	for name, c := range map[string]struct {
+		detour *program.Program
+		voids  int
+	}{
+		"over its budget": {burn(program.New()), mints / every}, // its gateway submits it, in a race with the lane
+		"an unknown key":  {program.New().Op(vm.PUSH0, vm.SLOAD).Push(1000).Op(vm.ADD, vm.SLOAD, vm.SLOAD), 0},
 	} {
-		for _, ahead := range []int{1, 3, txpool.MaxChain} {
-			t.Run(fmt.Sprint(name, ", ", ahead, " ahead"), func(t *testing.T) {
+		for _, perGas := range []time.Duration{0, 1, 5} { // which decides how long the chain is when it breaks
+			t.Run(fmt.Sprint(name, ", ", perGas, " a gas"), func(t *testing.T) {
 				const end = 100
-				code := mint().Push(every).Op(vm.PUSH0, vm.SLOAD, vm.MOD).Push(end).Op(vm.JUMPI).Append(detour.Bytes())
+				code := mint().Push(every).Op(vm.PUSH0, vm.SLOAD, vm.MOD).Push(end).Op(vm.JUMPI).Append(c.detour.Bytes())
 				code.Append(make([]byte, end-code.Size())).Op(vm.JUMPDEST)
 				nft := addressIn(0, "nft")
 				n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: code.Bytes(), Storage: table}}})
-				g := n.gateways[0]
-				n.noPages = true
-				g.take(n.newAccount().call(0, nft, nil)).runs(promptly)
+				n.noPages, n.perGas = true, perGas
+				longestOf(n.burst("client", 1, nft, nil))
+				n.heat(entry.Key{Address: nft})
 
-				core := &chainedCore{gateway: g, ahead: ahead}
-				g.busy = cores
-				var all []*submission
-				for range mints - 1 {
-					all = append(all, g.take(n.newAccount().call(0, nft, nil)))
+				for _, s := range n.burst("client", mints-1, nft, nil) {
+					s.runs(5*time.Second - n.now)
 				}
-				n.until("all have ended", 5*time.Second, func() bool {
-					core.work()
-					if err := g.Check(); err != nil {
-						t.Fatal(err)
-					}
-					return g.Status().Jobs == 0
-				})
-				for _, s := range all {
-					s.runs(0)
+				if counts := n.lane.Counts; len(n.log) > mints+c.voids || counts.Reruns+counts.Returned == 0 {
+					t.Errorf("%d attempts, and the lane's counts are %+v", len(n.log), counts)
 				}
-				if len(n.log) != mints || core.chained <= mints { // without a break, each would be in one chain at most
-					t.Errorf("%d attempts, and %d tasks in chains", len(n.log), core.chained)
-				}
-				g.busy = 0
 				n.isLeftEmpty()
 			})
 		}
 	}
 }
 
-// The first of them are turned down, since the log lacks their code. Others fill the key before they come back.
-func TestAKeysUnfinishedAttemptsAreBounded(t *testing.T) {
-	const bound = txpool.MaxKeyAttempts
-	nft := addressIn(0, "nft")
-	n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}}})
-	g := n.gateways[0]
-	n.perGas, n.slowFor = 0, &nft
+// The lane's runs after ordering do not end. Its client's bytes bound what it takes on meanwhile.
+func TestUnfinishedAttemptsAreBounded(t *testing.T) {
+	n := startHot(t, setup{})
+	n.perGas, n.lane.holdAnswers[coreWork] = 0, true
 	var all []*submission
-	for range 3 * bound {
-		all = append(all, g.take(n.newAccount().call(0, nft, nil)))
+	for range 30 {
+		all = append(all, n.burst("client", 400, hot, nil)...)
+		n.pass(15 * ms)
 	}
-	n.pass(500 * ms)
-	unfinished := len(n.log)
-	for _, s := range all {
-		if s.answered {
-			unfinished--
-		}
-	}
-	// Those in the key's queue are past its line already when the first of them reaches the bound.
-	if unfinished < bound || unfinished > bound+txpool.MaxQueue {
-		t.Errorf("%d attempts are unfinished", unfinished)
-	}
-	g.take(n.newAccount().into(0, 0)).runs(promptly)
+	atMost(n, "unfinished attempts", len(n.log), txpool.ActiveBytes/2500) // each counts as more bytes than that
+	n.gateways[0].takeFrom("other", n.newAccount().into(0, 0)).runs(promptly)
 
-	n.slowFor = nil
+	n.lane.holdAnswers[coreWork] = false
 	for _, s := range all {
 		s.runs(time.Second)
 	}
+	n.isLeftEmpty()
+}
+
+// Only the fifth call walks the list, and no gateway can know which that is.
+func TestAListThatOnlyTheLaneMeetsIsLoadedInPages(t *testing.T) {
+	const nodes, first, end = 500, 1000, 100
+	links := map[common.Hash]common.Hash{}
+	for i := first; i < first+nodes; i++ {
+		links[word(i)] = word(i + 1)
+	}
+	code := mint().Push(5).Op(vm.PUSH0, vm.SLOAD, vm.SUB).Push(end).Op(vm.JUMPI).Push(first)
+	_, walk := code.Jumpdest()
+	code.Op(vm.SLOAD, vm.DUP1).Push(walk).Op(vm.JUMPI)
+	code.Append(make([]byte, end-code.Size())).Op(vm.JUMPDEST)
+	nft := addressIn(0, "nft")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: code.Bytes(), Storage: links}}})
+	longestOf(n.burst("client", 1, nft, nil))
+	n.heat(entry.Key{Address: nft})
+	atMost(n, "the longest wait", longestOf(n.burst("client", 4, nft, nil)), 4*promptly)
 	n.isLeftEmpty()
 }

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -49,10 +50,16 @@ func (n *network) newAccount() account {
 	return account{n, key}
 }
 
+func (a account) address() common.Address { return crypto.PubkeyToAddress(a.key.PublicKey) }
+
 func (a account) call(nonce uint64, to common.Address, data []byte) *evm.Tx {
-	fields := &types.LegacyTx{Nonce: nonce, To: &to, Gas: 16_000_000, Data: data}
+	return a.pay(nonce, to, 0, data)
+}
+
+func (a account) pay(nonce uint64, to common.Address, wei int64, data []byte) *evm.Tx {
+	fields := &types.LegacyTx{Nonce: nonce, To: &to, Value: big.NewInt(wei), Gas: 16_000_000, Data: data}
 	raw, _ := types.MustSignNewTx(a.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
-	return &evm.Tx{Message: evm.Message{From: crypto.PubkeyToAddress(a.key.PublicKey), To: &to, Nonce: nonce}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
+	return &evm.Tx{Message: evm.Message{From: a.address(), To: &to, Nonce: nonce}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
 }
 
 // into returns a transaction that touches only one group, at a new address.
@@ -62,24 +69,28 @@ func (a account) into(g entry.Group, nonce uint64) *evm.Tx {
 
 // A submission is a client's wait for its answer.
 type submission struct {
-	n        *network
-	request  txpool.Request
-	answered bool
-	took     time.Duration
-	result   txpool.Result
-	err      error
+	n            *network
+	request      txpool.Request
+	answered     bool
+	sentAt, took time.Duration
+	result       txpool.Result
+	err          error
 }
 
 func (g *gateway) take(tx *evm.Tx) *submission { return g.takeFrom("client", tx) }
 
 func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
-	n, sent := g.n, g.n.now
-	s := &submission{n: n}
+	n := g.n
+	s := &submission{n: n, sentAt: n.now}
 	s.request = txpool.Request{Tx: tx, Client: client, Done: func(result txpool.Result, err error) {
 		if s.answered {
 			n.Errorf("a second answer: %v", err)
 		}
-		s.answered, s.took, s.result, s.err = true, n.now-sent, result, err
+		s.answered, s.took, s.result, s.err = true, n.now-s.sentAt, result, err
+		n.story.answered(s)
+		if s.refusal() != nil {
+			n.unrefused[tx.Hash]--
+		}
 		if err != nil {
 			return
 		}
@@ -88,7 +99,8 @@ func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
 			n.Errorf("the receipt is %+v, but the log yields %+v", result.Outcome, want.outcome)
 		}
 	}}
-	g.Step(n.now, func() { g.Receive(&s.request) })
+	n.unrefused[tx.Hash]++
+	g.Receive(&s.request)
 	return s
 }
 
@@ -148,11 +160,6 @@ func (g *gateway) awaitWaiting(group entry.Group, count int) {
 	g.n.until(fmt.Sprintf("%d wait for group %d", count, group), 5*time.Second, func() bool { return g.waitingFor(group) == count })
 }
 
-// takeLease gives the gateway a lease, for one term. The others hear of it from the sequencer when it is in their way.
-func (g *gateway) takeLease(k entry.Key) {
-	g.n.apply(&protocol.SubmitRequest{Gateway: g.name, Leases: []protocol.LeaseRequest{{Key: k, Action: protocol.TakeLease}}})
-}
-
 // stream sends a new account's call through each gateway in turn, as time passes, until the function that it returns is called.
 // That demands receipts for all, and says how long they took.
 func (n *network) stream(every time.Duration, to common.Address, data []byte) (stop func() (median, longest time.Duration)) {
@@ -162,7 +169,7 @@ func (n *network) stream(every time.Duration, to common.Address, data []byte) (s
 	next = func() {
 		if !stopped {
 			all = append(all, n.gateways[len(all)%len(n.gateways)].takeFrom("others", n.newAccount().call(0, to, data)))
-			n.send(every, func() bool { return false }, next)
+			n.send(every, nil, next)
 		}
 	}
 	next()
@@ -179,13 +186,33 @@ func (n *network) stream(every time.Duration, to common.Address, data []byte) (s
 	}
 }
 
-// isLeftEmpty demands that the gateways forget all transactions, keys and leases.
+// isLeftEmpty demands that the gateways forget all transactions, and the lanes all transactions and keys.
 func (n *network) isLeftEmpty() {
 	n.Helper()
 	for _, g := range n.gateways {
 		n.until(g.name+" is empty", 20*time.Second, func() bool {
 			s := g.Status()
-			return g.dead || s.Jobs+s.Backlog+s.Bytes+s.Keys+s.Leases+len(s.Waiting) == 0
+			return g.isStopped() || s.Jobs+s.Backlog+s.Bytes+len(s.Waiting) == 0
 		})
 	}
+	for _, l := range n.lanes {
+		n.until("the lane of "+l.name+" is empty", 20*time.Second, func() bool { return l.isStopped() || l.IsEmpty() })
+	}
+}
+
+// hot is a contract that mints. startHot makes its counter hot.
+var hot = addressIn(0, "hot")
+
+// startHot returns a network in which each call of hot goes to the lane. The log has its code already.
+func startHot(t *testing.T, s setup) *network {
+	if s.contracts == nil {
+		s.contracts = map[common.Address]cluster.Account{}
+	}
+	s.contracts[hot] = cluster.Account{Code: mint().Bytes()}
+	n := start(t, s)
+	for _, g := range n.gateways {
+		g.take(n.newAccount().call(0, hot, nil)).runs(promptly)
+	}
+	n.heat(entry.Key{Address: hot})
+	return n
 }

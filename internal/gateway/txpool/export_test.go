@@ -1,11 +1,16 @@
 package txpool
 
-const MaxKeyAttempts, MaxQueue, MaxSenderJobs = maxKeyAttempts, maxQueue, maxSenderJobs
+const MaxSenderJobs, ActiveBytes = maxSenderJobs, activeBytes
 
-// NeededKeys returns how many keys the jobs have room for, outside their runs.
-func (p *Pool) NeededKeys() (count int) {
+// KeptKeys returns how many keys the jobs keep, in their runs and offers.
+func (p *Pool) KeptKeys() (count int) {
 	for _, j := range p.byHash {
-		count += cap(j.needed)
+		if j.prepared != nil {
+			count += len(j.prepared.reads)
+		}
+		if j.offer != nil {
+			count += len(j.offer.Keys)
+		}
 	}
 	return count
 }

@@ -71,14 +71,14 @@ func TestAWaitingTransactionKeepsNeitherItsOutputNorItsLogs(t *testing.T) {
 // A call can be cheap on the values that the gateway expects, and take its hosts a second on the real ones.
 func TestAttemptsThatHostsAreSlowToFinishHoldUpNoOtherClient(t *testing.T) {
 	for _, clients := range []int{1, 2, 20} {
-		t.Run(fmt.Sprint(clients, " fill the overlay"), func(t *testing.T) { fillOverlay(t, clients, 20) })
+		t.Run(fmt.Sprint(clients, " on 20 keys"), func(t *testing.T) { floodSlowHosts(t, clients, 20) })
 	}
-	t.Run("1 fills a key", func(t *testing.T) { fillOverlay(t, 1, 1) })
+	t.Run("1 on one key", func(t *testing.T) { floodSlowHosts(t, 1, 1) })
 }
 
-func fillOverlay(t *testing.T, clients, keys int) {
+func floodSlowHosts(t *testing.T, clients, keys int) {
 	counter := addressIn(0, "counter")
-	// It counts in the slot that its first word names. One key alone can't have that many unfinished attempts.
+	// It counts in the slot that its first word names.
 	code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.CALLDATALOAD, vm.SSTORE)
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: code.Bytes()}}})
 	n.perGas, n.slowFor = 0, &counter
@@ -90,11 +90,8 @@ func fillOverlay(t *testing.T, clients, keys int) {
 		}
 		n.pass(300 * ms)
 	}
-	if len(n.log) < min(4096, keys*txpool.MaxKeyAttempts) {
-		t.Fatalf("only %d attempts are unfinished", len(n.log))
-	}
-	if clients == 1 {
-		atMost(n, "unfinished attempts", len(n.log), 4500) // the bound keeps jobs from cores, and all the first wave has had one
+	if len(n.log) < 4096 {
+		t.Fatalf("the hosts have only %d attempts to finish", len(n.log))
 	}
 	g.take(n.newAccount().into(1, 0)).runs(promptly)
 
@@ -143,7 +140,7 @@ func TestSlowReadersOfABusyKeyTakeTurnsWithItsWriters(t *testing.T) {
 }
 
 // Each block that passes while it finds its keys makes the call aim twice as far ahead.
-func TestACallThatAimsFarAheadKeepsNoLocksUntilItsBlock(t *testing.T) {
+func TestACallThatAimsFarAheadHoldsUpNobodyUntilItsBlock(t *testing.T) {
 	const links = 300
 	pool, walker := addressIn(0, "pool"), addressIn(0, "walker")
 	// A link returns the address of the next, with its bits flipped so that no page of slots leads there.
@@ -183,19 +180,19 @@ func TestARunThatIsCutShortIsChargedForItsWork(t *testing.T) {
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{greedy: {Code: code.Bytes()}}})
 	g := n.gateways[0]
 	g.take(n.newAccount().call(0, greedy, nil)).runs(promptly) // which fetches the code
-	g.busy = cores                                             // so that the test takes the tasks
-	s := g.take(n.newAccount().call(0, greedy, nil))
-	for !s.answered && n.now < time.Second {
-		if task := g.Work(); task != nil {
-			g.worker.Run(task)
-			if gas, _ := task.Gas(); gas > 100_000 && gas < 1_000_000 {
-				t.Errorf("a run is charged for %d gas", gas)
-			}
-			g.Step(n.now, func() { g.Done(task, 0) })
+	cutShort := 0
+	g.onTask = func(task *txpool.Task) {
+		if run := task.Run(); run != nil && !run.IsWhole() {
+			cutShort++
 		}
-		n.step()
+		if gas, _ := task.Gas(); gas > 100_000 && gas < 1_000_000 {
+			t.Errorf("a run is charged for %d gas", gas)
+		}
 	}
-	s.runs(0)
+	g.take(n.newAccount().call(0, greedy, nil)).runs(time.Second - n.now)
+	if cutShort == 0 {
+		t.Error("no run was cut short")
+	}
 }
 
 // Each of these mints also follows a slot that one gateway has cached, and the other has set since.
@@ -206,7 +203,7 @@ func TestMintsThatAreVoidOnPurposeSpoilFewOthers(t *testing.T) {
 
 var trap = addressIn(0, "trap")
 
-// startTrap returns two gateways with a stream of mints, whose lease the first holds.
+// startTrap returns two gateways with a stream of mints. If unheard, neither the first nor the lane gets updates.
 func startTrap(t *testing.T, unheard bool) (_ *network, stop func() (median, longest time.Duration)) {
 	nft := addressIn(0, "nft")
 	// The first word names a slot. With a second it is set, with a third only read.
@@ -218,26 +215,24 @@ func startTrap(t *testing.T, unheard bool) (_ *network, stop func() (median, lon
 	code.Op(vm.JUMPDEST).Call(nil, nft, 0, 0, 0, 0, 0)
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, trap: {Code: code.Bytes()}}})
 	n.hostsTake = 5 * ms
-	holder := n.gateways[0]
-	holder.takeLease(entry.Key{Address: nft})
 	stop = n.stream(2*ms, nft, nil)
 	n.pass(300 * ms)
-	holder.holdAnswers[updates] = unheard
+	n.gateways[0].holdAnswers[updates], n.lane.holdAnswers[updates] = unheard, unheard
 	return n, stop
 }
 
 func voidOnPurpose(t *testing.T, unheard bool) {
 	n, stop := startTrap(t, unheard)
-	holder, other := n.gateways[0], n.gateways[1]
+	first, other := n.gateways[0], n.gateways[1]
 	const rounds = 200
 	send := func(g *gateway, slot, words int) *submission {
 		return g.takeFrom("flood", n.newAccount().call(0, trap, append(word(1000+slot).Bytes(), make([]byte, 32*(words-1))...)))
 	}
 	var traps []*submission
 	for i := range rounds + 4 {
-		send(holder, i+4, 3)
+		send(first, i+4, 3)
 		send(other, i+2, 2)
-		traps = append(traps, send(holder, i, 1))
+		traps = append(traps, send(first, i, 1))
 		n.pass(10 * ms)
 	}
 	_, longest := stop()
@@ -309,8 +304,8 @@ func TestAClientHasLittleGasWaitingInLongRuns(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// Each of these waits behind a missing nonce, and remembers the 120 new slots that it read.
-func TestTheKeysOfWaitingTransactionsAreBounded(t *testing.T) {
+// Each of these has read 120 new slots, and waits behind a missing nonce.
+func TestWaitingTransactionsKeepNoKeys(t *testing.T) {
 	const calls, slots = 4500, 120
 	reader := addressIn(0, "reader")
 	code := program.New()
@@ -326,10 +321,9 @@ func TestTheKeysOfWaitingTransactionsAreBounded(t *testing.T) {
 		flood = append(flood, g.takeFrom("flood", n.newAccount().call(1, reader, nil)))
 	}
 	n.pass(promptly)
-	if status := g.Status(); status.Bytes > 300<<20 || status.Bytes < status.Jobs*slots*300 {
-		t.Errorf("%d transactions wait, and count as %d MiB", status.Jobs, status.Bytes>>20)
+	if status := g.Status(); status.Jobs != calls || status.Bytes > calls*2000 || g.KeptKeys() > 0 {
+		t.Errorf("%d transactions wait, with %d keys, and count as %d MiB", status.Jobs, g.KeptKeys(), status.Bytes>>20)
 	}
-	flood[calls-1].isRefused(0, "the gateway is full")
 	g.take(n.newAccount().call(0, reader, nil)).runs(promptly)
 	for _, s := range flood {
 		s.await(2 * time.Minute)

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/protocol"
 )
 
 // These tests are of P5: a group that is down delays only the transactions that touch it.
@@ -52,9 +51,11 @@ func TestTheNonceAfterOneThatLostIsNotTurnedAway(t *testing.T) {
 }
 
 func TestWhatWaitsForAGroupCannotFillTheGateway(t *testing.T) {
-	n := start(t, setup{gateways: 2, waiting: 1})
+	both := addressIn(0, "both")
+	code := program.New().Call(nil, hot, 0, 0, 0, 0, 0).Call(nil, addressIn(1, "absent"), 0, 0, 0, 0, 0)
+	n := startHot(t, setup{waiting: 1, contracts: map[common.Address]cluster.Account{both: {Code: code.Bytes()}}})
 	n.down[1] = true
-	g, other, delayed := n.gateways[0], n.gateways[1], n.newAccount()
+	g, delayed := n.gateways[0], n.newAccount()
 	kept := g.take(delayed.into(1, 0))
 	g.fill()
 	held := g.Status().Jobs
@@ -62,11 +63,10 @@ func TestWhatWaitsForAGroupCannotFillTheGateway(t *testing.T) {
 	g.take(delayed.into(1, 1)).isRefused(shedWithin, "group 1", "try again")
 	g.take(delayed.into(1, 0)).isRefused(shedWithin, "group 1", "try again") // a rival
 	g.take(n.newAccount().into(0, 1)).isRefused(shedWithin, "try again")     // after a gap
-	// What another gateway forwards counts too.
-	tx := n.newAccount().into(1, 0)
-	g.takeLease(protocol.SenderKey(tx.From))
-	if other.take(tx).isRefused(2*shedWithin, "group 1", "try again"); other.Counts.Forwards == 0 {
-		t.Error("it was not forwarded")
+	// What is for the lane counts too, and does not wait there.
+	g.take(n.newAccount().call(0, both, nil)).isRefused(shedWithin, "group 1", "try again")
+	if status := n.lane.Status(); status.Queued+status.SetAside+status.Unfinished > 0 {
+		t.Errorf("the lane holds %+v", status)
 	}
 	if now := g.Status().Jobs; now != held {
 		t.Errorf("the gateway holds %d transactions, and had room for %d", now, held)
@@ -150,11 +150,11 @@ func TestAContractThatHasMovedDoesNotWaitForItsOldGroup(t *testing.T) {
 	g.take(n.newAccount().call(0, counter, nil)).runs(promptly)
 }
 
-// The hosts are far away, or short of cores for reasons of their own. Sparing them would not make them quicker.
+// The hosts and the sequencers are far away, or short of cores for reasons of their own. Sparing them would not make them quicker.
 func TestABacklogDrainsAlthoughEveryAttemptIsSlow(t *testing.T) {
 	n := start(t, setup{})
-	n.down[1], n.hostsTake = true, 150*ms
-	n.perGas = 25 * time.Nanosecond // too long for the gateway to answer by itself
+	n.down[1], n.hostsTake, n.logTakes = true, 150*ms, 150*ms
+	n.perGas = 25 * time.Nanosecond
 	g := n.gateways[0]
 	var crowd []*submission
 	for range 4000 {

@@ -61,8 +61,8 @@ func TestAnAttemptThatReachesTheLogTooLateForItsBlockIsNotVoid(t *testing.T) {
 	s := g.take(n.newAccount().call(0, diary, nil))
 	n.pass(250 * ms)
 	g.holdQuestions[submissions] = false
-	if s.runs(200 * ms); len(s.attempts()) != 1 || g.Counts.Late == 0 {
-		t.Errorf("it took %d attempts, and was late %d times", len(s.attempts()), g.Counts.Late)
+	if s.runs(200 * ms); len(s.attempts()) != 1 || g.Counts().Late == 0 {
+		t.Errorf("it took %d attempts, and was late %d times", len(s.attempts()), g.Counts().Late)
 	}
 }
 
@@ -147,14 +147,20 @@ func (n *network) makeVoids(tx *evm.Tx, count int) {
 	}
 }
 
-// The transaction only reads the key, and the key is not busy, so its lease would not matter to any other attempt.
-func TestATransactionThatMustBeExactEndsWhoeverLeasesWhatItReads(t *testing.T) {
-	reader := addressIn(0, "reader")
-	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{reader: {Code: program.New().Op(vm.PUSH0, vm.SLOAD).Bytes()}}})
-	g, holder, tx := n.gateways[0], n.gateways[1], n.newAccount().call(0, reader, nil)
-	n.makeVoids(tx, limits.Voids)
-	holder.takeLease(entry.Key{Address: reader})
-	g.take(tx).runs(promptly)
+func TestATransactionThatMustBeExactEnds(t *testing.T) {
+	for name, busy := range map[string]bool{"if it reads a quiet key": false, "if it reads a busy one": true} {
+		t.Run(name, func(t *testing.T) {
+			pool := addressIn(0, "pool")
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{pool: {Code: readable()}}})
+			if busy {
+				defer n.stream(2*ms, pool, nil)()
+				n.pass(300 * ms)
+			}
+			tx := n.newAccount().call(0, pool, []byte{1})
+			n.makeVoids(tx, limits.Voids)
+			n.gateways[0].take(tx).runs(promptly)
+		})
+	}
 }
 
 func TestHeavyCallsHoldUpNeitherLightOnesNorTheirRivals(t *testing.T) {
@@ -218,7 +224,7 @@ func TestTheExcessHoldsUpNeitherItsRivalNorWhatFollowsThat(t *testing.T) {
 	}
 }
 
-// Each gateway has predicted a whole chain that the other's first attempt makes wrong.
+// Each gateway's first attempt makes the other's wrong, and the lane's chain follows them.
 func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
 	t.Run("with updates", func(t *testing.T) { raceChains(t, false) })
 	t.Run("without", func(t *testing.T) { raceChains(t, true) })
@@ -241,7 +247,7 @@ func raceChains(t *testing.T, unheard bool) {
 	for _, s := range all {
 		s.runs(promptly)
 	}
-	if unheard && n.gateways[0].Counts.Repairs+n.gateways[1].Counts.Repairs == 0 {
+	if unheard && n.gateways[0].Counts().Finisher.Repairs+n.gateways[1].Counts().Finisher.Repairs == 0 {
 		t.Error("no prediction was wrong")
 	}
 	n.isLeftEmpty()

@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -86,16 +90,14 @@ func TestADuplicateIsNotRefusedOnAnAnswerOlderThanItself(t *testing.T) {
 	}
 }
 
-// The holder's reply tells that the nonce is used, before the log has.
+// The lane's report tells that the nonce is used, before the log has.
 func TestADuplicateIsNotRefusedByARelayThatIsBehind(t *testing.T) {
-	n := start(t, setup{gateways: 2})
-	g, holder, a := n.gateways[0], n.gateways[1], n.newAccount()
-	tx := a.into(0, 0)
-	holder.takeLease(protocol.SenderKey(tx.From))
-	g.holdQuestions[forwards] = true
+	n := startHot(t, setup{})
+	g, tx := n.gateways[0], n.newAccount().call(0, hot, nil)
+	g.holdQuestions[offers] = true
 	first := g.take(tx)
-	n.until("it is forwarded", promptly, func() bool { return g.Counts.Forwards > 0 })
-	n.relaySeq, g.holdQuestions[forwards], g.holdAnswers[submissions] = n.rules.Head().Seq, false, true
+	n.until("it is offered", promptly, func() bool { return g.Counts().Offers > 0 })
+	n.relaySeq, g.holdQuestions[offers], g.holdAnswers[submissions] = n.rules.Head().Seq, false, true
 	first.runs(promptly)
 
 	duplicate := g.take(tx)
@@ -104,20 +106,18 @@ func TestADuplicateIsNotRefusedByARelayThatIsBehind(t *testing.T) {
 	duplicate.runs(promptly)
 }
 
-// The holder freezes with the transaction, and may run it when it wakes.
-func TestWhatWasForwardedWithoutAnAnswerIsNeverRefused(t *testing.T) {
-	n := start(t, setup{gateways: 2})
-	g, holder, a := n.gateways[0], n.gateways[1], n.newAccount()
-	tx := a.into(0, 1)
-	holder.takeLease(protocol.SenderKey(tx.From))
+// The lane freezes with the transaction, and may run it when it wakes.
+func TestWhatWasOfferedWithoutAReportIsNeverRefused(t *testing.T) {
+	n := startHot(t, setup{gateways: 2})
+	g, tx := n.gateways[0], n.newAccount().call(2, hot, nil)
 	first := g.take(tx)
-	n.until("the holder has it", promptly, func() bool { return holder.Pending(tx.Hash) != nil })
-	holder.dead = true
+	n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Taken > 0 })
+	n.lane.paused = true
 	n.pass(time.Second)
 	second := g.take(tx)
 	for _, s := range []*submission{first, second} {
 		if s.await(2 * time.Minute); s.err == nil || s.refusal() != nil {
-			t.Errorf("the answer is %v, though the holder still has the transaction", s.err)
+			t.Errorf("the answer is %v, though the lane still has the transaction", s.err)
 		}
 	}
 }
@@ -134,26 +134,23 @@ func TestWhatTheLogMayHaveTakenIsNeverRefused(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// The holder's first submission may yet be applied, and by the next forward the holder has forgotten that.
-func TestWhatAHolderMayHaveSubmittedIsNeverRefused(t *testing.T) {
-	for name, handsBack := range map[string]bool{"it gives up": false, "it hands the sender over": true} {
+// The lane's submission is turned down, since the log lacks its code. But a copy of it went unanswered.
+func TestWhatALaneMayHaveSubmittedIsNeverRefused(t *testing.T) {
+	proxy := addressIn(0, "proxy")
+	for name, repeats := range map[string]bool{"a copy went unanswered": true, "but it is if none did": false} {
 		t.Run(name, func(t *testing.T) {
-			n := start(t, setup{gateways: 2})
-			g, holder, tx := n.gateways[0], n.gateways[1], n.newAccount().into(0, 1)
-			key := protocol.SenderKey(tx.From)
-			holder.takeLease(key)
-			holder.repeats = true
-			s := g.take(tx)
-			n.pass(promptly)
-			if holder.repeats = false; holder.Pending(tx.Hash) == nil {
-				t.Fatal("the holder does not have it")
+			n := startHot(t, setup{contracts: map[common.Address]cluster.Account{proxy: {Code: program.New().Call(nil, hot, 0, 0, 0, 0, 0).Bytes()}}})
+			g := n.gateways[0]
+			n.lane.repeats = repeats
+			s := g.take(n.newAccount().call(0, proxy, nil))
+			n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Taken > 0 })
+			g.quota = &protocol.Refusal{Message: "over the quota"}
+			if !repeats {
+				s.isRefused(promptly, "quota")
+			} else if s.await(promptly); s.refusal() != nil {
+				t.Errorf("the answer is %v, though the lane's submission may yet be applied", s.err)
 			}
-			if handsBack {
-				n.apply(&protocol.SubmitRequest{Gateway: holder.name, Leases: []protocol.LeaseRequest{{Key: key, Action: protocol.GiveLease, To: g.name}}})
-			}
-			if s.await(2 * time.Minute); s.err == nil || s.refusal() != nil {
-				t.Errorf("the answer is %v, though the holder's submission may yet be applied", s.err)
-			}
+			n.isLeftEmpty()
 		})
 	}
 }
@@ -185,10 +182,10 @@ func TestWhatWaitsForASilentLogIsBounded(t *testing.T) {
 		tx.Hash[0], tx.Hash[1], tx.Nonce = byte(i), byte(i>>8), uint64(i+1)
 		s := &submission{}
 		s.request = txpool.Request{Tx: tx, Checked: true, Client: "client", Done: func(_ txpool.Result, err error) { s.answered, s.err = true, err }}
-		if g.Step(n.now, func() { g.Receive(&s.request) }); s.answered {
+		if g.Receive(&s.request); s.answered {
 			turnedAway++
 		}
-		if g.Step(n.now, func() { g.Abandon(&s.request, errors.New("it gave up")) }); s.refusal() != nil {
+		if g.Abandon(&s.request, errors.New("it gave up")); s.refusal() != nil {
 			t.Fatalf("a refusal without the log's word: %v", s.err)
 		}
 		if n.step(); g.Status().Bytes > bound {
@@ -207,26 +204,21 @@ func TestWhatWaitsForASilentLogIsBounded(t *testing.T) {
 	}
 }
 
-// The sequencer still hears the holder, so its lease stands.
-func TestAHolderThatCannotBeReachedIsPassedAndNothingRunsTwice(t *testing.T) {
-	n := start(t, setup{gateways: 2})
-	g, holder, tx := n.gateways[0], n.gateways[1], n.newAccount().into(0, 0)
-	holder.takeLease(protocol.SenderKey(tx.From))
-	g.holdQuestions[forwards] = true
-	s := g.take(tx)
-	for !s.answered && n.now < 2*time.Second {
-		n.pass(50 * ms)
-		g.Step(n.now, func() { g.Unreachable(holder.name) })
-	}
-	s.runs(0)
-	g.holdQuestions[forwards] = false
+// The sequencers still hear the lane, so they name no other.
+func TestALaneThatCannotBeReachedIsPassedAndNothingRunsTwice(t *testing.T) {
+	n := startHot(t, setup{gateways: 2})
+	g := n.gateways[0]
+	g.holdQuestions[offers] = true
+	s := g.take(n.newAccount().call(0, hot, nil))
+	s.runs(2*time.Second - n.now)
+	g.holdQuestions[offers] = false
 	n.pass(promptly)
-	if n.isLeftEmpty(); g.Counts.Forwards == 0 || len(s.attempts()) != 1 {
-		t.Errorf("%d forwards and %d attempts", g.Counts.Forwards, len(s.attempts()))
+	if n.isLeftEmpty(); n.lane.Counts.Taken == 0 || len(s.attempts()) != 1 {
+		t.Errorf("the lane got %d offers, and there were %d attempts", n.lane.Counts.Taken, len(s.attempts()))
 	}
 }
 
-// Each gateway forwards some of them to the holder of their sender's lease. Waiting for that is no sign of trouble in the network.
+// Some of them wait in the lane. That is no sign of trouble in the network.
 func TestNonceGapsDoNotKeepEachOtherWaiting(t *testing.T) {
 	n := start(t, setup{gateways: 2})
 	var all []*submission

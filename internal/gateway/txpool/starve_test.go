@@ -10,11 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
-	"weft.dev/weft/internal/model/protocol"
 )
 
 // tally counts in the slot that its first word names. Without calldata it reads so many of the first slots.
@@ -59,22 +57,21 @@ func TestAReaderOfManyKeysThatAnotherGatewayWritesGetsItsTurn(t *testing.T) {
 	}
 }
 
-func TestWaitingForAFullKeyHoldsUpNoOtherKey(t *testing.T) {
+func TestWaitingForAnOverloadedKeyHoldsUpNoOtherKey(t *testing.T) {
 	pool, own, both := addressIn(0, "pool"), addressIn(1, "own"), addressIn(0, "both")
 	code := program.New().Call(nil, pool, 0, 0, 1, 0, 0).Call(nil, own, 0, 0, 32, 0, 0)
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{pool: {Code: readable()}, own: {Code: tally(0)}, both: {Code: code.Bytes()}}})
-	n.perGas, n.slowFor = 0, &own
-	var flood []*submission
-	for range 512 {
-		flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, own, word(0).Bytes())))
-	}
+	n.perGas = 10 * time.Nanosecond
+	flood := n.burst("flood", 5000, own, word(0).Bytes())
 	n.pass(promptly)
 	stop := n.stream(5*ms, pool, nil)
 	for range 20 {
 		flood = append(flood, n.gateways[0].takeFrom("flood", n.newAccount().call(0, both, nil)))
 		n.pass(promptly)
 	}
-	n.slowFor = nil
+	if unanswered(flood) < 100 {
+		t.Error("the key is not overloaded")
+	}
 	if _, longest := stop(); longest > promptly {
 		t.Errorf("a mint waited for %v", longest)
 	}
@@ -84,8 +81,8 @@ func TestWaitingForAFullKeyHoldsUpNoOtherKey(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// The rival waits in the line of its sender's lock, and all who have come through that line follow its nonce.
-func TestARivalThatIsRefusedMayEmptyItsOwnLine(t *testing.T) {
+// All the sender's other transactions follow the nonce of the rival that is refused.
+func TestARivalThatIsRefusedStrandsNoLaterNonce(t *testing.T) {
 	book := addressIn(0, "book")
 	n := start(t, setup{waiting: 1, contracts: map[common.Address]cluster.Account{book: {Code: tally(0)}}})
 	g, a, slot := n.gateways[0], n.newAccount(), word(0).Bytes()
@@ -97,20 +94,9 @@ func TestARivalThatIsRefusedMayEmptyItsOwnLine(t *testing.T) {
 	}
 	n.pass(10 * ms)
 
-	// Three writes of one key run at once. The second then gets its locks, but no core.
-	g.busy = cores
-	all = append(all, g.take(n.newAccount().call(0, book, slot)), g.take(a.call(1, book, slot)))
-	rival := g.take(a.call(1, book, append(slot, 1)))
-	tasks := []*txpool.Task{g.Work(), g.Work(), g.Work()}
-	for _, task := range tasks {
-		g.worker.Run(task)
-	}
-	for _, task := range tasks {
-		g.Step(n.now, func() { g.Done(task, 0) })
-		n.pass(10 * ms)
-	}
-	rival.isRefused(2*time.Second, "overloaded")
-	g.busy = 0
+	n.down[1] = true
+	g.take(a.into(1, 1)).isRefused(2*time.Second, "try again")
+	all = append(all, g.take(a.call(1, book, slot)))
 	for _, s := range all {
 		s.await(time.Second)
 	}
@@ -151,7 +137,7 @@ func TestMintsThroughNewCodeSpoilNoOthers(t *testing.T) {
 	}
 	n := start(t, setup{contracts: contracts})
 	n.perGas = 0
-	stop := n.stream(3*step, nft, nil)
+	stop := n.stream(3*hop, nft, nil)
 	n.pass(promptly)
 	var flood []*submission
 	for i := range calls {
@@ -167,7 +153,7 @@ func TestMintsThroughNewCodeSpoilNoOthers(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// startWalker has a walker that mints, and then follows a list from where the counter points. So it must keep its locks for each link's fetch.
+// startWalker has a walker that mints, and then follows a list from where the counter points. So the lane must wait for each link's fetch.
 func startWalker(t *testing.T, links int) (_ *network, nft, walker common.Address) {
 	const slots = 50_000
 	list := map[common.Hash]common.Hash{}
@@ -184,11 +170,11 @@ func startWalker(t *testing.T, links int) (_ *network, nft, walker common.Addres
 	return n, nft, walker
 }
 
-func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
+func TestMintsThatFetchInTheLaneTakeTurnsWithOthers(t *testing.T) {
 	for _, links := range []int{4, 8} {
 		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
 			n, nft, walker := startWalker(t, links)
-			stop := n.stream(3*step, nft, nil)
+			stop := n.stream(3*hop, nft, nil)
 			n.pass(promptly)
 			var flood []*submission
 			for range 600 {
@@ -204,26 +190,26 @@ func TestMintsThatFetchUnderTheirLocksTakeTurnsWithOthers(t *testing.T) {
 			for _, s := range flood {
 				s.runs(10 * time.Second)
 			}
-			atMost(n, "runs", int(n.gateways[0].Counts.Runs), 4500+500*links)
+			atMost(n, "runs at the gateway", int(n.gateways[0].Counts().Runs), 4500+500*links)
+			atMost(n, "runs in the lane", int(n.lane.Counts.Runs), 4500+500*links)
 			n.isLeftEmpty()
 		})
 	}
 }
 
-// Other gateways run these calls first, so at the holder of their keys they go straight to their locks.
-func TestJobsThatHoldLocksLeaveCoresForOtherClients(t *testing.T) {
+// The flood's keys are hot, so its slow calls share the lane with the mints.
+func TestAFloodOfSlowCallsInTheLaneLeavesTimeForOtherClients(t *testing.T) {
 	for _, keys := range []int{2 * cores, 200} {
 		t.Run(fmt.Sprint(keys, " keys"), func(t *testing.T) {
 			nft, own := addressIn(0, "nft"), addressIn(1, "own")
 			code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.CALLDATALOAD, vm.SSTORE).Push(200_000).Op(vm.MLOAD)
 			n := start(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, own: {Code: code.Bytes()}}})
 			n.perGas = 2 * ms / 130_000
-			holder := n.gateways[0]
-			holder.takeLease(entry.Key{Address: nft})
+			n.heat(entry.Key{Address: nft})
 			for slot := range keys {
-				holder.takeLease(entry.Key{Address: own, Slot: word(slot)})
+				n.heat(entry.Key{Address: own, Slot: word(slot)})
 			}
-			stop := n.stream(3*step, nft, nil)
+			stop := n.stream(3*hop, nft, nil)
 			var flood, others []*submission
 			for range 500 {
 				for _, g := range n.gateways[1:] {
@@ -231,7 +217,7 @@ func TestJobsThatHoldLocksLeaveCoresForOtherClients(t *testing.T) {
 				}
 				n.step()
 				if len(flood)%30 == 0 {
-					others = append(others, holder.take(n.newAccount().into(0, 0)))
+					others = append(others, n.gateways[0].take(n.newAccount().into(0, 0)))
 				}
 			}
 			_, longest := stop()
@@ -258,14 +244,14 @@ func TestAClientThatHasGivenWayGetsItsTurnBesideAFlood(t *testing.T) {
 	n.perGas = 10 * time.Nanosecond
 	g := n.gateways[0]
 	var flood, calls []*submission
-	for range 2 * time.Second / step {
+	for range 2 * time.Second / hop {
 		flood = append(flood, g.takeFrom("flood", n.newAccount().call(0, nft, nil)))
 		if len(flood)%40 == 0 && len(calls) < 10 {
 			calls = append(calls, g.take(n.newAccount().call(0, slow, nil)))
 		}
 		n.step()
 	}
-	if g.Status().InState["in_line"] < 100 {
+	if unanswered(flood) < 100 {
 		t.Errorf("the key is not overloaded: %+v", g.Status())
 	}
 	for _, s := range calls {
@@ -277,15 +263,14 @@ func TestAClientThatHasGivenWayGetsItsTurnBesideAFlood(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// Each is forwarded with the keys of its run, and waits at the holder behind a missing nonce.
-func TestTheKeysOfForwardedTransactionsAreCountedOrDropped(t *testing.T) {
+// Each is offered with the keys of its run, and waits in the lane behind a missing nonce.
+func TestTheKeysOfOfferedTransactionsAreCountedOrDropped(t *testing.T) {
 	const calls, slots = 1000, 500
 	book := addressIn(0, "book")
-	n := startAlone(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{book: {Code: tally(slots)}}})
+	n := startAlone(t, setup{contracts: map[common.Address]cluster.Account{book: {Code: tally(slots)}}})
 	n.perGas = 0
-	g, holder, a := n.gateways[0], n.gateways[1], n.newAccount()
+	g, a := n.gateways[0], n.newAccount()
 	g.take(n.newAccount().call(0, book, nil)).runs(promptly)
-	holder.takeLease(protocol.SenderKey(a.into(0, 0).From))
 	n.pass(promptly)
 	before := heapBytes()
 	for nonce := range uint64(calls) {
@@ -293,9 +278,12 @@ func TestTheKeysOfForwardedTransactionsAreCountedOrDropped(t *testing.T) {
 	}
 	for _, d := range []time.Duration{promptly, 2 * time.Second} {
 		n.pass(d)
-		status := holder.Status()
+		status := g.Status()
 		if grown := heapBytes() - before; status.Jobs != calls || grown > status.Bytes+calls*slots*30 {
 			t.Errorf("%d transactions take %d bytes, and count as %d", status.Jobs, grown, status.Bytes)
 		}
+	}
+	if n.lane.Counts.Taken == 0 {
+		t.Error("none was offered")
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// These tests are of what gateways learn from each other: from the sequencer's updates, and with a forwarded transaction.
+// These tests are of what gateways learn from the sequencer's updates, and what a lane learns from an offer.
 
 func TestAWriteThroughAnotherGatewayCausesNoVoidAndNoFetch(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -57,7 +57,7 @@ func TestAWriteThroughAnotherGatewayCausesNoVoidAndNoFetch(t *testing.T) {
 
 // The updates stop at each moment of a write in turn, so some end between its claim and its value.
 func TestEverythingEndsThoughTheUpdatesStopForGood(t *testing.T) {
-	for after := time.Duration(0); after < 12*ms; after += step {
+	for after := time.Duration(0); after < 12*ms; after += hop {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			nft := addressIn(0, "nft")
 			n := start(t, setup{gateways: 3, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}}})
@@ -68,8 +68,8 @@ func TestEverythingEndsThoughTheUpdatesStopForGood(t *testing.T) {
 			sender := n.newAccount()
 			all := []*submission{n.gateways[0].take(sender.call(0, nft, nil))}
 			n.pass(after)
-			for _, g := range n.gateways {
-				g.holdAnswers[updates] = true
+			for _, l := range n.lanes { // each node has one
+				l.holdAnswers[updates] = true
 			}
 			// Alone, so that nothing but a time-out can end its wait.
 			n.gateways[1].take(sender.call(1, nft, nil)).runs(4 * promptly)
@@ -88,30 +88,29 @@ func TestEverythingEndsThoughTheUpdatesStopForGood(t *testing.T) {
 	}
 }
 
-func TestTheHolderRunsAForwardedTransactionOnceAndFetchesNothing(t *testing.T) {
-	// It counts in slot 0, and in its caller's slot. The holder has never seen the trader's, and would guess it wrong.
+func TestTheLaneRunsAnOfferOnceAndFetchesNothing(t *testing.T) {
+	// It counts in slot 0, and in its caller's slot. The lane has never seen the trader's, and would guess it wrong.
 	book := addressIn(0, "book")
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE, vm.CALLER, vm.SLOAD).Push(1).Op(vm.ADD, vm.CALLER, vm.SSTORE)
 	key, _ := crypto.ToECDSA(crypto.Keccak256([]byte("trader")))
 	storage := map[common.Hash]common.Hash{common.BytesToHash(crypto.PubkeyToAddress(key.PublicKey).Bytes()): word(77)}
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{book: {Code: code.Bytes(), Storage: storage}}})
 	n.noPages = true
-	holder, g := n.gateways[0], n.gateways[1]
-	holder.takeLease(entry.Key{Address: book})
+	g := n.gateways[1]
+	n.heat(entry.Key{Address: book})
 	for _, at := range n.gateways {
 		at.take(n.newAccount().call(0, book, nil)).runs(promptly)
 	}
 
-	before, forwards := holder.Counts, g.Counts.Forwards
-	holder.holdAnswers[submissions] = true // after the answer it would run the attempt too
+	before, offered := n.lane.Counts, g.Counts().Offers
 	s := g.take(account{n, key}.call(0, book, nil))
-	n.until("it is forwarded", promptly, func() bool { return g.Counts.Forwards > forwards })
+	n.until("it is offered", promptly, func() bool { return g.Counts().Offers > offered })
 	n.down = [groups]bool{true, true}
 	n.until("it is in the log", promptly, func() bool { return len(s.attempts()) > 0 })
-	if runs := holder.Counts.Runs - before.Runs; runs != 1 {
-		t.Errorf("the holder ran it %d times", runs)
+	if runs := n.lane.Counts.Runs - before.Runs; runs != 1 {
+		t.Errorf("the lane ran it %d times", runs)
 	}
-	holder.holdAnswers[submissions], n.down = false, [groups]bool{}
+	n.down = [groups]bool{}
 	if s.runs(promptly); len(s.attempts()) != 1 {
 		t.Errorf("it took %d attempts", len(s.attempts()))
 	}

@@ -1,4 +1,4 @@
-package txpool
+package fetch
 
 import (
 	"encoding/binary"
@@ -10,43 +10,49 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 )
 
-// A pager is a world that has only pages of slots, which take a millisecond.
+// A pager is hosts that have only pages of slots, which take a millisecond.
 type pager struct {
-	World
-	pool    *Pool
-	now     time.Duration
+	Hosts
+	fetcher *Fetcher
+	cache   *cache.Cache
+	clock   step.Clock
 	page    func(*protocol.SlotsRequest) *protocol.SlotsReply
 	replies []func()
 	asked   []protocol.SlotsRequest
 }
 
 func newPager(page func(*protocol.SlotsRequest) *protocol.SlotsReply) *pager {
-	w := &pager{page: page}
-	w.pool = New(Config{Cores: 1, Codes: lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 20)}, w)
+	w := &pager{page: page, cache: cache.New(1, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<20))}
+	w.fetcher = New(&w.clock, predict.NewLog(&w.clock), w.cache, w)
 	return w
 }
 
 func (w *pager) GroupOf(common.Address) entry.Group { return 0 }
 
-func (w *pager) Submit(*protocol.SubmitRequest, func(*protocol.SubmitReply, bool, error)) {}
-
 func (w *pager) Slots(_ entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
 	w.asked, w.replies = append(w.asked, *request), append(w.replies, func() { done(w.page(request), nil) })
 }
 
-// run has an event happen every millisecond.
+// run has an event happen every millisecond. It may be nil.
 func (w *pager) run(d time.Duration, event func()) {
-	for end := w.now + d; w.now < end; w.now += time.Millisecond {
+	for range d / time.Millisecond {
+		w.clock.Advance(w.clock.Now() + time.Millisecond)
+		w.cache.Advance(w.clock.Now(), 0)
 		for _, reply := range w.replies {
-			w.pool.Step(w.now, reply)
+			reply()
 		}
 		w.replies = nil
-		w.pool.Step(w.now, event)
-		w.pool.Flush()
+		if event != nil {
+			event()
+		}
+		w.fetcher.Flush()
 	}
 }
 
@@ -71,20 +77,20 @@ func TestEachLoadAddsAPageToTheGuesses(t *testing.T) {
 	w, contract := newPager(endless), addressOf(0)
 	guesses := func(slot, want uint64, wantOne bool) {
 		t.Helper()
-		if got, ok := w.pool.Guess(entry.Key{Address: contract, Slot: number(slot)}); got != number(want) || ok != wantOne {
+		if got, ok := w.cache.Remembered(entry.Key{Address: contract, Slot: number(slot)}); got != number(want) || ok != wantOne {
 			t.Errorf("slot %d: %v, %v", slot, got, ok)
 		}
 	}
 	const second = 2 * firstPageSlots // where that page starts
-	w.pool.Load("", contract)
+	w.fetcher.Load("", contract)
 	w.run(10*time.Millisecond, nil)
 	guesses(second-2, second-1, true)
 	guesses(second-1, 0, true)
 	guesses(second, 0, false)
-	w.pool.Load("", contract)
+	w.fetcher.Load("", contract)
 	w.run(10*time.Millisecond, nil)
 	guesses(second, second+1, true)
-	w.run(cellLife, nil)
+	w.run(2*time.Second, nil)
 	guesses(second, second+1, true)
 	guesses(second-1, 0, false) // it may have been written since
 }
@@ -106,9 +112,9 @@ func TestAFirstPageLeadsToTheContractsThatItNames(t *testing.T) {
 			{Key: number(0), Value: number(1e18)}, {Key: number(1), Value: common.BytesToHash(addressOf(n + 1).Bytes())}, {Key: number(2), Value: hash},
 		}}
 	})
-	w.pool.Load("", addressOf(0))
+	w.fetcher.Load("", addressOf(0))
 	w.run(time.Second, nil)
-	if hash, _ := w.pool.Guess(entry.Key{Address: addressOf(maxDepth), Kind: entry.Code}); !w.pool.hasCode(hash) || len(w.asked) != 1+2*maxDepth {
+	if hash, _ := w.cache.Remembered(entry.Key{Address: addressOf(maxDepth), Kind: entry.Code}); w.fetcher.WantCode(protocol.CodeRef{Hash: hash}) != nil || len(w.asked) != 1+2*maxDepth {
 		t.Errorf("it asked for %d pages, and guesses %v for the last one's code", len(w.asked), hash)
 	}
 }
@@ -118,7 +124,7 @@ func TestAFloodOfLoadsIsBoundedAndHoldsUpNobodyElse(t *testing.T) {
 	flood := func() {
 		for range 10 {
 			n++
-			w.pool.Load("greedy", addressOf(1+n%5000))
+			w.fetcher.Load("greedy", addressOf(1+n%5000))
 		}
 	}
 	const lasts = 12 * time.Second
@@ -131,11 +137,17 @@ func TestAFloodOfLoadsIsBoundedAndHoldsUpNobodyElse(t *testing.T) {
 	if most := int((lasts+loadBurst).Seconds())*loadBytesPerSecond + underWay; bytes > most || bytes < maxImageBytes {
 		t.Errorf("it loaded %d bytes", bytes)
 	}
-	if l := &w.pool.loads; l.bytes > maxImageBytes || l.queue.Len() > maxQueuedLoads || len(w.pool.cache.images.byAddress) != l.images.len() {
+	if l := &w.fetcher.loads; l.bytes > maxImageBytes || l.queue.Len() > maxQueuedLoads {
 		t.Errorf("it keeps %d bytes, and %d loads wait", l.bytes, l.queue.Len())
 	}
+	for n := range uint64(5001) {
+		_, isGuessed := w.cache.Remembered(entry.Key{Address: addressOf(n)})
+		if c := w.fetcher.loads.byAddress[addressOf(n)]; isGuessed != (c != nil && c.image != nil) {
+			t.Fatalf("the cache and the fetcher disagree on whether contract %d is loaded", n)
+		}
+	}
 	before := len(w.asked)
-	w.pool.Load("other", addressOf(0))
+	w.fetcher.Load("other", addressOf(0))
 	if w.run(time.Second, flood); w.asked[before].Address != addressOf(0) {
 		t.Error("another client's page did not go first")
 	}

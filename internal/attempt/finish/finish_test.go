@@ -1,0 +1,326 @@
+package finish_test
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+	"weft.dev/weft/internal/sequencer/feed"
+	"weft.dev/weft/internal/sequencer/order"
+)
+
+// The one contract counts its calls, and logs the count. With calldata, it then reads a slot that no attempt claims if the count is even.
+var (
+	counter = common.Address{0xc0}
+	count   = entry.Key{Address: counter}
+	code    = func() []byte {
+		p := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.DUP1, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)
+		return p.Push(1).Op(vm.AND, vm.ISZERO, vm.CALLDATASIZE, vm.MUL, vm.SLOAD).Bytes()
+	}()
+)
+
+func word(n int) common.Hash { return common.BigToHash(big.NewInt(int64(n))) }
+
+// A network is finishers and the real rules of the log. In place of hosts, it runs each entry as that is placed.
+// Each answer takes a random time, and every outcome that a finisher calls final is compared with the hosts'.
+type network struct {
+	*testing.T
+	random   *rand.Rand
+	clock    step.Clock
+	rules    *order.Machine
+	feed     feed.Feed
+	executor *execute.Executor
+	nodes    []*node
+	senders  int
+
+	outcomes []*entry.Outcome // by position, from 1
+	counts   []common.Hash    // after each position, from 0
+	hostsErr error
+}
+
+// A node is a finisher and its finish.World.
+type node struct {
+	*finish.Finisher
+	*network
+	paused bool
+	ended  map[*finish.Attempt]finish.Event
+	blamed []entry.Key
+}
+
+func start(t *testing.T, seed uint64, nodes int) *network {
+	file := &cluster.File{ChainID: cluster.DevChainID, Groups: 1}
+	n := &network{T: t, random: rand.New(rand.NewPCG(seed, 0)), rules: order.New(file), executor: execute.New(file.ChainID), counts: []common.Hash{{}}}
+	n.apply(&protocol.SubmitRequest{Gateway: "node-0", Code: [][]byte{code}})
+	codes := lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 20)
+	codes.Add(crypto.Keccak256Hash(code), code)
+	for i := range nodes {
+		d := &node{network: n, ended: map[*finish.Attempt]finish.Event{}}
+		d.Finisher = finish.New(finish.Config{Name: fmt.Sprint("node-", i), ChainID: file.ChainID, Seed: uint64(i+1) << 40, Codes: codes}, &n.clock, d)
+		n.nodes = append(n.nodes, d)
+	}
+	n.pass(10 * time.Millisecond)
+	return n
+}
+
+func (n *network) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
+	proposal := &protocol.Proposal{WallMs: 1_800_000_000_000 + n.clock.Now().Milliseconds(), Requests: []*protocol.SubmitRequest{request}}
+	batch, replies := n.rules.Apply(proposal)
+	n.feed.Add(proposal, batch, n.rules.IsHot)
+	for _, e := range batch.Entries {
+		work := &entry.Work{Entry: e, Doomed: e.Previous != 0 && n.outcomes[e.Previous-1].Verdict == entry.Void}
+		value := n.counts[e.Position-1]
+		for _, c := range e.Claims {
+			if c.Key == count {
+				c.Value = value
+			}
+			work.Inputs = append(work.Inputs, c.Value)
+		}
+		tx, _ := evm.Decode(e.Raw, e.Sender)
+		outcome := n.executor.Run(work, &tx.Message, func(common.Hash) ([]byte, bool) { return code, true })
+		if outcome.Verdict == entry.Committed {
+			value = common.BytesToHash(outcome.Logs[0].Data)
+		}
+		n.outcomes, n.counts = append(n.outcomes, outcome), append(n.counts, value)
+	}
+	return replies[0]
+}
+
+func (n *network) pass(d time.Duration) {
+	for end := n.clock.Now() + d; n.clock.Now() < end; {
+		n.clock.Advance(n.clock.Now() + 100*time.Microsecond)
+		for _, node := range n.nodes {
+			if !node.paused {
+				node.Flush()
+				node.takeEvents()
+			}
+		}
+	}
+}
+
+func describe(o *entry.Outcome) string {
+	text := fmt.Sprint("verdict ", o.Verdict, ", gas ", o.GasUsed, ", outputs ", o.Outputs)
+	for _, log := range o.Logs {
+		text += fmt.Sprint(", log ", log.Data)
+	}
+	return text
+}
+
+func (d *node) takeEvents() {
+	for _, e := range d.Events() {
+		if e.Kind != finish.Ended {
+			continue
+		}
+		if _, again := d.ended[e.Attempt]; again {
+			d.Errorf("position %d has ended twice", e.Place.Position)
+		}
+		d.ended[e.Attempt] = e
+		if want := d.outcomes[e.Place.Position-1]; e.Err == nil && describe(e.Outcome) != describe(want) {
+			d.Errorf("position %d ends with %s, but its hosts have %s", e.Place.Position, describe(e.Outcome), describe(want))
+		}
+	}
+}
+
+func (d *node) later(event func()) {
+	d.clock.After(time.Duration(d.random.Int64N(int64(2*time.Millisecond))), event)
+}
+
+func (d *node) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
+	for i := range request.Submissions { // the sequencer stamps its own copy
+		attempt := &request.Submissions[i].Attempt
+		attempt.Claims = slices.Clone(attempt.Claims)
+	}
+	d.blamed = append(d.blamed, request.Misleading...)
+	reply := d.apply(request)
+	d.later(func() { done(reply, false, nil) })
+}
+
+func (d *node) Outputs(request *protocol.OutputsRequest, done func(*protocol.OutputsReply, error)) {
+	reply := d.feed.Outputs(request)
+	d.later(func() { done(reply, nil) })
+}
+
+func (d *node) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
+	d.later(func() { done(d.outcomes[place.Position-1], d.hostsErr) })
+}
+
+func (d *node) Execute(runs []*finish.Run, done func()) {
+	d.later(func() {
+		for _, r := range runs {
+			r.Run(d.executor)
+		}
+		done()
+	})
+}
+
+func (n *network) newSender() common.Address {
+	n.senders++
+	return common.BytesToAddress(word(1000 + n.senders).Bytes())
+}
+
+// attempt returns a call that was predicted on a count, with a true witness from the start of the log.
+func attempt(sender common.Address, nonce uint64, predicted int, data []byte) *finish.Attempt {
+	raw, _ := types.NewTx(&types.LegacyTx{Nonce: nonce, To: &counter, Gas: 1_000_000, Data: data}).MarshalBinary()
+	tx, _ := evm.Decode(raw, sender)
+	tx.Hash = crypto.Keccak256Hash(raw, sender[:])
+	hash, forever := crypto.Keccak256Hash(code), entry.Witness{AsOf: entry.Forever}
+	a := &finish.Attempt{Tx: tx, Inputs: []common.Hash{hash, word(predicted)}, Claims: entry.Claims{
+		{Key: entry.Key{Address: counter, Kind: entry.Code}, Witness: entry.Witness{Value: hash, AsOf: entry.Forever}},
+		{Key: count, Write: true},
+	}}
+	if nonce == 0 {
+		a.Claims, a.Inputs = append(a.Claims, entry.Claim{Key: entry.Key{Address: sender, Kind: entry.Nonce}, Write: true, Witness: forever}), append(a.Inputs, common.Hash{})
+	}
+	return a
+}
+
+// call submits a new sender's attempt.
+func (d *node) call(predicted int, data []byte) *finish.Attempt {
+	a := attempt(d.newSender(), 0, predicted, data)
+	d.Finisher.Submit(a)
+	return a
+}
+
+// logs demands that an attempt has been committed with a count.
+func (d *node) logs(a *finish.Attempt, want int) {
+	d.Helper()
+	if o := d.ended[a].Outcome; o == nil || o.Verdict != entry.Committed || common.BytesToHash(o.Logs[0].Data) != word(want) {
+		d.Errorf("the outcome is %+v, and should have logged %d", o, want)
+	}
+}
+
+const roundTrips = 12 * time.Millisecond
+
+func TestAChainThatWasPredictedRightIsRunOnceAndNeedsNobody(t *testing.T) {
+	d := start(t, 1, 1).nodes[0]
+	var chain []*finish.Attempt
+	for i := range 100 {
+		chain = append(chain, d.call(i, nil))
+	}
+	d.pass(roundTrips)
+	for i, a := range chain {
+		d.logs(a, i+1)
+	}
+	if d.Counts != (finish.Counts{Runs: 100}) {
+		t.Errorf("%+v", d.Counts)
+	}
+}
+
+func TestAWrongPredictedInputNeverReachesAReceipt(t *testing.T) {
+	var total finish.Counts
+	voids := 0
+	for seed := range uint64(20) {
+		n := start(t, seed, 3)
+		submitted := 0
+		for range 100 {
+			d, sender := n.nodes[n.random.IntN(len(n.nodes))], n.newSender()
+			for nonce := range 1 + n.random.Uint64N(3) {
+				a := attempt(sender, nonce, len(n.counts)-n.random.IntN(30), make([]byte, n.random.IntN(8)/7))
+				a.ByHosts = n.random.IntN(20) == 0
+				d.Finisher.Submit(a)
+				submitted++
+			}
+			n.pass(time.Duration(n.random.IntN(1000)) * time.Microsecond)
+		}
+		n.pass(time.Second)
+		for _, d := range n.nodes {
+			submitted -= len(d.ended)
+			total.Repairs, total.Looked, total.FromHosts = total.Repairs+d.Counts.Repairs, total.Looked+d.Counts.Looked, total.FromHosts+d.Counts.FromHosts
+		}
+		for _, o := range n.outcomes {
+			if o.Verdict == entry.Void {
+				voids++
+			}
+		}
+		if submitted != 0 {
+			t.Errorf("seed %d: %d attempts have not ended", seed, submitted)
+		}
+	}
+	if total.Repairs == 0 || total.Looked == 0 || total.FromHosts == 0 || voids == 0 {
+		t.Errorf("not every case was reached: %+v, and %d voids", total, voids)
+	}
+}
+
+// placeAndPause has a node's attempt placed, and stops the node before it has settled that.
+func (d *node) placeAndPause(predicted int) {
+	before := len(d.outcomes)
+	d.call(predicted, nil)
+	for len(d.outcomes) == before {
+		d.pass(time.Microsecond)
+	}
+	d.paused = true
+}
+
+func TestEvenARightPredictionWaitsForItsWritersSettlement(t *testing.T) {
+	n := start(t, 1, 2)
+	writer, reader := n.nodes[0], n.nodes[1]
+	writer.placeAndPause(0)
+	a := reader.call(1, nil)
+	n.pass(roundTrips)
+	if len(reader.ended) > 0 {
+		t.Fatal("it has ended on a prediction")
+	}
+	writer.paused = false
+	n.pass(roundTrips)
+	reader.logs(a, 2)
+	if reader.Counts != (finish.Counts{Runs: 1, Looked: 1}) {
+		t.Errorf("%+v", reader.Counts)
+	}
+}
+
+func TestHostsAreAskedIfAWriterIsNeverSettled(t *testing.T) {
+	n := start(t, 1, 2)
+	reader := n.nodes[1]
+	n.nodes[0].placeAndPause(0)
+	first, second := reader.call(0, nil), reader.call(1, nil)
+	n.pass(100 * time.Millisecond)
+	reader.logs(first, 2)
+	reader.logs(second, 3)
+	if counts := reader.Counts; counts.TimeOuts != 1 || counts.FromHosts != 1 {
+		t.Errorf("%+v", counts)
+	}
+}
+
+func TestAnOutcomeThatIsNotToBeHadEndsItsReadersWithAnError(t *testing.T) {
+	d := start(t, 1, 1).nodes[0]
+	d.hostsErr = errors.New("pruned")
+	writer := attempt(d.newSender(), 0, 0, nil)
+	writer.ByHosts = true
+	d.Finisher.Submit(writer)
+	reader := d.call(1, nil)
+	d.pass(2 * roundTrips)
+	for _, a := range []*finish.Attempt{writer, reader} {
+		if e := d.ended[a]; e.Err == nil {
+			t.Errorf("it has ended with %+v", e.Outcome)
+		}
+	}
+}
+
+func TestAnotherNodesWriteThatMakesAnAttemptVoidIsBlamed(t *testing.T) {
+	n := start(t, 1, 2)
+	d := n.nodes[1]
+	n.nodes[0].call(0, nil)
+	n.pass(roundTrips)
+	a := d.call(0, []byte{1})
+	n.pass(2 * roundTrips)
+	if o := d.ended[a].Outcome; o == nil || o.Verdict != entry.Void || !slices.Equal(d.blamed, []entry.Key{count}) {
+		t.Errorf("the outcome is %+v, and it has blamed %v", o, d.blamed)
+	}
+}

@@ -1,0 +1,392 @@
+package txpool_test
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/lane/serial"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// A topic is a kind of call.
+type topic int
+
+const (
+	submissions topic = iota
+	nonces
+	offers
+	reports // which are answers
+	outcomes
+	updates
+	coreWork // likewise
+	others
+	topics
+)
+
+// A node is the process of a gateway or a lane.
+type node struct {
+	n       *network
+	name    string
+	cache   *cache.Cache
+	hearers []func(updates []byte)
+
+	paused bool // it does nothing, and what is sent to it waits
+	killed bool // likewise, but an offer to it fails
+
+	holdQuestions, holdAnswers [topics]bool
+	// repeats makes each submission ambiguous, as if a copy had gone unanswered.
+	repeats bool
+}
+
+func (n *network) newNode(name string, number int) *node {
+	d := &node{n: n, name: name, cache: cache.New(uint64(number+1)<<40, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<30))}
+	(&loop{node: d}).followUpdates(&protocol.UpdatesRequest{Seed: d.cache.Seed})
+	return d
+}
+
+func (d *node) isStopped() bool { return d.paused || d.killed }
+
+// A loop drives a step function of a node, and is its fetch.Hosts and finish.World.
+type loop struct {
+	*node
+	clock  step.Clock
+	freeAt time.Duration // only a lane's serial loop is ever busy
+	soon   []func()      // events that are due within this hop
+}
+
+func (l *loop) isBusy() bool { return l.isStopped() || l.freeAt >= l.n.now+hop }
+
+func (l *loop) advance() {
+	if !l.isBusy() {
+		l.clock.Advance(max(l.n.now, l.freeAt))
+	}
+}
+
+// settle flushes until nothing more is due within this hop.
+func (l *loop) settle(flush func() time.Duration) {
+	for !l.isStopped() && (flush() <= l.n.now || len(l.soon) > 0) {
+		soon := l.soon
+		l.soon = nil
+		for _, event := range soon {
+			event()
+		}
+	}
+}
+
+// afterWork has an event follow some work on another core. Less than half a hop counts as no time.
+func (l *loop) afterWork(took time.Duration, event func()) {
+	if took < hop/2 && !l.holdAnswers[coreWork] {
+		l.soon = append(l.soon, event)
+	} else {
+		l.n.send(took, func() bool { return l.isStopped() || l.holdAnswers[coreWork] }, event)
+	}
+}
+
+// ask carries a question to where it is served, once nothing is in its way, and the answer back.
+func (l *loop) ask(about topic, blocked func() bool, serve func() (answer func())) {
+	l.n.send(hop, func() bool { return l.holdQuestions[about] || blocked != nil && blocked() }, func() { l.answer(about, serve()) })
+}
+
+func (l *loop) answer(about topic, event func()) {
+	l.n.send(hop, func() bool { return l.isBusy() || l.holdAnswers[about] }, event)
+}
+
+func (l *loop) followUpdates(request *protocol.UpdatesRequest) {
+	l.ask(updates, nil, func() func() {
+		page := l.n.feed.Read(request)
+		return func() {
+			if len(page.Updates) > 0 {
+				l.cache.Hear(page.Updates)
+				for _, hear := range l.hearers {
+					hear(page.Updates)
+				}
+			}
+			request.After = page.Next
+			l.followUpdates(request)
+		}
+	})
+}
+
+func (l *loop) GroupOf(address common.Address) entry.Group {
+	if to, moved := l.n.moved[address]; moved {
+		return to
+	}
+	return placement.ByHash(address, groups)
+}
+
+func (l *loop) Hung(entry.Group) {}
+
+func (l *loop) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
+	n := l.n
+	n.story.fetched(l.name, group, wants)
+	after := slices.MaxFunc(wants, func(a, b protocol.Want) int { return cmp.Compare(a.After, b.After) }).After
+	l.ask(others, func() bool { return n.down[group] || n.watermark() < after }, func() func() {
+		reply := &protocol.WitnessReply{Watermark: n.watermark()}
+		for _, want := range wants {
+			if l.GroupOf(want.Key.Address) != group {
+				return func() { done(nil, errors.New("the key has moved")) }
+			}
+			reply.Witnesses = append(reply.Witnesses, entry.Witness{Value: n.valueAt(want.Key, reply.Watermark), AsOf: reply.Watermark})
+		}
+		return func() { done(reply, nil) }
+	})
+}
+
+func (l *loop) Code(code protocol.CodeRef, done func(error)) {
+	l.ask(others, nil, func() func() {
+		return func() {
+			l.cache.Codes.Add(code.Hash, l.n.code[code.Hash])
+			done(nil)
+		}
+	})
+}
+
+func (l *loop) Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error)) {
+	n := l.n
+	l.ask(others, func() bool { return n.down[group] || n.noPages }, func() func() {
+		reply := &protocol.SlotsReply{CodeHash: n.valueAt(entry.Key{Address: request.Address, Kind: entry.Code}, entry.Forever)}
+		for k := range n.versions {
+			if k.Address == request.Address && k.Kind == entry.Storage && k.Slot.Cmp(request.Start) >= 0 {
+				reply.Slots = append(reply.Slots, protocol.Slot{Key: k.Slot, Value: n.valueAt(k, entry.Forever)})
+			}
+		}
+		slices.SortFunc(reply.Slots, func(a, b protocol.Slot) int { return a.Key.Cmp(b.Key) })
+		if len(reply.Slots) > request.Limit {
+			reply.Slots, reply.Next = reply.Slots[:request.Limit], reply.Slots[request.Limit].Key
+		}
+		return func() { done(reply, nil) }
+	})
+}
+
+func (l *loop) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
+	encoded, _ := request.MarshalMsg(nil) // the sequencer stamps its own copy
+	due := l.n.now + l.n.logTakes
+	l.ask(submissions, func() bool { return l.n.now < due }, func() func() {
+		request := new(protocol.SubmitRequest)
+		if _, err := request.UnmarshalMsg(encoded); err != nil {
+			l.n.Fatal(err)
+		}
+		reply := l.n.apply(request)[0]
+		l.n.story.submitted(request, reply)
+		return func() { done(reply, l.repeats, nil) }
+	})
+}
+
+func (l *loop) Outputs(request *protocol.OutputsRequest, done func(*protocol.OutputsReply, error)) {
+	l.ask(outcomes, nil, func() func() {
+		reply := l.n.feed.Outputs(request)
+		return func() { done(reply, nil) }
+	})
+}
+
+func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
+	n := l.n
+	e := n.log[place.Position-1]
+	due := max(e.doneAt, n.now+n.hostsTake*time.Duration(50+place.Position*37%100)/100)
+	slow := n.slowFor != nil && slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Address == *n.slowFor })
+	l.ask(outcomes, func() bool { return n.now < due || slow && n.slowFor != nil }, func() func() {
+		return func() { done(e.outcome, nil) }
+	})
+}
+
+func (l *loop) Execute(runs []*finish.Run, done func()) {
+	var took time.Duration
+	for _, r := range runs {
+		r.Run(l.n.executor)
+		if r.Outcome != nil {
+			took += l.n.timeOf(r.Outcome.GasUsed)
+		}
+	}
+	l.afterWork(took, done)
+}
+
+// timeOf returns how long a run keeps one of several cores. Less than half a hop counts as no time.
+func (n *network) timeOf(gas uint64) time.Duration {
+	if took := time.Duration(gas) * n.perGas; took >= hop/2 {
+		return took
+	}
+	return 0
+}
+
+// A gateway is a pool and its txpool.World.
+type gateway struct {
+	*txpool.Pool
+	loop
+	ownLane *lane
+	worker  *txpool.Worker
+	quota   *protocol.Refusal
+	onTask  func(*txpool.Task) // if set, it sees each once that is done
+}
+
+func (d *node) startGateway(waiting int) {
+	g := &gateway{loop: loop{node: d}, ownLane: d.startLane(false), worker: txpool.NewWorker(cluster.DevChainID, d.cache)}
+	g.worker.Interprets = true
+	g.Pool = txpool.New(txpool.Config{
+		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
+		Admit: func(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) { return nil, g.quota },
+	}, &g.clock, g)
+	d.hearers, d.n.gateways = append(d.hearers, g.Hear), append(d.n.gateways, g)
+	g.adoptOrphans()
+}
+
+func (g *gateway) flush() { g.settle(g.Flush) }
+
+func (g *gateway) adoptOrphans() {
+	g.n.send(200*ms, g.isStopped, func() {
+		for _, e := range g.n.rules.Orphans(&protocol.OrphansRequest{Gateway: g.name, AgeMs: 600}).Entries {
+			g.Adopt(e)
+		}
+		g.adoptOrphans()
+	})
+}
+
+func (g *gateway) Work(tasks []*txpool.Task, done func()) {
+	var took time.Duration
+	for _, task := range tasks {
+		g.worker.Do(task)
+		gas, _ := task.Gas()
+		task.Took = time.Duration(gas) * g.n.perGas
+		took += g.n.timeOf(gas)
+		if g.onTask != nil {
+			g.onTask(task)
+		}
+	}
+	g.afterWork(took, done)
+}
+
+func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(error)) {
+	to := g.n.lanes[slices.IndexFunc(g.n.lanes, func(l *lane) bool { return l.name == name })]
+	g.n.story.offered(g.name, name, request)
+	g.n.send(hop, func() bool { return to.paused || g.holdQuestions[offers] && to != g.ownLane }, func() {
+		if to.killed {
+			g.answer(offers, func() { done(errors.New("connection refused")) })
+			return
+		}
+		var decoded []*serial.Offer
+		for i := range request.Offers {
+			offer, err := serial.Decode(&request.Offers[i])
+			if err != nil {
+				g.n.Fatal(err)
+			}
+			decoded = append(decoded, offer)
+		}
+		to.post(func() { to.Take(g.name, decoded) })
+		g.answer(offers, func() { done(nil) })
+	})
+}
+
+func (g *gateway) SendCode(missing []protocol.CodeRef, done func([][]byte)) {
+	var rest [][]byte
+	for _, code := range missing {
+		rest = append(rest, g.n.code[code.Hash])
+	}
+	g.answer(others, func() { done(rest) })
+}
+
+func (g *gateway) Nonces(senders []common.Address, _ bool, done func(*protocol.NoncesReply, error)) {
+	g.ask(nonces, nil, func() func() {
+		reply := g.n.rules.Nonces(&protocol.NoncesRequest{Senders: senders})
+		return func() { done(reply, nil) }
+	})
+}
+
+func (g *gateway) Find(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
+	reach := func() uint64 { return cmp.Or(g.n.relaySeq, g.n.rules.Head().Seq) }
+	g.ask(others, func() bool { return reach() < seq }, func() func() {
+		var place *entry.Place
+		for _, e := range g.n.attempts(hash, reach()) {
+			place = &e.Place
+		}
+		return func() { done(place, nil) }
+	})
+}
+
+func (g *gateway) Balance(address common.Address, done func(entry.Witness, error)) {
+	g.ask(others, func() bool { return g.n.down[g.GroupOf(address)] }, func() func() {
+		head := g.n.rules.Head().Position
+		balance := entry.Witness{Value: g.n.valueAt(entry.Key{Address: address, Kind: entry.Balance}, head), AsOf: head}
+		return func() { done(balance, nil) }
+	})
+}
+
+// A lane is a serial loop, its serial.World, and its finisher. The loop has one core, and is busy for as long as its runs take.
+type lane struct {
+	*serial.Lane
+	loop
+	finisher  *finish.Finisher
+	finishing loop
+}
+
+func (d *node) startLane(laneOnly bool) *lane {
+	l := &lane{loop: loop{node: d}, finishing: loop{node: d}}
+	l.Lane = serial.New(serial.Config{Name: d.name, ChainID: cluster.DevChainID, Cache: d.cache, Interprets: true}, &l.clock, l)
+	config := finish.Config{Name: d.name, LaneOnly: laneOnly, ChainID: cluster.DevChainID, Seed: d.cache.Seed + 1<<39, Codes: d.cache.Codes}
+	l.finisher = finish.New(config, &l.finishing.clock, &l.finishing)
+	d.hearers = append(d.hearers, func(updates []byte) { l.post(func() { l.Hear(updates) }) })
+	d.n.lanes = append(d.n.lanes, l)
+	return l
+}
+
+// post has an event happen as soon as the serial loop is free.
+func (l *lane) post(event func()) { l.soon = append(l.soon, event) }
+
+func (l *lane) advance() {
+	l.loop.advance()
+	l.finishing.advance()
+}
+
+func (l *lane) flush() {
+	l.finishing.settle(l.flushFinisher)
+	for l.freeAt = max(l.freeAt, l.n.now); !l.isBusy(); {
+		l.clock.Advance(l.freeAt)
+		soon := l.soon
+		l.soon = nil
+		for _, event := range soon {
+			event()
+		}
+		due := l.Flush()
+		l.finishing.settle(l.flushFinisher)
+		if due > l.clock.Now() && len(l.soon) == 0 {
+			return
+		}
+		l.freeAt += time.Microsecond
+	}
+}
+
+func (l *lane) flushFinisher() time.Duration {
+	if events := l.finisher.Events(); len(events) > 0 {
+		l.post(func() { l.Handle(events) })
+	}
+	return l.finisher.Flush()
+}
+
+func (l *lane) Submit(attempts []*finish.Attempt) {
+	for _, a := range attempts {
+		l.finisher.Submit(a)
+	}
+}
+
+func (l *lane) Report(name string, report *protocol.ReportRequest) {
+	to := l.n.gateways[slices.IndexFunc(l.n.gateways, func(g *gateway) bool { return g.name == name })]
+	l.n.story.reported(l.name, report)
+	to.answer(reports, func() { to.Report(report) })
+}
+
+func (l *lane) Lap(gas uint64) time.Duration {
+	took := time.Duration(gas) * l.n.perGas
+	l.freeAt += took
+	return took
+}
