@@ -72,19 +72,20 @@ func TestUnfinishedAttemptsAreBounded(t *testing.T) {
 
 // Only the fifth call walks the list, and no gateway can know which that is.
 func TestAListThatOnlyTheLaneMeetsIsLoadedInPages(t *testing.T) {
-	const nodes, first, end = 500, 1000, 100
+	const nodes, first, end = 200, 40_000, 250
 	links := map[common.Hash]common.Hash{}
-	for i := first; i < first+nodes; i++ {
+	for i := first / 2; i < first+nodes; i++ { // several pages come before the list
 		links[word(i)] = word(i + 1)
 	}
 	code := mint().Push(5).Op(vm.PUSH0, vm.SLOAD, vm.SUB).Push(end).Op(vm.JUMPI).Push(first)
-	_, walk := code.Jumpdest()
-	code.Op(vm.SLOAD, vm.DUP1).Push(walk).Op(vm.JUMPI)
+	for range nodes {
+		code.Op(vm.SLOAD)
+	}
 	code.Append(make([]byte, end-code.Size())).Op(vm.JUMPDEST)
 	nft := addressIn(0, "nft")
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{nft: {Code: code.Bytes(), Storage: links}}})
 	longestOf(n.burst("client", 1, nft, nil))
 	n.heat(entry.Key{Address: nft})
-	atMost(n, "the longest wait", longestOf(n.burst("client", 4, nft, nil)), 4*promptly)
+	atMost(n, "the longest wait", longestOf(n.burst("client", 4, nft, nil)), promptly)
 	n.isLeftEmpty()
 }

@@ -55,9 +55,9 @@ type network struct {
 	down      [groups]bool // it gives no witnesses; its entries are recomputed
 	noPages   bool         // as if contracts were too large for any page to help
 	moved     map[common.Address]entry.Group
-	relaySeq  uint64          // unless it is 0, relays have the log only this far
-	hostsTake time.Duration   // for an outcome, give or take a half, however many they are asked for
-	logTakes  time.Duration   // longer than usual to answer a submission
+	relaySeq  uint64        // unless it is 0, relays have the log only this far
+	hostsTake time.Duration // for an outcome, give or take a half, however many they are asked for
+	logTakes  time.Duration
 	perGas    time.Duration   // what a run takes
 	slowFor   *common.Address // hosts give no outcome of an entry that claims a key of it
 
@@ -81,9 +81,10 @@ type message struct {
 }
 
 type setup struct {
-	gateways   int  // 1 unless it says otherwise
-	noLaneNode bool // so the sequencers name a gateway's own lane
-	waiting    int  // the room for transactions that wait for long; plenty unless it says otherwise
+	gateways   int           // 1 unless it says otherwise
+	noLaneNode bool          // so the sequencers name a gateway's own lane
+	waiting    int           // the room for transactions that wait for long; plenty unless it says otherwise
+	logTakes   time.Duration // longer than usual to answer a submission
 	contracts  map[common.Address]cluster.Account
 }
 
@@ -96,7 +97,7 @@ func start(t *testing.T, s setup) *network {
 func startAlone(t *testing.T, s setup) *network {
 	file := &cluster.File{ChainID: cluster.DevChainID, Groups: groups, Genesis: s.contracts}
 	n := &network{
-		T: t, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
+		T: t, logTakes: s.logTakes, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
 		versions: map[entry.Key][]entry.Witness{}, code: map[common.Hash][]byte{}, moved: map[common.Address]entry.Group{},
 		unrefused: map[common.Hash]int{},
 	}

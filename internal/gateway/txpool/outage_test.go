@@ -152,8 +152,8 @@ func TestAContractThatHasMovedDoesNotWaitForItsOldGroup(t *testing.T) {
 
 // The hosts and the sequencers are far away, or short of cores for reasons of their own. Sparing them would not make them quicker.
 func TestABacklogDrainsAlthoughEveryAttemptIsSlow(t *testing.T) {
-	n := start(t, setup{})
-	n.down[1], n.hostsTake, n.logTakes = true, 150*ms, 150*ms
+	n := start(t, setup{logTakes: 150 * ms})
+	n.down[1], n.hostsTake = true, 150*ms
 	n.perGas = 25 * time.Nanosecond
 	g := n.gateways[0]
 	var crowd []*submission
