@@ -93,9 +93,10 @@ func (j *job) needsHold() bool {
 	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted()
 }
 
-// mayGuessInHold reports whether a job is held only for being heavy. If its guesses are right, they spare all others a second run.
+// mayGuessInHold reports whether a job is held only for being heavy, and has not guessed wrong yet.
+// If its guesses are right, they spare all others a second run.
 func (j *job) mayGuessInHold() bool {
-	return j.Heavy && j.holds == 1 && !j.Exact && !j.client.isDistrusted()
+	return j.Heavy && j.rounds == 0 && !j.Exact && !j.client.isDistrusted()
 }
 
 func (l *Lane) beginHold(j *job) {

@@ -152,6 +152,9 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 		return 0
 	}
 	if j.Exact || j.Heavy || late && j.misses >= roundsToHold { // it needs a hold
+		if misled != nil {
+			j.rounds++
+		}
 		l.withdraw(a)
 		return 0
 	}
