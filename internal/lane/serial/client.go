@@ -81,6 +81,7 @@ func (c *client) lapse() { c.lapses = min(c.lapses+goodPerLapse, 2*toleratedLaps
 type hold struct {
 	job          *job // nil if there is none
 	since, until time.Duration
+	length       time.Duration // from when its job can first run
 	// Until the job has its attempt, it waits for these:
 	fetches []*fetch.Fetch
 	writer  *attempt
@@ -106,7 +107,14 @@ func (l *Lane) beginHold(j *job) {
 		patience <<= min(j.holds, maxHolds)
 	}
 	j.holds++
-	l.hold = hold{job: j, since: now, until: now + patience + max(3*j.cost, 2*j.ahead)}
+	length := patience + max(3*j.cost, 2*j.ahead)
+	l.hold = hold{job: j, since: now, until: now + length, length: length}
+}
+
+// awaitsChain reports whether the held job has to wait until the chain has been sent. Its long run would make those attempts miss their block.
+func (l *Lane) awaitsChain() bool {
+	j := l.hold.job
+	return j != nil && j.Heavy && j.attempt == nil && len(l.chain.unsent) > 0
 }
 
 // aimHeld chooses a block for the runs of a held job. Its keys may follow its block, and take a few runs to find.
@@ -124,6 +132,9 @@ func (l *Lane) continueHold() (_ *job, isHeld bool) {
 	h := &l.hold
 	j := h.job
 	switch {
+	case l.awaitsChain():
+		h.until = l.clock.Now() + h.length
+		return nil, true
 	case l.clock.Now() < h.until:
 	case j.attempt != nil:
 		l.endHold(j)

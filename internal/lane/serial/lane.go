@@ -166,6 +166,9 @@ func (l *Lane) nextJob() *job {
 		l.returnCredit(j)
 		if j.needsHold() {
 			l.beginHold(j)
+			if l.awaitsChain() {
+				return nil
+			}
 		}
 		return j
 	}
