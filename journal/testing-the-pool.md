@@ -96,6 +96,7 @@ No test was dropped without a successor. Those that are not listed here are as t
 | A walk of 7,000 slots after a mint | No receipt, and the lane was held for nearly all the time | Only the first wrong guess counted as progress or bought a page, and that was the mint's slot. The lane loaded no pages in a hold, and ran a heavy job twice | Under 2 s, and mints within 100 ms |
 | An exact reader of 100 keys that a gateway keeps writing | No receipt | The lane fetched each overtaken witness again, and withdrew the attempt. So it was never turned down, and the keys never became hot | Under 200 ms |
 | Every eleventh of 200 mints is heavy | 340 to 540 attempts | Each that met the heavy turn in the lane stayed heavy for good, and so left the lane | 200 to 204 |
+| Eight mints that run for 150 ms and read the block's number | Other mints waited for 1.1 s | A long run began while attempts waited for their block, and made them miss it. Each later hold also took two runs | Within the 600 ms that they had |
 | Twice the lane's rate, at a gateway that is short of cores | Calls were overtaken by 100 ms | Those that had waited for credit queued apart for their second run, and new ones passed them | Under 2 ms |
 
 ### What is still wrong
