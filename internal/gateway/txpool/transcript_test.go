@@ -24,7 +24,7 @@ import (
 
 // TestTranscripts plays testdata on two gateways and a lane; -rewrite regenerates the answers. The commands:
 //
-//	send          each line below it is a transaction: NAME to=T [from=S] [nonce=N] [value=N] [client=C] [gateway=N]
+//	send          each line below it is a transaction: NAME to=T [from=S] [nonce=N] [value=N] [client=C] [gateway=N] [after=MS]
 //	prepare       the same, but only the answers are shown
 //	flood to=T calls=N
 //	              so many calls of the client "flood", which are not shown
@@ -111,6 +111,7 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			n.pass(time.Duration(arguments(args).number("after")) * ms)
 			s.send(name, args)
 		}
 	case "flood":
@@ -209,6 +210,8 @@ func (s *story) submitted(request *protocol.SubmitRequest, reply *protocol.Submi
 func (s *story) describeAdmission(admission *protocol.Admission) string {
 	switch admission.Status {
 	case protocol.Placed:
+	case protocol.Dependent:
+		return "it would depend on an entry that is not settled"
 	case protocol.UnknownCode:
 		return "the log lacks its code"
 	default:
