@@ -272,6 +272,7 @@ func TestAnAttemptThatUsesFarMoreGasThanPredictedIsVoid(t *testing.T) {
 			n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32))).runs(promptly)
 			n.gateways[0].holdAnswers[updates] = true // as if the slot were set at the last moment
 			n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
+			n.pass(5 * ms) // until that is settled
 			s := n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32)))
 			s.runs(2 * promptly)
 			if all := s.attempts(); len(all) != c.attempts || all[0].Exact() || all[0].GasClaim > 150_000 || s.result.Outcome.GasUsed < 100_000 {

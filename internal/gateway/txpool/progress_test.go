@@ -237,9 +237,10 @@ func raceChains(t *testing.T, unheard bool) {
 	var all []*submission
 	for _, g := range n.gateways {
 		g.take(n.newAccount().call(0, tally, nil)).runs(promptly)
+		n.pass(5 * ms) // until that is settled
+		g.holdAnswers[updates] = unheard
 	}
 	for _, g := range n.gateways {
-		g.holdAnswers[updates] = unheard
 		for range 4 {
 			all = append(all, g.take(n.newAccount().call(0, tally, nil)))
 		}
