@@ -186,6 +186,7 @@ func TestABusySendersChainTakesNoRoundTripForALink(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", by ", gateways), func(t *testing.T) {
 				n := start(t, setup{gateways: gateways, contracts: map[common.Address]cluster.Account{safe: {Code: code.Bytes()}}})
 				n.perGas, n.noPages = time.Nanosecond, true
+				n.pass(time.Second) // in its first 100 ms, a lane takes back no credit from early nonces
 				a := n.newAccount()
 				var all []*submission
 				for nonce := range links {
