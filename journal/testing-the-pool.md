@@ -86,6 +86,7 @@ No test was dropped without a successor. Those that are not listed here are as t
 | `ATransactionThatMustBeExactEndsWhoeverLeasesWhatItReads` | The key is quiet, or is written 500 times a second, in place of being leased. The same wait | |
 | `JobsThatHoldLocks…`, `MintsThatAreVoidOnPurpose…` and the other tests with traps | Keys are hot in place of leased. Where the holder got no updates, the lane gets none either. The same bounds | |
 | `ABacklogDrainsAlthoughEveryAttemptIsSlow` | The sequencers take 150 ms too. The same bound | Slow hosts alone no longer make an attempt slow |
+| `AnAttemptThatUsesFarMoreGasThanPredictedIsVoid`, `ReceiptsOfRacingChains…` | They wait until the unheard write has been settled. The same assertions | A gateway's attempt no longer gets a position behind an unsettled write, so no prediction would have been wrong |
 | `ARunThatIsCutShortIsChargedForItsWork` | Added: a run must have been cut short | |
 | `AFloodOfLoadsIsBounded…`, now in `attempt/fetch` | The cache and the fetcher must agree on each contract, not only on their number. 1,025 loads may wait, not 1,024 | `fair.HasRoom` now admits one more at the limit |
 
