@@ -36,7 +36,7 @@ func (w *world) planFaults() {
 		// As with transactions, each seed has only some kinds.
 		kinds := slices.DeleteFunc([]func(){
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
-			w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
+			w.slowWitnesses, w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
 			w.pauseGateway, w.crashLane, w.pauseLane, w.severLane, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
@@ -202,6 +202,13 @@ func (w *world) slowHost() {
 		w.schedule(at, func() { h.paused = h.up })
 		w.schedule(at+45*ms, h.resume)
 	}
+}
+
+// slowWitnesses has the busiest contract's group answer later than a lane waits, but mostly too soon to be suspected.
+func (w *world) slowWitnesses() {
+	w.weather.slowGroup, w.weather.witnessDelay = w.log.placement().GroupOf(theCast().knots[0]), w.between(20*ms, 200*ms)
+	w.mark("fault: a group is slow to give witnesses", w.weather.slowGroup, w.weather.witnessDelay)
+	w.schedule(w.between(0, 4*time.Second), func() { w.weather.witnessDelay = 0 })
 }
 
 func (w *world) partition() {

@@ -20,9 +20,11 @@ const (
 type weather struct {
 	loss, duplication, lateness float64
 	notes                       spoilage
-	errors                      float64 // how many of gateways' and lanes' calls fail, though they have had their effect
-	full                        bool    // the log takes no new transactions
-	oneWay                      bool    // the partition stops only what goes from a lower side to a higher
+	errors                      float64       // how many of gateways' and lanes' calls fail, though they have had their effect
+	witnessDelay                time.Duration // added to each fetch from slowGroup
+	slowGroup                   entry.Group
+	full                        bool // the log takes no new transactions
+	oneWay                      bool // the partition stops only what goes from a lower side to a higher
 }
 
 // A spoilage is how often a settlement leaves the relays' memory before any host has asked

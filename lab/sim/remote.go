@@ -166,6 +166,9 @@ func (o remote) Witness(group entry.Group, wants []protocol.Want, done func(*pro
 	}
 	o.fetches++
 	fallible(o, func() (*protocol.WitnessReply, error) {
+		if weather := &o.w.weather; weather.witnessDelay > 0 && group == weather.slowGroup {
+			o.sleep(weather.witnessDelay)
+		}
 		reply, err := o.versions(group, wants, true)
 		o.after(patience, func() { o.fetches-- }) // the fetcher takes a moment over an error
 		return reply, err
