@@ -247,7 +247,7 @@ func (p *Pool) watchLane() {
 	}
 	for l.sent.Len() > 0 && (l.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
 		if j := l.offers[l.sent.Pop().ticket]; j != nil {
-			if j.sender.isNext(j) { // or else the lane is right to keep it, until the nonces before it have come
+			if j.offer.Next >= j.tx.Nonce { // or else the lane may have been right to keep it, for the nonces before it
 				p.counts.TimeOuts++
 			}
 			p.recall(j)

@@ -41,7 +41,7 @@ type update struct {
 
 type placed struct {
 	position entry.Position
-	claims   entry.Claims // until it is settled
+	claims   entry.Claims // until its outputs have been told
 	verdict  entry.Verdict
 	from, to uint64 // the numbers of the updates that have its outputs
 }
@@ -64,6 +64,13 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(e
 	}
 	for i := range batch.Settled {
 		f.addSettlement(&batch.Settled[i])
+	}
+	for _, request := range proposal.Requests {
+		for i := range request.Settled {
+			if note := &request.Settled[i]; note.Verdict == entry.Void {
+				f.addLateOutputs(note)
+			}
+		}
 	}
 	if f.grown != nil {
 		close(f.grown)
@@ -103,10 +110,25 @@ func (f *Feed) addSettlement(note *entry.Settlement) {
 		return
 	}
 	p.from = f.count
+	f.addOutputs(p, note)
+	p.to, p.verdict = f.count, note.Verdict
+}
+
+func (f *Feed) addOutputs(p *placed, note *entry.Settlement) {
 	for i, value := range entry.Unpack(note.Outputs, len(p.claims)) {
 		f.push(update{p.claims[i].Key, entry.Written, value, note.Position})
 	}
-	p.to, p.verdict, p.claims = f.count, note.Verdict, nil
+	if len(note.Outputs) > 0 || note.Verdict != entry.Void {
+		p.claims = nil
+	}
+}
+
+// addLateOutputs takes a node's word on an attempt that the log has made void already, along with its sender's
+// previous one. Readers would otherwise wait for its writes for ever. It is not in the log, so Outputs does not repeat it.
+func (f *Feed) addLateOutputs(note *entry.Settlement) {
+	if p := &f.entries[note.Position%keptEntries]; p.position == note.Position && p.verdict == entry.Void {
+		f.addOutputs(p, note)
+	}
 }
 
 // Grown returns a channel that the next Add closes.

@@ -260,3 +260,16 @@ func TestTheNextBatchWakesThoseWhoWait(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesFollowTheClaimsOfAnAttemptThatWasVoidWithItsSendersPrevious(t *testing.T) {
+	l := newLeader(t)
+	second := attempt("a", 1, slot(2))
+	second.Submissions[0].Attempt.Nonce, second.Submissions[0].Attempt.Hash = 1, common.Hash{1, 1}
+	entries := l.apply(attempt("a", 1, slot(1)), second).Entries
+	read, five, six := common.Hash{4}, common.Hash{5}, common.Hash{6}
+	l.apply(settlement("a", entries[0], entry.Void, read, five))
+
+	next, late := l.follow(), settlement("a", entries[1], entry.Void, read, six)
+	l.apply(late, late)
+	l.expect(next(), left(slot(2), 2, six))
+}
