@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -41,8 +44,10 @@ func TestSeeds(t *testing.T) {
 		"submission must be exact", "pool loads a page", "passer-by is served",
 		"follower restarts after acknowledging what is not yet committed",
 	}
-	for _, reason := range reasonMarks {
-		unreached = append(unreached, "lane returns a transaction "+reason)
+	for reason, words := range reasonMarks {
+		if reason != protocol.KeysMove { // which has a test of its own
+			unreached = append(unreached, "lane returns a transaction "+words)
+		}
 	}
 	// Any change to a core gives each seed another run, so the rarest marks may need a few more.
 	const batch, mostSeeds = 32, 1024
@@ -128,5 +133,23 @@ func TestCheckFindsPlantedErrors(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 		w.groups[0][0].store = own
+	}
+}
+
+// Each block gives these calls another slot, and a witness takes longer than a block. Hardly any seed keeps that up for long enough.
+func TestLaneReturnsATransactionWhoseKeysItCannotCatch(t *testing.T) {
+	t.Parallel()
+	w := scripted(1, storm)
+	w.gasTime, w.waiting = 10*time.Nanosecond, 100_000
+	w.script = func() {
+		w.weather.slowGroup, w.weather.witnessDelay = w.log.placement().GroupOf(theCast().knots[0]), 3*entry.BlockInterval/2
+		w.clients.planSteady(0, 200*ms, 20*ms, func(tx *types.LegacyTx) { tx.Data = theCast().knot.Call("drop") })
+	}
+	report := w.run()
+	if report.Err != nil {
+		t.Fatal(report.Err)
+	}
+	if report.Marks["lane returns a transaction "+reasonMarks[protocol.KeysMove]] == 0 {
+		t.Errorf("the lane returned none: %v", report.Marks)
 	}
 }
