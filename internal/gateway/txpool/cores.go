@@ -43,6 +43,9 @@ func (p *Pool) awaitCore(j *job) {
 		q = &p.cores.slow
 	}
 	// One that has waited for credit is older than those that have yet to find that they need it, and so goes before them.
+	if j.state != queued {
+		j.search.queuedAt = p.clock.Now()
+	}
 	p.enqueue(j, queued, q, j.nature.coreFlow)
 }
 
@@ -150,6 +153,7 @@ type read struct {
 }
 
 func (p *Pool) newTask(j *job) *Task {
+	j.search.queuedFor += p.clock.Now() - j.search.queuedAt
 	p.setState(j, running)
 	t := &Task{job: j, tx: j.tx, checks: j.sender == nil, heavy: j.nature.heavy, rounds: j.search.rounds}
 	t.runs = !t.checks || !j.isSlow()

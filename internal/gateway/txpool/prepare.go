@@ -24,6 +24,8 @@ const (
 	usualRounds = 2
 	// blockMargin allows for a submission's wait at the leader.
 	blockMargin = 2 * time.Millisecond
+	// An aim allows for no more than mostQueued of waiting for a core. Otherwise a job would still wait for its block long after an overload.
+	mostQueued = time.Second
 	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
 	setbacksToLane = 2
 )
@@ -38,8 +40,9 @@ type search struct {
 	askedFor  common.Hash // the code that it last waited for
 
 	// Its keys may follow the block, so all its runs aim at one time while that is within reach.
-	aim, aimedAt time.Duration
-	misses       int
+	aim, aimedAt        time.Duration
+	misses              int
+	queuedAt, queuedFor time.Duration // its last wait for a core began then, and all since aimedAt took so long
 }
 
 // A draft is a run that has yet to become an attempt or an offer.
@@ -53,7 +56,7 @@ type draft struct {
 func (p *Pool) aim(j *job) time.Duration {
 	s, now := &j.search, p.clock.Now()
 	if s.aim == 0 {
-		s.aim, s.aimedAt = now+blockMargin+2*j.nature.cost, now
+		s.aim, s.aimedAt, s.queuedFor = now+blockMargin+2*j.nature.cost, now, 0
 	}
 	return max(s.aim, now+blockMargin)
 }
@@ -64,10 +67,10 @@ func (p *Pool) missedBlock(j *job) {
 	s, now := &j.search, p.clock.Now()
 	lead := blockMargin + 2*j.nature.cost
 	if s.misses > 0 {
-		lead = max(lead, 2*(now-s.aimedAt))
+		lead = max(lead, 2*(now-s.aimedAt-max(s.queuedFor-mostQueued, 0)))
 	}
 	s.aim, s.aimedAt, s.misses = now+min(lead, time.Minute/2), now, s.misses+1
-	s.certain, s.reached = 0, 0
+	s.certain, s.reached, s.queuedFor = 0, 0, 0
 }
 
 // ran takes a job's new run.
