@@ -36,7 +36,7 @@ var planted = []struct {
 	{"attempts do not name their block", "a livelock", unnamedBlock},
 	{"a run on predicted inputs is final", ": P", edits{{finisher + "resolve.go", " || !slices.Equal(r.work.Inputs, a.work.Inputs) {", " {"}}},
 	{"a predicted input passes for its witness", ": P", edits{{finisher + "resolve.go", "a.work.Inputs[i] = c.Value", "_ = c.Value"}}},
-	{"a predicted input passes for another node's output", ": P", edits{{finisher + "resolve.go", "f.take(q.input, output)", "f.take(q.input, protocol.Output{Verdict: output.Verdict, Value: a.Inputs[max(q.claim, 0)]})"}}},
+	{"a predicted input passes for another node's output", ": P", edits{{finisher + "resolve.go", "q.take(output)", "q.take(protocol.Output{Verdict: output.Verdict, Value: a.Inputs[max(q.claim, 0)]})"}}},
 	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "resolve.go", "r.work.Doomed != a.work.Doomed || ", ""}}},
 	{"a prediction passes for a witness", ": P", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
