@@ -81,6 +81,7 @@ func (c *client) lapse() { c.lapses = min(c.lapses+goodPerLapse, 2*toleratedLaps
 type hold struct {
 	job          *job // nil if there is none
 	since, until time.Duration
+	length       time.Duration // from when its job can first run
 	// Until the job has its attempt, it waits for these:
 	fetches []*fetch.Fetch
 	writer  *attempt
@@ -93,9 +94,10 @@ func (j *job) needsHold() bool {
 	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted()
 }
 
-// mayGuessInHold reports whether a job is held only for being heavy. If its guesses are right, they spare all others a second run.
+// mayGuessInHold reports whether a job is held only for being heavy, and has not guessed wrong yet.
+// If its guesses are right, they spare all others a second run.
 func (j *job) mayGuessInHold() bool {
-	return j.Heavy && j.holds == 1 && !j.Exact && !j.client.isDistrusted()
+	return j.Heavy && j.rounds == 0 && !j.Exact && !j.client.isDistrusted()
 }
 
 func (l *Lane) beginHold(j *job) {
@@ -105,7 +107,14 @@ func (l *Lane) beginHold(j *job) {
 		patience <<= min(j.holds, maxHolds)
 	}
 	j.holds++
-	l.hold = hold{job: j, since: now, until: now + patience + max(3*j.cost, 2*j.ahead)}
+	length := patience + max(3*j.cost, 2*j.ahead)
+	l.hold = hold{job: j, since: now, until: now + length, length: length}
+}
+
+// awaitsChain reports whether the held job has to wait until the chain has been sent. Its long run would make those attempts miss their block.
+func (l *Lane) awaitsChain() bool {
+	j := l.hold.job
+	return j != nil && j.Heavy && j.attempt == nil && len(l.chain.unsent) > 0
 }
 
 // aimHeld chooses a block for the runs of a held job. Its keys may follow its block, and take a few runs to find.
@@ -123,6 +132,9 @@ func (l *Lane) continueHold() (_ *job, isHeld bool) {
 	h := &l.hold
 	j := h.job
 	switch {
+	case l.awaitsChain():
+		h.until = l.clock.Now() + h.length
+		return nil, true
 	case l.clock.Now() < h.until:
 	case j.attempt != nil:
 		l.endHold(j)
