@@ -92,7 +92,7 @@ func (r recorder) request() *protocol.SubmitRequest {
 func (r recorder) addConditions(request *protocol.SubmitRequest) {
 	for i := range request.Submissions {
 		s := &request.Submissions[i]
-		s.Tag = r.Uint64()
+		s.Tag, s.Independent = r.Uint64(), r.rarely(8)
 		if i > 0 && r.rarely(3) {
 			s.After = []uint64{request.Submissions[i-1].Tag}
 		}

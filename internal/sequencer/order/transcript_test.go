@@ -19,7 +19,7 @@ import (
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
 //	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P]
-//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS]
+//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [independent]
 //	              each line below it is one more submission in the same request
 //	heat keys=(K,…) times=N [apart=MS]
 //	              that many writes, whose answers are not shown
@@ -167,6 +167,7 @@ func (p *player) submission(c command) protocol.Submission {
 		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
 	}
 	s := protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Tag: c.number("tag"), Time: c.number("time")}
+	s.Independent = c.HasArg("independent")
 	if c.HasArg("after") {
 		s.After = []uint64{c.number("after")}
 	}
@@ -215,6 +216,8 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			p.say("other block")
 		case protocol.Inexact:
 			p.say("must be exact; writers %v", a.Writers)
+		case protocol.Dependent:
+			p.say("dependent")
 		case protocol.Spoiled:
 			p.say("spoiled")
 		}
