@@ -154,9 +154,6 @@ func (p *Pool) count(j *job, n int) {
 	if j.state != ended {
 		p.inState[j.state] += n
 	}
-	if j.state == awaitingCredit {
-		j.client.awaitingCredit += n
-	}
 }
 
 // enqueue puts a job in a state in which it waits its turn.
@@ -201,7 +198,7 @@ func (p *Pool) advance(j *job) {
 		p.awaitCore(j)
 	case s.hasPassed(j):
 		p.findOriginal(j)
-	case s.holdsUp(j), j.prepared == nil && s.isTooEarly(j):
+	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		p.awaitNonce(j)
 	case j.prepared != nil:
 		p.review(j)

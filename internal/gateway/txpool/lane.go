@@ -328,7 +328,6 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.rest(j)
 		p.probe(j.sender)
 	case protocol.NonceEarly:
-		j.sender.stalled = true
 		p.tryAgain(j) // the nonce may have come since
 		p.probe(j.sender)
 	case protocol.OverBudget:

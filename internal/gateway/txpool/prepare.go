@@ -195,7 +195,7 @@ func (p *Pool) review(j *job) {
 		p.awaitCore(j)
 	case needsNonce:
 		p.awaitProbe(j)
-	case j.sender.isTooEarly(j), !forLane && !j.sender.isNext(j):
+	case p.isTooEarly(j), !forLane && !j.sender.isNext(j):
 		p.awaitNonce(j)
 	case forLane:
 		p.admit(j, p.offer)

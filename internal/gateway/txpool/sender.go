@@ -3,6 +3,7 @@ package txpool
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 const (
 	// Nonces that pass through the log one after another, from any gateways, take up to nonceEvery each. A sender that is faster goes to the lane.
 	nonceEvery = 30 * time.Millisecond
+	justCame   = 100 * time.Millisecond
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
 
@@ -41,8 +43,10 @@ type sender struct {
 	known      bool   // next is more than a default
 	changes    uint32 // counts what has been learned, so that an older answer does not undo it
 
-	fast    bool // two of its nonces have come closer together than nonceEvery each
-	stalled bool // the lane has waited in vain for its next nonce
+	fast bool // two of its nonces have come closer together than nonceEvery each
+	// progress counts the nonces that the log has lately taken, as of movedAt. See isTooEarly.
+	progress uint64
+	earliest uint64 // no job that waits for its nonce, and follows none that waits, has a lower one
 
 	movedAt   time.Duration // when next last grew, or its first job came
 	isWaiting bool          // it is in senders.waiting
@@ -156,24 +160,34 @@ func (s *sender) isChained(j *job) bool {
 		return true
 	}
 	isAtLane := func(other *job) bool { return other.state == atLane }
-	// Several nonces ahead of the log, it is fast too, unless they only wait for credit at other gateways, as its client's do here.
-	isAhead := j.tx.Nonce > s.next+1 && j.client.awaitingCredit == 0
-	return !s.isNext(j) && (isAhead || slices.ContainsFunc(s.before(j), isAtLane))
+	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.before(j), isAtLane))
 }
 
 // isTooEarly reports whether the job has to wait here for its nonce.
-func (s *sender) isTooEarly(j *job) bool {
+//
+// It may go ahead to the lane only if the nonces before it are likely to get there soon. They are if it has just
+// come, or else as far as the sender's recent progress reaches: a window that opens as a backlog moves, and closes when it stops.
+func (p *Pool) isTooEarly(j *job) bool {
+	s := j.sender
 	switch {
 	case s.isNext(j):
 		return false
 	case !s.known: // it is about to be
 		return !s.fast || j.nature.heavy
 	}
-	return s.stalled || j.nature.heavy || !s.isChained(j) || j.tx.Nonce-s.next >= protocol.MaxPending
+	ahead := j.tx.Nonce - s.next
+	return j.nature.heavy || !s.isChained(j) || ahead >= protocol.MaxPending || p.age(j) > justCame && ahead+2 > 2*p.progress(s)
+}
+
+// progress returns a sender's, which halves with each of a few round trips.
+func (p *Pool) progress(s *sender) uint64 {
+	period := p.log.Overdue()
+	return s.progress >> min(uint64(p.clock.Now()/period-s.movedAt/period), 63)
 }
 
 func (p *Pool) awaitNonce(j *job) {
 	p.setState(j, awaitingNonce)
+	j.sender.earliest = min(j.sender.earliest, j.tx.Nonce)
 	p.watchSender(j.sender)
 }
 
@@ -185,7 +199,14 @@ func (p *Pool) wakeEarly(jobs []*job) {
 	}
 }
 
-func (p *Pool) wakeFirstEarly(s *sender) { p.wakeEarly(s.from(s.next)) }
+// wakeFirstEarly looks at the jobs that the sender's progress may have let go. If they go, they wake their successors.
+func (p *Pool) wakeFirstEarly(s *sender) {
+	p.wakeEarly(s.from(s.next))
+	if s.earliest > s.next {
+		p.wakeEarly(s.from(s.earliest))
+	}
+	s.earliest = math.MaxUint64
+}
 
 // wakeSuccessors is called when a job no longer holds them up.
 func (p *Pool) wakeSuccessors(j *job) {
@@ -204,7 +225,6 @@ func (p *Pool) noteAttempt(j *job) {
 // advanceSender takes news that the log has attempts at all of a sender's nonces below next.
 func (p *Pool) advanceSender(s *sender, next uint64) {
 	if next > s.next {
-		s.stalled = s.stalled && !s.fast
 		p.stopSender(s, next)
 	}
 }
@@ -213,7 +233,10 @@ func (p *Pool) advanceSender(s *sender, next uint64) {
 func (p *Pool) stopSender(s *sender, next uint64) {
 	old := s.next
 	if next > old {
-		s.movedAt = p.clock.Now()
+		s.progress, s.movedAt = p.progress(s)+min(next-old, protocol.MaxPending), p.clock.Now()
+	}
+	if !s.known {
+		s.progress = 0
 	}
 	s.known, s.next = true, next
 	s.changes++
@@ -223,7 +246,6 @@ func (p *Pool) stopSender(s *sender, next uint64) {
 		}
 	}
 	p.wakeFirstEarly(s)
-	p.wakeEarly(s.from(old + protocol.MaxPending))
 }
 
 // watchSender has the log asked about a sender now and then, for as long as it has a job that waits.

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// These last two seconds at 25,000 transactions a second, which is as long as a witness does, and take 60 MiB.
-	keptUpdates  = 1 << 19
-	keptEntries  = 1 << 16
+	// These last two seconds at 50,000 transactions a second, which is as long as a witness does, and take 110 MiB.
+	keptUpdates  = 1 << 20
+	keptEntries  = 1 << 17
 	chunkUpdates = 1 << 12
 	// A reader that is further behind than pageUpdates skips the rest.
 	pageUpdates = 1 << 17

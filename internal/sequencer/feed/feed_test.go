@@ -202,7 +202,7 @@ func TestANewLeaderKnowsNoOutputOfItsPredecessors(t *testing.T) {
 }
 
 func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
-	const keys = 4000
+	const keys = keptUpdates / 128 // so that each attempt has a sender of its own
 	l := newLeader(t)
 	slow, quick := l.follow(), l.follow()
 	var all []entry.Update
