@@ -172,12 +172,9 @@ func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 		for _, code := range outcome.Code {
 			e.code.Add(crypto.Keccak256Hash(code), code)
 		}
-		switch {
-		case t.Speculative():
-			e.metrics.speculated.Inc()
-		case t.Depth == 0:
+		if t.Depth == 0 {
 			e.metrics.executed[outcome.Verdict].Inc()
-		default:
+		} else {
 			e.metrics.recomputed.Inc()
 			e.metrics.recomputeDepth.Observe(float64(t.Depth))
 		}

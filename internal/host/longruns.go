@@ -20,9 +20,6 @@ type longRuns chan struct{}
 
 // run returns nil if the library gave up.
 func (l longRuns) run(x *execute.Executor, t *schedule.Task, library execute.Library) *entry.Outcome {
-	if t.Computed != nil {
-		return t.Computed
-	}
 	msg := t.Data.(*evm.Message)
 	if !heavy(t) {
 		return x.Run(&t.Work, msg, library)

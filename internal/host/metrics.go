@@ -13,7 +13,6 @@ type metrics struct {
 	settled        prometheus.Counter
 	fromLead       prometheus.Counter
 	withoutLead    prometheus.Counter
-	speculated     prometheus.Counter
 	recomputed     prometheus.Counter
 	recomputeDepth prometheus.Histogram
 	watermark      prometheus.Gauge
@@ -39,7 +38,6 @@ func newMetrics(f promauto.Factory) *metrics {
 		settled:     counter("settled_total", "Entries whose inputs came through the log."),
 		fromLead:    counter("from_lead_total", "Entries whose inputs were fetched from their lead, because somebody waited."),
 		withoutLead: counter("without_lead_total", "Entries that looked for their own inputs, because neither the log nor their lead gave them."),
-		speculated:  counter("speculated_total", "Runs on inputs that a gateway assumed."),
 		recomputed:  counter("recomputed_total", "Entries run here because their participants were suspected to be down."),
 		recomputeDepth: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "weft_host_recompute_depth", Help: "How many recomputed entries lay between each and the one that needed it.",

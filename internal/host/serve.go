@@ -169,10 +169,10 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 			return
 		}
 		answer := request.Part.Of(whole)
-		answer.Answerer = entry.Answerer{Host: entry.NodeIDOf(e.env.Self.Name), Assumed: request.Assumed.Any()}
+		answer.Answerer = entry.NodeIDOf(e.env.Self.Name)
 		reply(answer, nil)
 	}
-	w := schedule.Watcher{Tell: tell, Assumed: request.Assumed}
+	w := schedule.Watcher{Tell: tell}
 
 	e.mu.Lock()
 	defer e.unlockAndStart()
@@ -183,7 +183,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		tell(t.Outcome)
 	case t != nil:
 		e.watch(p, w)
-		e.watchers.Start(e.graph, t)
+		e.graph.Urge(t)
 	case request.Recompute:
 		e.watch(p, w)
 		e.fetch(p)

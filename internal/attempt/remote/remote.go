@@ -171,7 +171,7 @@ func (w *World) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 }
 
 func (w *World) awaitOutcome(place *entry.Place, done func(*entry.Outcome, error)) {
-	w.network.GoOutcome(w.ctx, place, entry.Assumptions{}, func(outcome *entry.Outcome, err error) {
+	w.network.GoOutcome(w.ctx, place, func(outcome *entry.Outcome, err error) {
 		switch code := rpc.CodeOf(err); {
 		case code == rpc.Pruned: // no gateway ran for a long time, or it is the original of a late duplicate
 			go func() { done(w.recompute(place, err)) }()

@@ -168,11 +168,7 @@ func dependsOn(e *entry.Entry, test func(entry.Position) bool) bool {
 func (c *Comparer) blame(p *pair) Difference {
 	e, note := p.entry, p.note
 	d := Difference{Position: e.Position}
-	runner := cmp.Or(note.Answerer.Host, note.Source)
-	supplier := runner // of the inputs
-	if note.Answerer.Assumed {
-		supplier = note.Source
-	}
+	runner := cmp.Or(note.Answerer, note.Source) // it found the inputs, and ran the entry on them
 	theirs, known := e.UnpackInputs(note.Inputs)
 	ours, _ := e.UnpackInputs(p.inputs)
 	// Whether the sender's previous attempt was void is an input too, and a settlement does not state it.
@@ -183,12 +179,12 @@ func (c *Comparer) blame(p *pair) Difference {
 	case !known || ours == nil || note.IsBare() || previousExplains: // so the inputs can't be compared
 		inherited := dependsOn(e, func(source entry.Position) bool { return c.differing[source] })
 		if resultDiffers && !inherited && len(p.corrected) == 0 {
-			d.Suspect = supplier
+			d.Suspect = runner
 		}
 	case slices.Equal(theirs, ours) && resultDiffers:
 		d.Suspect, d.WrongRun = runner, true
 	case c.hasWrongInput(p, theirs, ours):
-		d.Suspect = supplier
+		d.Suspect = runner
 	}
 	return d
 }

@@ -56,21 +56,20 @@ func TestEveryPartOfAResultIsCompared(t *testing.T) {
 		change func(*entry.Outcome)
 		want   []Difference
 	}{
-		"the same":               {func(*entry.Outcome) {}, nil},
-		"without groups":         {func(o *entry.Outcome) { o.Logs[0].Group, o.Digest = 0, 7 }, nil},
-		"as a host tells it":     {func(o *entry.Outcome) { o.Code = nil }, nil},
-		"from a host's disk":     {func(o *entry.Outcome) { o.Code, o.Inputs, o.Outputs = nil, nil, nil }, nil},
-		"the verdict":            {func(o *entry.Outcome) { o.Verdict = entry.Reverted }, wrongRun},
-		"the gas":                {func(o *entry.Outcome) { o.GasUsed++ }, wrongRun},
-		"a log's address":        {func(o *entry.Outcome) { o.Logs[0].Address[0]++ }, wrongRun},
-		"a topic":                {func(o *entry.Outcome) { o.Logs[0].Topics[0][0]++ }, wrongRun},
-		"a log's data":           {func(o *entry.Outcome) { o.Logs[0].Data[0]++ }, wrongRun},
-		"a lost log":             {func(o *entry.Outcome) { o.Logs = nil }, wrongRun},
-		"the revert data":        {func(o *entry.Outcome) { o.Output = []byte{1} }, wrongRun},
-		"an output":              {func(o *entry.Outcome) { o.Outputs[len(o.Outputs)-1]++ }, wrongRun},
-		"new code":               {func(o *entry.Outcome) { o.Code[0][0]++ }, wrongRun},
-		"a host answered so":     {func(o *entry.Outcome) { o.GasUsed, o.Answerer.Host = 1, replica }, []Difference{{2, replica, true}}},
-		"a host, on assumptions": {func(o *entry.Outcome) { o.GasUsed, o.Answerer = 1, entry.Answerer{Host: replica, Assumed: true} }, []Difference{{2, replica, true}}},
+		"the same":           {func(*entry.Outcome) {}, nil},
+		"without groups":     {func(o *entry.Outcome) { o.Logs[0].Group, o.Digest = 0, 7 }, nil},
+		"as a host tells it": {func(o *entry.Outcome) { o.Code = nil }, nil},
+		"from a host's disk": {func(o *entry.Outcome) { o.Code, o.Inputs, o.Outputs = nil, nil, nil }, nil},
+		"the verdict":        {func(o *entry.Outcome) { o.Verdict = entry.Reverted }, wrongRun},
+		"the gas":            {func(o *entry.Outcome) { o.GasUsed++ }, wrongRun},
+		"a log's address":    {func(o *entry.Outcome) { o.Logs[0].Address[0]++ }, wrongRun},
+		"a topic":            {func(o *entry.Outcome) { o.Logs[0].Topics[0][0]++ }, wrongRun},
+		"a log's data":       {func(o *entry.Outcome) { o.Logs[0].Data[0]++ }, wrongRun},
+		"a lost log":         {func(o *entry.Outcome) { o.Logs = nil }, wrongRun},
+		"the revert data":    {func(o *entry.Outcome) { o.Output = []byte{1} }, wrongRun},
+		"an output":          {func(o *entry.Outcome) { o.Outputs[len(o.Outputs)-1]++ }, wrongRun},
+		"new code":           {func(o *entry.Outcome) { o.Code[0][0]++ }, wrongRun},
+		"a host answered so": {func(o *entry.Outcome) { o.GasUsed, o.Answerer = 1, replica }, []Difference{{2, replica, true}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, writer := range []entry.Position{0, 1} {
@@ -88,8 +87,8 @@ func TestEveryPartOfAResultIsCompared(t *testing.T) {
 
 func TestWhoIsBlamedForInputs(t *testing.T) {
 	e := entryAt(2, 1)
-	answered := func(o *entry.Outcome, assumed bool) *entry.Settlement {
-		o.Answerer = entry.Answerer{Host: replica, Assumed: assumed}
+	answered := func(o *entry.Outcome) *entry.Settlement {
+		o.Answerer = replica
 		return settle(o, gateway)
 	}
 	told := Result{run(e, 6, 5), map[int]common.Hash{ownKey: {5}}} // it ran on 6, but its own state has 5
@@ -100,8 +99,7 @@ func TestWhoIsBlamedForInputs(t *testing.T) {
 	}{
 		"the source, for the group's own key":       {Result{Outcome: run(e, 5, 5)}, settle(run(e, 6, 5), gateway), gateway},
 		"nobody, for another group's key":           {Result{Outcome: run(e, 5, 5)}, settle(run(e, 5, 6), gateway), 0},
-		"the host that found them":                  {Result{Outcome: run(e, 5, 5)}, answered(run(e, 6, 5), false), replica},
-		"the source, if it had a host assume them":  {Result{Outcome: run(e, 5, 5)}, answered(run(e, 6, 5), true), gateway},
+		"the host that found them":                  {Result{Outcome: run(e, 5, 5)}, answered(run(e, 6, 5)), replica},
 		"the source, though this host took them":    {told, settle(run(e, 6, 5), gateway), gateway},
 		"nobody, if another host misled this one":   {told, settle(run(e, 5, 5), gateway), 0},
 		"the source of a void that gives no reason": {Result{Outcome: run(e, 5, 5)}, &entry.Settlement{Position: 2, Verdict: entry.Void, Source: gateway}, gateway},

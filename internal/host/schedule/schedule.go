@@ -10,7 +10,6 @@
 //
 // Only one host has to Start an entry and collect its inputs: the one in the lead
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
-// If the gateway supplies inputs that it expects, even that host need not: see Speculate.
 package schedule
 
 import (
@@ -27,20 +26,16 @@ type Task struct {
 	Depth int // 0 for the group's own entries; else how far recomputation has gone
 	Data  any // the caller's
 
-	// Computed is set if a ready task need not run: this host has run it on the same inputs before.
-	Computed *entry.Outcome
-	Outcome  *entry.Outcome // nil until Finish
+	Outcome *entry.Outcome // nil until Finish
 	// Borrowed are the inputs of a ready task that are values of the group's own keys, and yet came from
 	// another node, because this host's run of their writer was not at hand. The caller checks them.
 	Borrowed []Input
 
-	original    *Task        // if it is speculative
-	speculation *speculation // the latest
-	slot        *slot
-	missing     int
-	stage       stage
-	noted       bool // its settlement has come, and has decided Doomed
-	since       int  // the generation in which it came
+	slot    *slot
+	missing int
+	stage   stage
+	noted   bool // its settlement has come, and has decided Doomed
+	since   int  // the generation in which it came
 }
 
 // An Input is the value of one of an entry's claims.
@@ -245,12 +240,6 @@ func (w waiter) take(o *entry.Outcome) bool {
 
 // Finish takes the outcome of a ready task.
 func (g *Graph) Finish(t *Task, o *entry.Outcome) {
-	if t.Speculative() {
-		if t.original.stage != ready {
-			t.original.speculation = &speculation{t.Inputs, t.Doomed, o}
-		}
-		return
-	}
 	t.Outcome, t.Inputs, t.Code, t.Data = o, nil, nil, nil
 	t.slot.used = g.generation
 	g.offer(t.slot, o)

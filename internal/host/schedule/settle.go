@@ -161,7 +161,6 @@ func (g *Graph) withdraw(t *Task) {
 // release makes a task ready if it waits for nothing.
 func (g *Graph) release(t *Task) {
 	if t.missing == 0 {
-		t.useSpeculation()
 		g.noteBorrowed(t)
 		t.stage, g.ready = ready, append(g.ready, t)
 	}
@@ -169,7 +168,7 @@ func (g *Graph) release(t *Task) {
 
 // noteBorrowed fills in Borrowed for one of the group's entries, which has just got its last input.
 func (g *Graph) noteBorrowed(t *Task) {
-	if t.Depth > 0 || t.Speculative() {
+	if t.Depth > 0 {
 		return
 	}
 	for i := range t.Entry.Claims {

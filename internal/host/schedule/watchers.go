@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -11,40 +10,21 @@ import (
 type Watcher struct {
 	Tell  func(*entry.Outcome)
 	Since time.Time
-	// Assumed, unless it is empty, lets a speculative run answer it.
-	Assumed entry.Assumptions
-	run     *Task
 }
 
 // Watchers holds those who wait for each position, oldest first.
 type Watchers map[entry.Position][]Watcher
 
-// Start gets a task going for those who watch it. The real run starts beside a speculative one. Otherwise an
-// entry from another gateway that needs its output would wait for the whole chain before it to be settled.
+// Start urges a task if anybody watches it.
 func (all Watchers) Start(g *Graph, t *Task) {
-	watchers := all[t.Entry.Position]
-	for i := range watchers {
-		if g.Urge(t); watchers[i].Assumed.Any() && watchers[i].run == nil {
-			watchers[i].run = g.Speculate(t, &watchers[i].Assumed)
-		}
+	if len(all[t.Entry.Position]) > 0 {
+		g.Urge(t)
 	}
 }
 
-// AnsweredBy removes and returns the watchers that a finished task answers.
+// AnsweredBy removes and returns the watchers of a finished task.
 func (all Watchers) AnsweredBy(t *Task) []Watcher {
-	p := t.Entry.Position
-	watchers := all[p]
-	if t.Speculative() {
-		i := slices.IndexFunc(watchers, func(w Watcher) bool { return w.run == t })
-		if i < 0 {
-			return nil
-		}
-		if len(watchers) > 1 {
-			answered := watchers[i]
-			all[p] = slices.Delete(watchers, i, i+1)
-			return []Watcher{answered}
-		}
-	}
-	delete(all, p)
+	watchers := all[t.Entry.Position]
+	delete(all, t.Entry.Position)
 	return watchers
 }

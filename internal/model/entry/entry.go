@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
-//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome Assumptions
+//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
 //msgp:ignore Update Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8
@@ -141,8 +141,8 @@ type Settlement struct {
 
 	// Writes is a checksum of Outputs and, if Source had it, of the new code. Hosts get only this, and compare it with their own.
 	Writes   uint64
-	Source   NodeID   // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
-	Answerer Answerer // zero if Source ran the entry itself
+	Source   NodeID // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
+	Answerer NodeID // the host that told Source the outcome; 0 if Source ran the entry itself
 }
 
 // A Batch is one step of the log. All its entries belong to one block.
@@ -202,8 +202,8 @@ type Outcome struct {
 	// Digest covers the whole outcome as it was first computed, so that
 	// participants can compare even the parts that they do not keep.
 	Digest uint64
-	// Answerer is set only in a host's answer.
-	Answerer Answerer
+	// Answerer is the host that told the outcome to another node. It is set only in that answer.
+	Answerer NodeID
 }
 
 // Find returns the change of k, or nil.

@@ -37,98 +37,6 @@ func (z Ancestry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Answerer) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Host))
-	o = msgp.AppendBool(o, z.Assumed)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Answerer) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Host")
-			return
-		}
-		z.Host = NodeID(zb0002)
-	}
-	z.Assumed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Assumed")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Answerer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Assumptions) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, z.Inputs)
-	o = msgp.AppendUint8(o, uint8(z.Previous))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Assumptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
-	if err != nil {
-		err = msgp.WrapError(err, "Inputs")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Previous")
-			return
-		}
-		z.Previous = Verdict(zb0002)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Assumptions) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Inputs) + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -1058,10 +966,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Inputs)
 	o = msgp.AppendBytes(o, z.Outputs)
 	o = msgp.AppendUint64(o, z.Digest)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Answerer.Host))
-	o = msgp.AppendBool(o, z.Answerer.Assumed)
+	o = msgp.AppendUint32(o, uint32(z.Answerer))
 	return
 }
 
@@ -1179,29 +1084,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answerer")
-		return
-	}
-	if zb0007 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0007}
-		return
-	}
 	{
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Answerer", "Host")
+			err = msgp.WrapError(err, "Answerer")
 			return
 		}
-		z.Answerer.Host = NodeID(zb0008)
-	}
-	z.Answerer.Assumed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answerer", "Assumed")
-		return
+		z.Answerer = NodeID(zb0007)
 	}
 	o = bts
 	return
@@ -1221,7 +1111,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
 	}
-	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.BoolSize
+	s += msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -1474,10 +1364,7 @@ func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Outputs)
 	o = msgp.AppendUint64(o, z.Writes)
 	o = msgp.AppendUint32(o, uint32(z.Source))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Answerer.Host))
-	o = msgp.AppendBool(o, z.Answerer.Assumed)
+	o = msgp.AppendUint32(o, uint32(z.Answerer))
 	return
 }
 
@@ -1555,29 +1442,14 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Source = NodeID(zb0004)
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answerer")
-		return
-	}
-	if zb0005 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-		return
-	}
 	{
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Answerer", "Host")
+			err = msgp.WrapError(err, "Answerer")
 			return
 		}
-		z.Answerer.Host = NodeID(zb0006)
-	}
-	z.Answerer.Assumed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answerer", "Assumed")
-		return
+		z.Answerer = NodeID(zb0005)
 	}
 	o = bts
 	return
@@ -1585,7 +1457,7 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -8,20 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Assumptions stand in for some of an entry's inputs, so that it can run before the entries that write them.
-type Assumptions struct {
-	Inputs   []byte  // see Assume
-	Previous Verdict // of the sender's previous attempt; 0 assumes nothing
-}
-
-// Assume adds the value of a claim that follows those added before.
-func (a *Assumptions) Assume(claim int, value *common.Hash) {
-	a.Inputs = appendWord(binary.AppendUvarint(a.Inputs, uint64(claim)), value)
-}
-
-// Any reports whether anything is assumed.
-func (a *Assumptions) Any() bool { return len(a.Inputs) > 0 || a.Previous != 0 }
-
 // Unpack yields the claims and values of packed inputs or outputs, for an entry with that many claims.
 func Unpack(packed []byte, claims int) iter.Seq2[int, common.Hash] {
 	return func(yield func(int, common.Hash) bool) {

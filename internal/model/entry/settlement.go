@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-//msgp:tuple Answerer
 //msgp:ignore Checksums
 
 // A NodeID stands for a node's name where that would take too many bytes. 0 is no node.
@@ -15,12 +14,6 @@ type NodeID uint32
 
 // NodeIDOf returns the ID of the named node.
 func NodeIDOf(name string) NodeID { return max(NodeID(xxhash.Sum64String(name)), 1) }
-
-// An Answerer is the host that told an outcome to another node.
-type Answerer struct {
-	Host    NodeID
-	Assumed bool // the caller supplied some of the inputs, so the host does not vouch for those
-}
 
 // Settlement returns the note in the log of the outcome of a sender's attempt.
 // For the log, the outcome must have its receipt, because hosts and history compare that with their own.

@@ -94,9 +94,6 @@ func (p Part) Of(whole *entry.Outcome) *entry.Outcome {
 type AwaitRequest struct {
 	Position entry.Position
 	Part     Part
-	// Assumed asks for the outcome that the entry has if these are its inputs. The host finds the
-	// others as usual. The answer is the entry's outcome only once the caller has checked the assumptions.
-	Assumed entry.Assumptions
 	// Recompute asks a host that is no participant to run the entry from the log.
 	Recompute bool
 	// Suspected are participants that the caller has given up on.

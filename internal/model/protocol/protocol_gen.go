@@ -649,15 +649,10 @@ func (z *Admission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint8(o, uint8(z.Part))
-	o, err = z.Assumed.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Assumed")
-		return
-	}
 	o = msgp.AppendBool(o, z.Recompute)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspected)))
 	for za0001 := range z.Suspected {
@@ -674,8 +669,8 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -695,11 +690,6 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		z.Part = Part(zb0003)
-	}
-	bts, err = z.Assumed.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Assumed")
-		return
 	}
 	z.Recompute, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -734,7 +724,7 @@ func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Assumed.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Suspected) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Suspected) * (msgp.Uint16Size))
 	return
 }
 

@@ -14,18 +14,18 @@ import (
 // Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
 // if the lead is suspected the other participants are asked, and if they are, another host recomputes it.
 func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
-	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, entry.Assumptions{}, done) })
+	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
 }
 
-// GoOutcome is Outcome with a callback, which must not block. With assumptions, the outcome holds only if they do.
-func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, assumed entry.Assumptions, done func(*entry.Outcome, error)) {
+// GoOutcome is Outcome with a callback, which must not block.
+func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*entry.Outcome, error)) {
 	if n.Pruned(place.Position) {
 		n.sealedOutcome(ctx, place.Position, done)
 		return
 	}
 	s := &search{network: n, place: place, done: done, caller: ctx}
 	s.ctx = &flagged{Context: ctx, over: &s.over}
-	s.request.Position, s.request.Assumed = place.Position, assumed
+	s.request.Position = place.Position
 	widening := time.AfterFunc(pingTimeout/2, s.widen)
 	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
 		widening.Stop()
@@ -72,7 +72,7 @@ func (s *search) end(outcome *entry.Outcome, err error) {
 }
 
 func (s *search) askOthers(final bool, suspected []entry.Group) {
-	request := &protocol.AwaitRequest{Position: s.place.Position, Assumed: s.request.Assumed, Suspected: suspected}
+	request := &protocol.AwaitRequest{Position: s.place.Position, Suspected: suspected}
 	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, request, Patience, func(outcome *entry.Outcome, err error) {
 		if err == nil || final {
 			s.end(outcome, err)

@@ -248,11 +248,11 @@ func (v *View) SettlementAt(p entry.Position) *entry.Settlement {
 	if !ok {
 		return nil
 	}
-	var verdict, gasUsed, block, receipt, writes, source, answerer, assumed uint64
-	inputs := bytes.Clone(unpack(value, &verdict, &gasUsed, &block, &receipt, &writes, &source, &answerer, &assumed))
+	var verdict, gasUsed, block, receipt, writes, source, answerer uint64
+	inputs := bytes.Clone(unpack(value, &verdict, &gasUsed, &block, &receipt, &writes, &source, &answerer))
 	return &entry.Settlement{
 		Position: p, Verdict: entry.Verdict(verdict), GasUsed: gasUsed, Inputs: inputs,
-		Receipt: receipt, Writes: writes, Source: entry.NodeID(source), Answerer: entry.Answerer{Host: entry.NodeID(answerer), Assumed: assumed != 0},
+		Receipt: receipt, Writes: writes, Source: entry.NodeID(source), Answerer: entry.NodeID(answerer),
 	}
 }
 

@@ -192,7 +192,7 @@ func (w *writer) settle(l *layout, b *entry.Batch) {
 	for _, s := range b.Settled {
 		if i := l.eraOf(s.Position); i >= 0 {
 			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Block-l.Eras[i].Block)
-			w.value = pack(w.value, s.Receipt, s.Writes, uint64(s.Source), uint64(s.Answerer.Host), flag(s.Answerer.Assumed))
+			w.value = pack(w.value, s.Receipt, s.Writes, uint64(s.Source), uint64(s.Answerer))
 			w.value = append(w.value, s.Inputs...)
 			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
 			if s.Verdict == entry.Void {
@@ -200,11 +200,4 @@ func (w *writer) settle(l *layout, b *entry.Batch) {
 			}
 		}
 	}
-}
-
-func flag(set bool) uint64 {
-	if set {
-		return 1
-	}
-	return 0
 }
