@@ -370,6 +370,7 @@ func (c *chain) wasLate(a *attempt) {
 
 func (l *Lane) send(a *attempt) *finish.Attempt {
 	j := a.job
+	j.ahead /= 2 // it was enough, so another hold should not build on it
 	if a.fetches != nil {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)

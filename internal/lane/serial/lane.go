@@ -119,8 +119,10 @@ func (l *Lane) Flush() time.Duration {
 		l.checkOnParticipants()
 	}
 	l.world.Lap(0)
+	unsent := len(l.chain.unsent)
 	due := l.sendReady()
-	if l.work() {
+	// What a step sends may leave only at its end, and a held job's run can outlast the block of those attempts.
+	if l.hold.job != nil && len(l.chain.unsent) < unsent || l.work() {
 		due = now // to send its attempts, by a clock that has moved on
 	}
 	if l.jobs > 0 {
