@@ -23,6 +23,8 @@ const (
 	mostBatch  = 96
 	// A core begins no further run of a batch after aheadFor.
 	aheadFor = 2 * time.Millisecond
+	// After batchFor, jobs that have not been run go back to the queue. Nothing is sent meanwhile, so attempts would miss their block.
+	batchFor = 3 * aheadFor
 )
 
 // Cores are those that a lane may run ahead on. Core 0 is that of its loop.
@@ -96,7 +98,7 @@ func (l *Lane) workOnBatch() time.Duration {
 			l.returnCredit(j)
 			l.repair()
 			took := l.predict(j, m)
-			spent, isLong = spent+took, isLong || took > fair.SlowRun
+			spent, isLong = spent+took, isLong || took > fair.SlowRun || spent > batchFor
 		}
 		m.job, m.run = nil, nil
 	}
