@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/attempt/finish"
@@ -25,6 +26,9 @@ func newLane(p *predictor) *lane {
 	l := &lane{predictor: p}
 	l.predicting, l.finishing = newLoop(p.node, l.flushSerial), newLoop(p.node, l.flushFinisher)
 	config := serial.Config{Name: p.name, ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict}
+	if p.w.cores > 1 {
+		config.Cores = &laneCores{loop: l.predicting, worked: make([]time.Duration, p.w.cores)}
+	}
 	l.serial = serial.New(config, &l.predicting.clock, laneWorld{remote{p, l.predicting}})
 	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes}
 	l.finisher = finish.New(finishing, &l.finishing.clock, remote{p, l.finishing})
@@ -110,6 +114,8 @@ func (l *lane) addMarks() {
 	c, marks := l.serial.Counts, l.w.report.Marks
 	marks["lane finishes a transaction"] += int(c.Finished)
 	marks["lane goes ahead on a guess"] += int(c.Guesses)
+	marks["lane runs a transaction ahead"] += int(c.RunsAhead)
+	marks["lane keeps a run that was made ahead"] += int(c.Stood)
 	marks["lane walks its chain"] += int(c.Walks)
 	marks["lane runs an attempt again"] += int(c.Reruns)
 	marks["lane sets a transaction aside"] += int(c.StepsAside)
@@ -152,6 +158,30 @@ func (o laneWorld) Lap(gas uint64) time.Duration {
 	}
 	took := o.loop.worked - o.lane.lapAt
 	o.lane.lapAt = o.loop.worked
+	return took
+}
+
+// laneCores are the serial.Cores of a lane. Its loop waits for the one that has most to do.
+type laneCores struct {
+	loop   *loop
+	worked []time.Duration // in the call of Each that is under way
+}
+
+func (c *laneCores) Count() int { return len(c.worked) }
+
+func (c *laneCores) Each(n int, do func(core, i int)) {
+	clear(c.worked)
+	for _, i := range c.loop.node.w.rand.Perm(n) {
+		do(slices.Index(c.worked, slices.Min(c.worked)), i)
+	}
+	c.loop.charge(slices.Max(c.worked))
+}
+
+func (c *laneCores) Lap(core int, gas uint64) (took time.Duration) {
+	if gas > 0 {
+		took = c.loop.node.w.timeOf(gas)
+	}
+	c.worked[core] += took
 	return took
 }
 

@@ -21,6 +21,7 @@ func TestSeeds(t *testing.T) {
 		"gateway has an outcome from a bystander", "gateway bypasses the lane", "two lanes are at work at once",
 		"pool misses a block", "pool retries a void attempt", "pool offers a transaction", "pool adopts an orphan", "pool times out",
 		"lane node finishes a transaction", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",
+		"lane runs a transaction ahead", "lane keeps a run that was made ahead",
 		"lane sets a transaction aside", "lane holds for a transaction", "lane misses a block", "lane retries a void attempt",
 		"finisher repairs a run", "finisher has an input from the leader", "finisher asks the hosts", "finisher times out",
 		"fault: a prediction has a wrong value", "fault: an update has a wrong value",
