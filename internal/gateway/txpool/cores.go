@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -46,7 +47,7 @@ func (p *Pool) awaitCore(j *job) {
 	if j.state != queued {
 		j.search.queuedAt = p.clock.Now()
 	}
-	p.enqueue(j, queued, q, j.nature.coreFlow)
+	p.enqueue(j, queued, q, cmp.Or(j.nature.lateFlow, flowOf(j.tx.To)))
 }
 
 // startTasks gives work to the free cores. The slow class gets half of them at most, and an only core last.

@@ -32,13 +32,18 @@ type absentGroup struct {
 	isRetry bool // its jobs were released although it has not returned
 }
 
+// Jobs that have waited long come back all at once. So they are a flow of their own, for cores and for credit, and new jobs
+// do not queue behind them. There is one for each group, and one for nonces. Other flows have odd numbers.
+const lateNonceFlow = 2
+
+func lateFlowOf(id entry.Group) uint64 { return lateNonceFlow + 2*(uint64(id)+1) }
+
 func (p *Pool) awaitGroup(j *job, id entry.Group) {
 	i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id })
 	if i < 0 {
 		i, p.parked.groups = len(p.parked.groups), append(p.parked.groups, &absentGroup{id: id, queue: new(fair.Queue[*job]), since: p.clock.Now()})
 	}
-	// They come back all at once, as a flow of their own, and so get only the cores that others leave.
-	j.nature.group, j.nature.needsGroup, j.nature.coreFlow = id, true, uint64(id)<<1
+	j.nature.group, j.nature.needsGroup, j.nature.lateFlow = id, true, lateFlowOf(id)
 	p.enqueue(j, awaitingGroup, p.parked.groups[i].queue, 0)
 	p.watchSender(j.sender)
 }

@@ -81,14 +81,14 @@ type nature struct {
 	heavy      bool          // it needs more than fair.GasBudget
 	hot        bool          // it has used a hot or contended key, or been void
 	flow       uint64        // names the hot keys that it uses, once it is known to be for the lane
-	coreFlow   uint64
-	group      entry.Group // the last that it waited for
-	needsGroup bool        // and that is not in doubt
-	setbacks   int         // voids, and runs in the lane that went over the budget
-	exact      bool        // the sequencers take only an exact attempt
-	insists    bool        // see protocol.Offered
-	funded     bool        // its sender was seen to have the value
-	failures   int         // rests so far
+	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
+	group      entry.Group   // the last that it waited for
+	needsGroup bool          // and that is not in doubt
+	setbacks   int           // voids, and runs in the lane that went over the budget
+	exact      bool          // the sequencers take only an exact attempt
+	insists    bool          // see protocol.Offered
+	funded     bool          // its sender was seen to have the value
+	failures   int           // rests so far
 }
 
 // A Timeline says where a transaction's time went.
@@ -217,7 +217,7 @@ func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 	if !p.makeRoom(j, clientName) {
 		return nil
 	}
-	j.place.Value, j.nature.cost, j.nature.coreFlow = j, fair.UsualCost, flowOf(tx.To)
+	j.place.Value, j.nature.cost = j, fair.UsualCost
 	p.byHash[tx.Hash] = j
 	p.count(j, +1)
 	return j

@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,6 +60,10 @@ type call struct {
 
 type flowKey struct{ client, id uint64 }
 
+func (j *job) flowKey() flowKey {
+	return flowKey{j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
+}
+
 // A flow is a client's transactions on one set of hot contracts. It is first come, first served. It lasts while it has any.
 type flow struct {
 	flowKey
@@ -80,7 +85,7 @@ func (p *Pool) takeCredit(j *job) bool {
 	if j.credit != nil {
 		return true
 	}
-	key := flowKey{j.client.id, j.nature.flow}
+	key := j.flowKey()
 	f := p.lane.flows[key]
 	if f == nil {
 		f = &flow{flowKey: key}
@@ -99,7 +104,7 @@ func (p *Pool) grant(j *job, f *flow) {
 
 // awaitCredit follows a takeCredit that has failed.
 func (p *Pool) awaitCredit(j *job) {
-	p.enqueue(j, awaitingCredit, &p.lane.flows[flowKey{j.client.id, j.nature.flow}].waiting, 0)
+	p.enqueue(j, awaitingCredit, &p.lane.flows[j.flowKey()].waiting, 0)
 }
 
 // returnCredit passes a job's credit, if it has any, to those who wait for it.

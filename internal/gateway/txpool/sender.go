@@ -167,6 +167,7 @@ func (s *sender) isChained(j *job) bool {
 //
 // It may go ahead to the lane only if the nonces before it are likely to get there soon. They are if it has just
 // come, or else as far as the sender's recent progress reaches: a window that opens as a backlog moves, and closes when it stops.
+// Such jobs leave a part of their client's active bytes free, or they could keep the very nonces that they wait for from a core.
 func (p *Pool) isTooEarly(j *job) bool {
 	s := j.sender
 	switch {
@@ -176,7 +177,10 @@ func (p *Pool) isTooEarly(j *job) bool {
 		return !s.fast || j.nature.heavy
 	}
 	ahead := j.tx.Nonce - s.next
-	return j.nature.heavy || !s.isChained(j) || ahead >= protocol.MaxPending || p.age(j) > justCame && ahead+2 > 2*p.progress(s)
+	if j.nature.heavy || !s.isChained(j) || ahead >= protocol.MaxPending {
+		return true
+	}
+	return p.age(j) > justCame && (ahead+2 > 2*p.progress(s) || !p.room.active.admits(2*j.client.weight.active))
 }
 
 // progress returns a sender's, which halves with each of a few round trips.
@@ -193,9 +197,13 @@ func (p *Pool) awaitNonce(j *job) {
 
 func (p *Pool) wakeEarly(jobs []*job) {
 	for _, j := range jobs {
-		if j.state == awaitingNonce {
-			p.wake(j)
+		if j.state != awaitingNonce {
+			continue
 		}
+		if j.nature.lateFlow == 0 && p.age(j) > backlogAge {
+			j.nature.lateFlow = lateNonceFlow
+		}
+		p.wake(j)
 	}
 }
 
