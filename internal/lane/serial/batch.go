@@ -97,6 +97,7 @@ func (l *Lane) workOnBatch() time.Duration {
 		case l.checkTurn(j):
 			l.returnCredit(j)
 			l.repair()
+			j.Keys = nil // one that goes back to the queue keeps them, or its next batch would not know its set
 			took := l.predict(j, m)
 			spent, isLong = spent+took, isLong || took > fair.SlowRun || spent > batchFor
 		}
@@ -126,7 +127,6 @@ func (l *Lane) fillBatch() {
 				b.meet(&c.mark, i)
 			}
 		}
-		j.Keys = nil
 		if next := j.sender.at(j.Tx.Nonce + 1); next != nil && next.stage == early && j.sender.unfinished < j.sender.window {
 			l.enqueue(next)
 		}
