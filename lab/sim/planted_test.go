@@ -38,7 +38,7 @@ var planted = []struct {
 	{"a predicted input passes for its witness", ": P", edits{{finisher + "resolve.go", "a.work.Inputs[i] = c.Value", "_ = c.Value"}}},
 	{"a predicted input passes for another node's output", ": P", edits{{finisher + "resolve.go", "q.take(output)", "q.take(protocol.Output{Verdict: output.Verdict, Value: a.Inputs[max(q.claim, 0)]})"}}},
 	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "resolve.go", "r.work.Doomed != a.work.Doomed || ", ""}}},
-	{"a prediction passes for a witness", ": P", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
+	{"a prediction passes for a witness", "P2: a witness", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
 	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},

@@ -109,15 +109,21 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 // It is heavy, so the gateway leaves it to its hosts, and does not settle it from a run of its own.
 func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
 	for range 20 {
-		if writePastAHungLead(t) {
+		if writePastAHungLead(t, 1_000_000) {
 			return
 		}
 	}
 	t.Fatal("the group never came to lead an attempt")
 }
 
-// writePastAHungLead reports whether the attempt had to wait for that group. It uses a new network, since a key's chain keeps its lead.
-func writePastAHungLead(t *testing.T) bool {
+// The gateway settles a light attempt itself, so it need not come to wait for the group at all.
+func TestAKeyIsNotHeldUpByALightWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
+	writePastAHungLead(t, 0)
+}
+
+// writePastAHungLead reports whether an attempt that uses so much memory had to wait for that group.
+// It uses a new network, since a key's chain keeps its lead.
+func writePastAHungLead(t *testing.T, memory int) bool {
 	increment := func(p *program.Program) []byte {
 		return p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()
 	}
@@ -127,7 +133,7 @@ func writePastAHungLead(t *testing.T) bool {
 	}
 	ctx, c, p := start(t, map[common.Address]cluster.Account{
 		counter: {Code: increment(program.New())},
-		app:     {Code: increment(program.New().Push(1_000_000).Op(vm.MLOAD).Call(nil, counter, 0, 0, 0, 0, 0))},
+		app:     {Code: increment(program.New().Push(memory).Op(vm.MLOAD).Call(nil, counter, 0, 0, 0, 0, 0))},
 	})
 	c.Start("host-1-0", host.Run)
 	if _, err := p.Send(ctx, call(app, nil)); err != nil {

@@ -24,9 +24,11 @@ func atMost[T cmp.Ordered](n *network, what string, got, limit T) {
 	}
 }
 
-// knownGap is atMost for a limit that the pool with locks kept, and lanes do not yet. It skips the test, with the figure.
-func knownGap(n *network, what string, got, limit time.Duration) {
+// knownGap is atMost for a limit that the pool with locks kept, and lanes do not yet. It skips the test, with the figure,
+// but fails it if the gap has grown beyond worst.
+func knownGap(n *network, what string, got, limit, worst time.Duration) {
 	n.Helper()
+	atMost(n, what, got, worst)
 	if got > limit {
 		n.Skipf("%s is %v, which is more than %v: see journal/testing-the-pool.md", what, got, limit)
 	}
@@ -168,7 +170,7 @@ func TestABacklogDoesNotSwampTheHosts(t *testing.T) {
 	stop := n.stream(20*ms, idle, nil)
 	n.pass(2 * time.Second)
 	median, _ := stop()
-	knownGap(n, "a new call's usual wait", median, 300*ms)
+	knownGap(n, "a new call's usual wait", median, 300*ms, 2500*ms)
 }
 
 func TestAClientHasFewBytesUnderWay(t *testing.T) {
@@ -177,7 +179,7 @@ func TestAClientHasFewBytesUnderWay(t *testing.T) {
 	n.perGas, n.lane.holdAnswers[coreWork] = time.Nanosecond, true
 	flood := n.burst("flood", 600, hot, make([]byte, size))
 	n.pass(4 * promptly)
-	atMost(n, "MiB of unfinished attempts", len(n.log)*size>>20, txpool.ActiveBytes>>20)
+	atMost(n, "MiB of unfinished attempts", len(n.log)*size>>20, 16)
 	n.gateways[0].takeFrom("other", n.newAccount().into(0, 0)).runs(promptly)
 	n.lane.holdAnswers[coreWork] = false
 	longestOf(flood)
@@ -264,7 +266,7 @@ func TestSlowWritersOfABusyKeyGoLast(t *testing.T) {
 	}
 	median, longest := stop()
 	atMost(n, "a mint's longest wait", longest, promptly+2*8*ms)
-	knownGap(n, "a mint's usual wait", median, 13*ms)
+	knownGap(n, "a mint's usual wait", median, 13*ms, 35*ms)
 }
 
 // arrangeVoid sends a mint that follows a slot which the first gateway has cached, and the second has set since.

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
-	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -39,8 +38,13 @@ func TestAChainThatBreaksLosesNoJob(t *testing.T) {
 				longestOf(n.burst("client", 1, nft, nil))
 				n.heat(entry.Key{Address: nft})
 
-				for _, s := range n.burst("client", mints-1, nft, nil) {
-					s.runs(5*time.Second - n.now)
+				all := n.burst("client", mints-1, nft, nil)
+				n.until("all have ended", 5*time.Second, func() bool {
+					n.check()
+					return unanswered(all) == 0
+				})
+				for _, s := range all {
+					s.runs(0)
 				}
 				if counts := n.lane.Counts; len(n.log) > mints+c.voids || counts.Reruns+counts.Returned == 0 {
 					t.Errorf("%d attempts, and the lane's counts are %+v", len(n.log), counts)
@@ -60,8 +64,26 @@ func TestUnfinishedAttemptsAreBounded(t *testing.T) {
 		all = append(all, n.burst("client", 400, hot, nil)...)
 		n.pass(15 * ms)
 	}
-	atMost(n, "unfinished attempts", len(n.log), txpool.ActiveBytes/2500) // each counts as more bytes than that
+	atMost(n, "unfinished attempts", len(n.log), 16<<20/2500) // each counts as more bytes than that
 	n.gateways[0].takeFrom("other", n.newAccount().into(0, 0)).runs(promptly)
+
+	n.lane.holdAnswers[coreWork] = false
+	for _, s := range all {
+		s.runs(time.Second)
+	}
+	n.isLeftEmpty()
+}
+
+// That holds until the client has used up its bytes, as in the test above.
+func TestUnfinishedAttemptsOnOneKeyHoldUpNoOtherCallOfTheirClient(t *testing.T) {
+	n := startHot(t, setup{})
+	n.perGas, n.lane.holdAnswers[coreWork] = 0, true
+	all := n.burst("client", 1536, hot, nil)
+	n.pass(500 * ms)
+	n.gateways[0].takeFrom("client", n.newAccount().into(0, 0)).runs(promptly)
+	if unanswered(all) < 512 {
+		t.Errorf("only %d are unfinished", unanswered(all))
+	}
 
 	n.lane.holdAnswers[coreWork] = false
 	for _, s := range all {

@@ -1,6 +1,6 @@
 package txpool
 
-const MaxSenderJobs, ActiveBytes = maxSenderJobs, activeBytes
+const MaxSenderJobs = maxSenderJobs
 
 // KeptKeys returns how many keys the jobs keep, in their runs and offers.
 func (p *Pool) KeptKeys() (count int) {

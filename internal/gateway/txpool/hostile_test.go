@@ -3,6 +3,7 @@ package txpool_test
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,6 +181,7 @@ func TestARunThatIsCutShortIsChargedForItsWork(t *testing.T) {
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{greedy: {Code: code.Bytes()}}})
 	g := n.gateways[0]
 	g.take(n.newAccount().call(0, greedy, nil)).runs(promptly) // which fetches the code
+	g.worker.Interprets = false                                // as in production, where a compiled trace may be what is cut short
 	cutShort := 0
 	g.onTask = func(task *txpool.Task) {
 		if run := task.Run(); run != nil && !run.IsWhole() {
@@ -326,6 +328,31 @@ func TestWaitingTransactionsKeepNoKeys(t *testing.T) {
 		t.Errorf("%d transactions wait, with %d keys, and count as %d MiB", status.Jobs, g.KeptKeys(), status.Bytes>>20)
 	}
 	g.take(n.newAccount().call(0, reader, nil)).runs(promptly)
+	for _, s := range flood {
+		s.await(2 * time.Minute)
+	}
+	n.isLeftEmpty()
+}
+
+// Each of these has 120 KiB of calldata, and waits behind a missing nonce.
+func TestAClientThatFillsTheGatewayIsTurnedAwayAndOthersAreServed(t *testing.T) {
+	const calls, size = 2400, 120 << 10
+	n := startAlone(t, setup{waiting: 1})
+	g, large := n.gateways[0], n.newAccount().call(1, idle, make([]byte, size))
+	var flood []*submission
+	for i := range calls {
+		tx := *large // all share their bytes, which spares the test's memory
+		tx.Hash[0], tx.Hash[1], tx.Nonce = byte(i), byte(i>>8), uint64(i+1)
+		s := &submission{n: n}
+		s.request = txpool.Request{Tx: &tx, Checked: true, Client: "flood", Done: func(_ txpool.Result, err error) { s.answered, s.err = true, err }}
+		g.Receive(&s.request)
+		flood = append(flood, s)
+	}
+	atMost(n, "MiB that the gateway holds", g.Status().Bytes>>20, 300)
+	if err := flood[calls-1].err; err == nil || !strings.Contains(err.Error(), "the gateway is full") {
+		t.Errorf("the last one's answer is %v", err)
+	}
+	g.take(n.newAccount().call(0, idle, nil)).runs(promptly)
 	for _, s := range flood {
 		s.await(2 * time.Minute)
 	}

@@ -226,18 +226,22 @@ func TestTheExcessHoldsUpNeitherItsRivalNorWhatFollowsThat(t *testing.T) {
 
 // Each gateway's first attempt makes the other's wrong, and the lane's chain follows them.
 func TestReceiptsOfRacingChainsAreThoseOfTheLog(t *testing.T) {
-	t.Run("with updates", func(t *testing.T) { raceChains(t, false) })
-	t.Run("without", func(t *testing.T) { raceChains(t, true) })
+	t.Run("with updates", func(t *testing.T) { raceChains(t, false, true) })
+	t.Run("without", func(t *testing.T) { raceChains(t, true, true) })
+	t.Run("with updates, behind an unsettled write", func(t *testing.T) { raceChains(t, false, false) })
+	t.Run("without, behind an unsettled write", func(t *testing.T) { raceChains(t, true, false) })
 }
 
-func raceChains(t *testing.T, unheard bool) {
+func raceChains(t *testing.T, unheard, settled bool) {
 	tally := addressIn(0, "tally")
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{tally: {Code: code.Bytes()}}})
 	var all []*submission
 	for _, g := range n.gateways {
 		g.take(n.newAccount().call(0, tally, nil)).runs(promptly)
-		n.pass(5 * ms) // until that is settled
+		if settled {
+			n.pass(5 * ms)
+		}
 		g.holdAnswers[updates] = unheard
 	}
 	for _, g := range n.gateways {
@@ -248,7 +252,7 @@ func raceChains(t *testing.T, unheard bool) {
 	for _, s := range all {
 		s.runs(promptly)
 	}
-	if unheard && n.gateways[0].Counts().Finisher.Repairs+n.gateways[1].Counts().Finisher.Repairs == 0 {
+	if unheard && settled && n.gateways[0].Counts().Finisher.Repairs+n.gateways[1].Counts().Finisher.Repairs == 0 {
 		t.Error("no prediction was wrong")
 	}
 	n.isLeftEmpty()
