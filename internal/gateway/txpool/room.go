@@ -62,8 +62,6 @@ type client struct {
 	weight weight
 	cost   time.Duration // of its recent runs
 
-	awaitingCredit int // jobs
-
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes
 }
