@@ -9,6 +9,8 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
 )
@@ -24,27 +26,24 @@ const (
 // A pageBudget bounds what gateways' clients can make a host spend on pages of slots.
 type pageBudget struct {
 	sync.Mutex
-	paidUntil time.Time
+	debt fair.Debt
 }
 
 // spend calls read, unless the budget is used up. So no caller waits for longer than the burst lasts.
-func (b *pageBudget) spend(now func() time.Time, read func()) bool {
+func (b *pageBudget) spend(now func() time.Duration, read func()) bool {
 	b.Lock()
 	defer b.Unlock()
 	began := now()
-	if b.paidUntil.Before(began) {
-		b.paidUntil = began
-	}
-	if b.paidUntil.Sub(began) >= pageShare*pageBurst {
+	if b.debt.Owed(began) >= pageShare*pageBurst {
 		return false
 	}
 	read()
-	b.paidUntil = b.paidUntil.Add(pageShare * now().Sub(began))
+	b.debt.Add(began, pageShare*(now()-began))
 	return true
 }
 
 func (e *engine) slots(_ context.Context, request *protocol.SlotsRequest) (reply *protocol.SlotsReply, err error) {
-	if !e.pages.spend(time.Now, func() { reply, err = e.readSlots(request) }) {
+	if !e.pages.spend(loop.Now, func() { reply, err = e.readSlots(request) }) {
 		return nil, rpc.Errorf(rpc.NotReady, "%s has no time for another page of slots", e.env.Self.Name)
 	}
 	return reply, err

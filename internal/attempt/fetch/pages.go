@@ -67,11 +67,11 @@ type loads struct {
 	kept      step.FIFO[*contract] // in the order of their eviction
 	bytes     int
 
-	queue     fair.Queue[*load]
-	queued    map[uint64]int // by client
-	serial    int64
-	underWay  int
-	paidUntil time.Duration
+	queue    fair.Queue[*load]
+	queued   map[uint64]int // by client
+	serial   int64
+	underWay int
+	debt     fair.Debt
 }
 
 // Load has the next page of a contract fetched, as far as the client's share allows.
@@ -115,8 +115,8 @@ func (f *Fetcher) flushLoads() time.Duration {
 	l := &f.loads
 	f.evictImages()
 	for l.queue.Len() > 0 && l.underWay < loadsAtOnce {
-		if due := l.paidUntil - loadBurst; due > f.clock.Now() {
-			return due
+		if excess := l.debt.Owed(f.clock.Now()) - loadBurst; excess > 0 {
+			return f.clock.Now() + excess
 		}
 		next := l.queue.Pop()
 		l.queued[next.client]--
@@ -133,7 +133,8 @@ func (f *Fetcher) flushLoads() time.Duration {
 				f.loaded(next, reply)
 			}
 			l.underWay--
-			c.load, l.paidUntil = nil, max(l.paidUntil, f.clock.Now())+time.Duration(size)*time.Second/loadBytesPerSecond
+			c.load = nil
+			l.debt.Add(f.clock.Now(), time.Duration(size)*time.Second/loadBytesPerSecond)
 			for _, then := range next.then {
 				then()
 			}

@@ -1,7 +1,6 @@
 package dryrun
 
 import (
-	"container/list"
 	"context"
 	"sync"
 	"time"
@@ -21,23 +20,19 @@ const (
 type cores struct {
 	mu                 sync.Mutex
 	fastFree, slowFree int
-	fast               fair.Queue[*turn]
-	slow               list.List // of clients, in the order of their turns
+	fast, slow         fair.Queue[*turn] // a client is paused in the slow one while it has a core there, or rests after that
 	clients            map[string]*client
 	serial             uint64
+	began              time.Time // is time zero for debts
 }
 
 // A client is forgotten when it has no calls in progress, and has had its rest.
 type client struct {
 	name  string
 	id    uint64
-	users int           // its calls, and its place in the slow class
+	users int           // its calls, and one more while it is paused
 	cost  time.Duration // of its recent runs
-	// paidUntil is when the keys that it has asked for will have been earned.
-	paidUntil time.Time
-
-	slow      list.List // of its turns that wait in the slow class
-	slowTaken bool      // it has a turn there coming, under way, or just behind it
+	keys  fair.Debt     // for those that it has asked for
 }
 
 // A turn is one use of a core.
@@ -47,14 +42,13 @@ type turn struct {
 	granted chan struct{}
 	began   time.Time // zero until it is granted
 
-	inFast fair.Item[*turn]
-	inSlow *list.Element
+	place fair.Item[*turn]
 }
 
 // newCores leaves about half of the machine to transactions: calls, whose gas is free, must not crowd them out.
 // The slow class has two cores at least, so that one client can't keep it to itself.
 func newCores(machine int) *cores {
-	return &cores{fastFree: max(machine/2, 1), slowFree: max(machine/8, 2), clients: map[string]*client{}}
+	return &cores{fastFree: max(machine/2, 1), slowFree: max(machine/8, 2), clients: map[string]*client{}, began: time.Now()}
 }
 
 // join returns the client of a call, which must leave when it ends.
@@ -78,7 +72,8 @@ func (c *cores) leave(who *client) {
 }
 
 func (c *cores) drop(who *client) {
-	if who.users--; who.users == 0 {
+	who.users--
+	if who.users == 0 {
 		delete(c.clients, who.name)
 	}
 }
@@ -89,13 +84,9 @@ func (c *cores) take(ctx context.Context, who *client, slow bool) (*turn, error)
 		return nil, err
 	}
 	t := &turn{client: who, granted: make(chan struct{})}
-	t.inFast.Value = t
+	t.place.Value = t
 	c.mu.Lock()
-	if c.serial++; slow || who.cost > fair.SlowRun {
-		c.pushSlow(t)
-	} else {
-		c.fast.Push(&t.inFast, who.id, 0, int64(c.serial), int64(fair.UsualCost))
-	}
+	c.push(t, slow || who.cost > fair.SlowRun)
 	c.grant()
 	c.mu.Unlock()
 	select {
@@ -106,24 +97,24 @@ func (c *cores) take(ctx context.Context, who *client, slow bool) (*turn, error)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case !t.began.IsZero():
+	if !t.began.IsZero() {
 		return t, nil
-	case t.slow:
-		who.slow.Remove(t.inSlow)
-	default:
-		c.fast.Remove(&t.inFast)
 	}
+	c.queueOf(t).Remove(&t.place)
 	return nil, ctx.Err()
 }
 
-func (c *cores) pushSlow(t *turn) {
-	who := t.client
-	if t.slow, t.inSlow = true, who.slow.PushBack(t); !who.slowTaken {
-		who.slowTaken = true
-		who.users++
-		c.slow.PushBack(who)
+func (c *cores) queueOf(t *turn) *fair.Queue[*turn] {
+	if t.slow {
+		return &c.slow
 	}
+	return &c.fast
+}
+
+func (c *cores) push(t *turn, slow bool) {
+	c.serial++
+	t.slow = slow
+	c.queueOf(t).Push(&t.place, t.client.id, 0, int64(c.serial), int64(fair.UsualCost))
 }
 
 func (c *cores) grant() {
@@ -132,20 +123,18 @@ func (c *cores) grant() {
 		t.began = time.Now()
 		close(t.granted)
 	}
-	for c.fastFree > 0 && c.fast.Len() > 0 {
+	for c.fastFree > 0 && c.fast.Ready() {
 		if t := c.fast.Pop(); t.client.cost > fair.SlowRun { // as has turned out while it waited
-			c.pushSlow(t)
+			c.push(t, true)
 		} else {
 			start(t, &c.fastFree)
 		}
 	}
-	for c.slowFree > 0 && c.slow.Len() > 0 {
-		if who := c.slow.Remove(c.slow.Front()).(*client); who.slow.Len() > 0 {
-			start(who.slow.Remove(who.slow.Front()).(*turn), &c.slowFree)
-		} else {
-			who.slowTaken = false
-			c.drop(who)
-		}
+	for c.slowFree > 0 && c.slow.Ready() {
+		t := c.slow.Pop()
+		c.slow.Pause(t.client.id)
+		t.client.users++
+		start(t, &c.slowFree)
 	}
 }
 
@@ -155,28 +144,37 @@ func (c *cores) end(t *turn, gas uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.grant()
-	if who.cost += (took - who.cost) / 8; !t.slow {
+	who.cost += (took - who.cost) / 8
+	c.queueOf(t).Charge(who.id, int64(took-fair.UsualCost))
+	if !t.slow {
 		c.fastFree++
-		c.fast.Charge(who.id, int64(took-fair.UsualCost))
 		return
 	}
-	if c.slowFree++; took < fair.SlowRun {
-		c.slow.PushBack(who)
+	c.slowFree++
+	if took < fair.SlowRun {
+		c.resume(who)
 		return
 	}
 	time.AfterFunc(took, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.slow.PushBack(who)
+		c.resume(who)
 		c.grant()
 	})
+}
+
+// resume lets a client have a core in the slow class again.
+func (c *cores) resume(who *client) {
+	c.slow.Resume(who.id)
+	c.drop(who)
 }
 
 // payForKeys waits until a client may fetch so many.
 func (c *cores) payForKeys(ctx context.Context, who *client, keys int) error {
 	c.mu.Lock()
-	debt := max(time.Until(who.paidUntil), 0)
-	who.paidUntil = time.Now().Add(debt + time.Duration(keys)*keyCost)
+	now := time.Since(c.began)
+	debt := who.keys.Owed(now)
+	who.keys.Add(now, time.Duration(keys)*keyCost)
 	c.mu.Unlock()
 	if keys == 0 || debt <= keyBurst {
 		return nil
