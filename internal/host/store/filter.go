@@ -7,13 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/bloom"
 )
 
 const (
-	keysPerWord      = 3
-	firstFilterWords = 1 << 11
-	// maxFilterWords is the largest layer. All together take 11 MB, and hold four million keys.
-	maxFilterWords = 1 << 20
+	filterBitsPerKey = 20
+	// Each layer has room for eight times as many keys as the one before. All together take 9 MB, and hold 3.6 million.
+	firstLayerKeys = 6 << 10
+	maxLayers      = 4
 	// surveyKeys is how many of the database's keys are added at a time.
 	surveyKeys = 1 << 16
 )
@@ -24,7 +25,7 @@ const (
 // It is a Bloom filter that grows by layers. It is of no use until it has surveyed the
 // keys that the store was opened with, or once there are too many.
 type filter struct {
-	layers         [][]uint64
+	layers         []bloom.Filter
 	room           int // for keys in the last layer
 	surveyed, full bool
 }
@@ -36,13 +37,9 @@ func hashOf(key *entry.Key) uint64 {
 	return maphash.Bytes(filterSeed, appendKey(b[:0], key))
 }
 
-func wordOf(layer []uint64, hash uint64) (word *uint64, bits uint64) {
-	return &layer[hash>>32&uint64(len(layer)-1)], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
-}
-
 func (f *filter) has(hash uint64) bool {
 	for _, layer := range slices.Backward(f.layers) {
-		if word, bits := wordOf(layer, hash); *word&bits == bits {
+		if layer.MayHave(hash) {
 			return true
 		}
 	}
@@ -57,15 +54,14 @@ func (f *filter) add(hash uint64) {
 		return
 	}
 	if f.room == 0 {
-		words := firstFilterWords << (3 * len(f.layers))
-		if f.full = words > maxFilterWords; f.full {
-			f.layers = nil
+		if len(f.layers) == maxLayers {
+			f.layers, f.full = nil, true
 			return
 		}
-		f.layers, f.room = append(f.layers, make([]uint64, words)), keysPerWord*words
+		f.room = firstLayerKeys << (3 * len(f.layers))
+		f.layers = append(f.layers, bloom.New(int64(f.room), filterBitsPerKey))
 	}
-	word, bits := wordOf(f.layers[len(f.layers)-1], hash)
-	*word |= bits
+	f.layers[len(f.layers)-1].Add(hash)
 	f.room--
 }
 

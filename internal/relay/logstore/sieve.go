@@ -3,17 +3,18 @@ package logstore
 import (
 	"encoding/binary"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/bloom"
 )
 
 const (
-	sieveWords    = 1 << 18
-	sieveCapacity = 4 * sieveWords // hashes, of which about one stranger in 200 is taken for one
-	maxSieves     = 32
+	sieveCapacity   = 1 << 20 // hashes
+	sieveBitsPerKey = 16
+	maxSieves       = 32
 )
 
 // sieves are Bloom filters of the hashes from some position on. They are only in
@@ -24,18 +25,16 @@ type sieves struct {
 }
 
 type sieve struct {
-	words []atomic.Uint64
+	mu     sync.RWMutex
+	filter bloom.Filter
+
 	// Only the writer uses these.
 	count int
 	last  entry.Position
 }
 
-func spot(hash common.Hash) (word int, bits uint64) {
-	for _, b := range hash[4:10] {
-		bits |= 1 << (b % 64)
-	}
-	return int(binary.BigEndian.Uint32(hash[:]) % sieveWords), bits
-}
+// shorten takes a part of a transaction's hash, which is random enough as it is.
+func shorten(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // add notes an entry, and forgets what is before the oldest position that is kept.
 func (s *sieves) add(e *entry.Entry, oldest entry.Position) {
@@ -43,15 +42,19 @@ func (s *sieves) add(e *entry.Entry, oldest entry.Position) {
 		for len(s.all) > 0 && (len(s.all) == maxSieves || s.all[0].last < oldest) {
 			s.from, s.all = s.all[0].last+1, s.all[1:]
 		}
-		s.all = append(slices.Clone(s.all), &sieve{words: make([]atomic.Uint64, sieveWords)})
+		s.all = append(slices.Clone(s.all), &sieve{filter: bloom.New(sieveCapacity, sieveBitsPerKey)})
 	}
 	newest := s.all[len(s.all)-1]
-	word, bits := spot(e.Hash)
-	newest.words[word].Or(bits)
+	newest.mu.Lock()
+	newest.filter.Add(shorten(e.Hash))
+	newest.mu.Unlock()
 	newest.count, newest.last = newest.count+1, max(newest.last, e.Position)
 }
 
 func (s *sieves) mayHold(hash common.Hash) bool {
-	word, bits := spot(hash)
-	return slices.ContainsFunc(s.all, func(one *sieve) bool { return one.words[word].Load()&bits == bits })
+	return slices.ContainsFunc(s.all, func(one *sieve) bool {
+		one.mu.RLock()
+		defer one.mu.RUnlock()
+		return one.filter.MayHave(shorten(hash))
+	})
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/platform/bloom"
 )
 
 // A run's file is blocks of one size, with the keys in ascending order. A block is records,
@@ -47,7 +49,7 @@ type run struct {
 	File
 	data     io.ReaderAt
 	file     vfs.File // nil if the data is in memory
-	filter   filter
+	filter   bloom.Filter
 	firstKey []common.Hash // of each block
 }
 
@@ -165,12 +167,13 @@ func (t *Table) load(ctx context.Context, f File) (_ *run, err error) {
 		}
 		r.data, r.file = bytes.NewReader(data), nil
 	}
-	r.filter, r.firstKey = newFilter(f.Records), make([]common.Hash, 0, f.Bytes/blockBytes)
+	r.filter, r.firstKey = bloom.New(f.Records, bitsPerKey), make([]common.Hash, 0, f.Bytes/blockBytes)
 	for c := (cursor{run: r}); ; {
 		if more, err := c.next(ctx); !more {
 			return r, err
 		}
-		if r.filter.add(hashOf(&c.key)); c.begins {
+		r.filter.Add(hashOf(&c.key))
+		if c.begins {
 			r.firstKey = append(r.firstKey, c.key)
 		}
 	}

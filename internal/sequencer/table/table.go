@@ -146,7 +146,7 @@ func (t *Table) find(key *common.Hash, hash uint64, block []byte) (value uint64,
 		return value, true
 	}
 	for _, r := range t.runs {
-		if !r.filter.mayHave(hash) {
+		if !r.filter.MayHave(hash) {
 			continue
 		}
 		into := block
