@@ -26,12 +26,12 @@ type submitter struct {
 	outbox   step.FIFO[*Attempt]
 	next     protocol.SubmitRequest // but for its submissions
 	nextDue  time.Duration          // when that is to be sent at the latest, or 0 if it is empty
-	inFlight step.FIFO[*batch]
+	inFlight step.FIFO[*call]
 	sentAt   time.Duration
 }
 
-// A batch is a request to the sequencers. Replies are taken in the order of the requests.
-type batch struct {
+// A call is a request to the sequencers. Replies are taken in the order of the requests.
+type call struct {
 	attempts []*Attempt
 	news     predict.News
 
@@ -83,30 +83,30 @@ func (f *Finisher) flushLog() time.Duration {
 		if due > f.clock.Now() {
 			return due
 		}
-		f.sendBatch()
+		f.sendRequest()
 	}
 	return step.Never
 }
 
-func (f *Finisher) sendBatch() {
-	request, b := new(f.next), new(batch)
+func (f *Finisher) sendRequest() {
+	request, c := new(f.next), new(call)
 	request.Gateway, request.LaneOnly = f.config.Name, f.config.LaneOnly
 	request.Submissions = make([]protocol.Submission, 0, min(f.outbox.Len(), 1024))
-	f.next, f.nextDue, f.sentAt, b.news.SentAt = protocol.SubmitRequest{}, 0, f.clock.Now(), f.clock.Now()
+	f.next, f.nextDue, f.sentAt, c.news.SentAt = protocol.SubmitRequest{}, 0, f.clock.Now(), f.clock.Now()
 	for size := request.Msgsize(); f.outbox.Len() > 0; {
 		s := f.outbox.Peek().submission()
 		size += s.Msgsize()
-		if size > limits.PieceBytes && b.attempts != nil {
+		if size > limits.PieceBytes && c.attempts != nil {
 			break
 		}
 		a := f.outbox.Pop()
 		a.After = nil // or it would keep a whole chain in memory
-		request.Submissions, b.attempts = append(request.Submissions, s), append(b.attempts, a)
+		request.Submissions, c.attempts = append(request.Submissions, s), append(c.attempts, a)
 	}
-	f.inFlight.Push(b)
+	f.inFlight.Push(c)
 	f.world.Submit(request, func(reply *protocol.SubmitReply, ambiguous bool, err error) {
-		b.answered, b.ambiguous, b.err = true, ambiguous, err
-		b.news.Reply, b.news.AnsweredAt = reply, f.clock.Now()
+		c.answered, c.ambiguous, c.err = true, ambiguous, err
+		c.news.Reply, c.news.AnsweredAt = reply, f.clock.Now()
 		for f.inFlight.Len() > 0 && f.inFlight.Peek().answered {
 			f.takeReply(f.inFlight.Pop())
 		}
@@ -124,20 +124,20 @@ func (a *Attempt) submission() protocol.Submission {
 	return s
 }
 
-func (f *Finisher) takeReply(b *batch) {
-	if b.err != nil {
-		err := fmt.Errorf("the sequencers reject this node's request: %w", b.err)
-		for _, a := range b.attempts {
+func (f *Finisher) takeReply(c *call) {
+	if c.err != nil {
+		err := fmt.Errorf("the sequencers reject this node's request: %w", c.err)
+		for _, a := range c.attempts {
 			f.events = append(f.events, Event{Kind: TurnedDown, Attempt: a, Ambiguous: true, Err: err})
 		}
 		return
 	}
-	f.log.Hear(b.news)
-	f.events = append(f.events, Event{Kind: Heard, News: &b.news})
-	for i, a := range b.attempts {
-		admission := &b.news.Reply.Admissions[i]
+	f.log.Hear(c.news)
+	f.events = append(f.events, Event{Kind: Heard, News: &c.news})
+	for i, a := range c.attempts {
+		admission := &c.news.Reply.Admissions[i]
 		if admission.Status == protocol.Placed {
-			f.events = append(f.events, Event{Kind: Placed, Attempt: a, Admission: admission, Ambiguous: b.ambiguous})
+			f.events = append(f.events, Event{Kind: Placed, Attempt: a, Admission: admission, Ambiguous: c.ambiguous})
 			f.place(a, admission)
 			continue
 		}
@@ -146,7 +146,7 @@ func (f *Finisher) takeReply(b *batch) {
 				f.blame(a.Claims[j].Key)
 			}
 		}
-		f.events = append(f.events, Event{Kind: TurnedDown, Attempt: a, Admission: admission, Ambiguous: b.ambiguous})
+		f.events = append(f.events, Event{Kind: TurnedDown, Attempt: a, Admission: admission, Ambiguous: c.ambiguous})
 	}
 	f.forgetResults()
 }

@@ -8,24 +8,24 @@ import (
 )
 
 // Turns lets only so many calls do something at once, and the others wait. A client
-// has at most half of the turns, or of the places in the line for them.
+// has at most half of the turns, or of the places in the queue for them.
 type Turns struct {
 	all  *semaphore.Weighted
 	each int64
 
 	mu      sync.Mutex
-	clients map[string]*line
+	clients map[string]*caller
 }
 
-// A line is one client's calls that have a turn or wait for one.
-type line struct {
+// A caller is one client, with its calls that have a turn or wait for one.
+type caller struct {
 	*semaphore.Weighted
 	calls int
 }
 
 // NewTurns returns n turns.
 func NewTurns(n int) *Turns {
-	return &Turns{all: semaphore.NewWeighted(int64(n)), each: int64(max(n/2, 1)), clients: map[string]*line{}}
+	return &Turns{all: semaphore.NewWeighted(int64(n)), each: int64(max(n/2, 1)), clients: map[string]*caller{}}
 }
 
 // Take waits for a turn, which lasts until the context ends.
@@ -42,18 +42,18 @@ func (t *Turns) Take(ctx context.Context, client string) error {
 func (t *Turns) join(ctx context.Context, client string) *semaphore.Weighted {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.clients[client]
-	if l == nil {
-		l = &line{Weighted: semaphore.NewWeighted(t.each)}
-		t.clients[client] = l
+	c := t.clients[client]
+	if c == nil {
+		c = &caller{Weighted: semaphore.NewWeighted(t.each)}
+		t.clients[client] = c
 	}
-	l.calls++
+	c.calls++
 	context.AfterFunc(ctx, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if l.calls--; l.calls == 0 {
+		if c.calls--; c.calls == 0 {
 			delete(t.clients, client)
 		}
 	})
-	return l.Weighted
+	return c.Weighted
 }

@@ -47,6 +47,9 @@ const (
 )
 
 // A job is one transaction in progress.
+//
+// An ordinary one is queued, running, perhaps fetching and then running again, submitted, ordered and ended. One for
+// the lane is atLane in place of submitted and ordered. Only setState moves it on, and takes away what the next state may not hold.
 type job struct {
 	tx       *evm.Tx // without From until its signature has been checked
 	sender   *sender // nil until then
@@ -192,6 +195,9 @@ func (p *Pool) rest(j *job) {
 }
 
 // advance decides what a job does next. Whatever it waited for has come, or may have.
+//
+// It starts from the facts each time, and not from the job's last state, so it does no harm to wake a job too often.
+// A job without a sender has yet to have its signature checked, and one with a flow is known to be for the lane.
 func (p *Pool) advance(j *job) {
 	switch s := j.sender; {
 	case s == nil:
@@ -201,7 +207,7 @@ func (p *Pool) advance(j *job) {
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		p.awaitNonce(j)
 	case j.prepared != nil:
-		p.review(j)
+		p.advancePrepared(j)
 	case j.nature.needsGroup && p.fetcher.IsSuspected(j.nature.group):
 		p.awaitGroup(j, j.nature.group)
 	case j.nature.flow != 0 && !p.takeCredit(j):

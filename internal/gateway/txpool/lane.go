@@ -70,7 +70,8 @@ func (l *laneLink) init(seed uint64) {
 	l.rate, l.lastTicket, l.flows, l.offers = firstRate, seed, map[flowKey]*flow{}, map[uint64]*job{}
 }
 
-// window returns how many of a flow's jobs may hold credit.
+// window returns how many of a flow's jobs may hold credit. It is the same for every flow, and only keeps the
+// lane's queue short. How the lane's time is shared between clients is decided by that queue.
 func (l *laneLink) window() int {
 	return max(int(time.Duration(l.rate)*(2*l.way+spareCredit)/time.Second), 1)
 }

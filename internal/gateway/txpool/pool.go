@@ -40,7 +40,7 @@ type World interface {
 
 	// Work has a core do the tasks with a Worker, and set the time that each took.
 	Work(tasks []*Task, done func())
-	// Offer tries only once. Each gateway has a lane of its own, under its own name.
+	// Offer tries only once. A gateway's standby lane goes by the gateway's name.
 	Offer(lane string, request *protocol.OfferRequest, done func(error))
 
 	// SendCode puts code in the log, but for a small rest, which is to travel with the next request.

@@ -161,8 +161,12 @@ func (j *job) isForLane() bool {
 	return n.hot || j.sender.isChained(j)
 }
 
-// review decides what a job that has a run does next.
-func (p *Pool) review(j *job) {
+// advancePrepared decides what a job that has a run does next.
+//
+// The first case that applies counts, and they come in the order of what can stand in a job's way: a group that is down, and
+// credit, since no fetch is spent on a job that has to wait; then the witnesses, keys and code that its run lacked; then its
+// nonce. What is left is offered to the lane, or else submitted from here as soon as its values are fresh.
+func (p *Pool) advancePrepared(j *job) {
 	d, s := j.prepared, &j.search
 	f := p.inspect(d)
 	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened

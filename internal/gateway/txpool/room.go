@@ -33,7 +33,8 @@ const (
 var errFull = errors.New("the gateway is full")
 
 type room struct {
-	clients              map[string]*client
+	clients map[string]*client
+	// all counts every job, staying those of the backlog, and active those that have a run or an offer.
 	all, staying, active tally
 
 	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
@@ -42,7 +43,7 @@ type room struct {
 	troubledAt time.Duration // when a job that was not itself waiting for a nonce last reached backlogAge
 }
 
-// A tally is the bytes that all clients have of one kind of room. One client alone may have size.
+// A tally is the bytes that all clients have of one kind of room. One client alone may have size, and many together up to twice that.
 type tally struct{ total, size int }
 
 func (t *tally) admits(own int) bool { return fair.HasRoom(own, 2*t.size-t.total) }

@@ -37,11 +37,11 @@ type Cores interface {
 }
 
 type batch struct {
-	number   uint32
-	members  []member
-	sets     []set
-	overlays []*overlay // one for each core
-	spare    [][]evm.Access
+	number  uint32
+	members []member
+	sets    []set
+	views   []*view // one for each core
+	spare   [][]evm.Access
 }
 
 // A member is a job of the batch.
@@ -94,7 +94,7 @@ func (l *Lane) workOnBatch() time.Duration {
 		switch j := m.job; {
 		case isLong && m.run == nil: // others may be due first, by now
 			l.admit(j)
-		case l.checkTurn(j):
+		case l.takeTurn(j):
 			l.returnCredit(j)
 			l.repair()
 			j.Keys = nil // one that goes back to the queue keeps them, or its next batch would not know its set
@@ -114,7 +114,7 @@ func (l *Lane) fillBatch() {
 	for len(b.members) < mostBatch && l.queue.Ready() && !l.queue.Peek().needsHold() {
 		j := l.queue.Pop()
 		j.stage = atHand
-		if j.sender.mark.batch != b.number && !l.checkTurn(j) {
+		if j.sender.mark.batch != b.number && !l.takeTurn(j) {
 			continue
 		}
 		i := len(b.members)
@@ -177,32 +177,32 @@ func (b *batch) divide() {
 
 func (l *Lane) runAhead(env evm.Env) {
 	b, cores := &l.batch, l.config.Cores
-	for len(b.overlays) < cores.Count() {
-		o := &overlay{state: &l.state, runner: predict.NewRunner(l.config.ChainID, l.config.Cache), written: map[uint64]common.Hash{}}
-		o.runner.Interprets, b.overlays = l.config.Interprets, append(b.overlays, o)
+	for len(b.views) < cores.Count() {
+		v := &view{state: &l.state, runner: predict.NewRunner(l.config.ChainID, l.config.Cache), written: map[uint64]common.Hash{}}
+		v.runner.Interprets, b.views = l.config.Interprets, append(b.views, v)
 	}
-	for _, o := range b.overlays {
-		o.spent = 0
+	for _, v := range b.views {
+		v.spent = 0
 	}
 	for len(b.spare) < len(b.members) {
 		b.spare = append(b.spare, nil)
 	}
 	cores.Each(len(b.sets), func(core, s int) {
-		o := b.overlays[core]
-		clear(o.written)
+		v := b.views[core]
+		clear(v.written)
 		cores.Lap(core, 0)
-		for i := b.sets[s].first; i >= 0 && o.spent < aheadFor; i = b.members[i].next {
+		for i := b.sets[s].first; i >= 0 && v.spent < aheadFor; i = b.members[i].next {
 			m := &b.members[i]
-			o.runner.Reuse(b.spare[i])
-			o.run(m, env)
+			v.runner.Reuse(b.spare[i])
+			v.run(m, env)
 			b.spare[i], m.took = m.run.Result.Accesses, cores.Lap(core, m.run.Gas)
-			o.spent += m.took
+			v.spent += m.took
 		}
 	})
 }
 
-// An overlay is one core's view of the map, with the writes of the set that it is running on top.
-type overlay struct {
+// A view is the map as one core sees it, with the writes of the set that it is running on top.
+type view struct {
 	state   *state
 	runner  *predict.Runner
 	written map[uint64]common.Hash // by tag
@@ -212,37 +212,37 @@ type overlay struct {
 	reads    []read
 }
 
-func (o *overlay) run(m *member, env evm.Env) {
-	o.expected, o.reads = m.expected, m.reads
-	m.run = o.runner.Run(m.job.Tx, env, o, m.job.rounds, false)
-	m.reads = o.reads
+func (v *view) run(m *member, env evm.Env) {
+	v.expected, v.reads = m.expected, m.reads
+	m.run = v.runner.Run(m.job.Tx, env, v, m.job.rounds, false)
+	m.reads = v.reads
 	for i := range m.run.Result.Accesses {
 		if access := &m.run.Result.Accesses[i]; predict.Writes(access) {
-			o.written[m.reads[i].tag] = access.After
+			v.written[m.reads[i].tag] = access.After
 		}
 	}
 }
 
-// Read makes an overlay a predict.Source.
-func (o *overlay) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
+// Read makes a view a predict.Source.
+func (v *view) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
 	var r read
-	if len(o.expected) > 0 && o.expected[0].key == *k {
-		r.cell, r.tag, o.expected = o.expected[0], o.expected[0].tag, o.expected[1:]
+	if len(v.expected) > 0 && v.expected[0].key == *k {
+		r.cell, r.tag, v.expected = v.expected[0], v.expected[0].tag, v.expected[1:]
 	} else {
-		r.cell, r.tag = o.state.find(k, o.state.cache.Tag(k))
+		r.cell, r.tag = v.state.find(k, v.state.cache.Tag(k))
 	}
-	value, isWritten := o.written[r.tag]
+	value, isWritten := v.written[r.tag]
 	switch {
 	case isWritten:
 	case r.cell != nil:
 		value = r.cell.value
 	default:
-		known := o.state.cache.Look(k, r.tag)
+		known := v.state.cache.Look(k, r.tag)
 		if value = known.Value; !known.Witnessed {
 			value, r.site = guesser.Guess(k, &known)
 		}
 	}
-	o.reads = append(o.reads, r)
+	v.reads = append(v.reads, r)
 	return value
 }
 

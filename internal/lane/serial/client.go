@@ -151,7 +151,7 @@ func (l *Lane) continueHold() (_ *job, isHeld bool) {
 	if j.attempt != nil || anyOpen(h.fetches) || h.writer != nil && h.writer.phase != over {
 		return nil, true
 	}
-	if !l.checkTurn(j) {
+	if !l.takeTurn(j) {
 		l.endHold(j)
 		return nil, false
 	}

@@ -106,7 +106,7 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 // admit queues a job that has no attempt, if it is its turn.
 func (l *Lane) admit(j *job) {
 	j.stage, j.attempt = atHand, nil
-	if l.checkTurn(j) {
+	if l.takeTurn(j) {
 		l.enqueue(j)
 	}
 }

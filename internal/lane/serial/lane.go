@@ -162,7 +162,7 @@ func (l *Lane) nextJob() *job {
 	for l.queue.Ready() && !l.isCongested() {
 		j := l.queue.Pop()
 		j.stage = atHand
-		if !l.checkTurn(j) {
+		if !l.takeTurn(j) {
 			continue
 		}
 		l.returnCredit(j)

@@ -97,8 +97,8 @@ func (j *job) previous() *attempt {
 	return nil
 }
 
-// checkTurn reports whether a job's sender lets it be predicted now. If not, it has set the job aside or returned it.
-func (l *Lane) checkTurn(j *job) bool {
+// takeTurn sets a job aside or returns it, and reports false, unless its sender's nonces let it be predicted now.
+func (l *Lane) takeTurn(j *job) bool {
 	s, nonce := j.sender, j.Tx.Nonce
 	before := s.at(nonce - 1)
 	switch {

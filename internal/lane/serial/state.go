@@ -20,7 +20,8 @@ const (
 	maxCells = 1 << 19
 )
 
-// state is the lane's private map.
+// state is the lane's private map. Each cell has two values: base, which the log has given it, and value, which it will have
+// once the whole chain has run. A prediction reads value. When base proves to be other than the chain assumed, repair works value out again.
 type state struct {
 	cache   *cache.Cache
 	clock   *step.Clock

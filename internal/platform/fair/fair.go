@@ -4,6 +4,8 @@
 // It is start-time fair queueing on two levels. Each client and flow has a virtual time: the cost that it has been
 // served. The one that is furthest behind goes next. A newcomer starts level with that one, so idleness earns no credit.
 // Nor does it cancel a debt: a client that is ahead is remembered until the others have caught up.
+//
+// All clients have the same weight. A client's virtual time grows in two places: in Pop, by an item's estimated cost, and in Charge.
 package fair
 
 import "container/heap"

@@ -40,7 +40,7 @@ type Machine struct {
 
 	placement *placement.Map
 	moves     []protocol.MoveState // under way
-	writers   window
+	writers   recentWriters
 	senders   senders
 	code      codeHashes
 	gateways  map[string]gateway
@@ -54,7 +54,7 @@ type Machine struct {
 func New(file *cluster.File) *Machine {
 	m := &Machine{
 		placement: placement.New(file.Groups),
-		writers:   window{young: map[entry.Key]writer{}},
+		writers:   recentWriters{young: map[entry.Key]writer{}},
 		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}, unsettled: map[entry.Position]bool{}},
 		gateways:  map[string]gateway{},
 		teams:     teams.New(file.AnonymousQuota()),

@@ -20,7 +20,7 @@ import (
 //msgp:replace entry.Group with:uint16
 //msgp:replace entry.Verdict with:uint8
 
-// An image is a machine whose window has just turned, as it is stored.
+// An image is a machine whose recent writers have just begun a generation, as it is stored.
 type image struct {
 	Head            protocol.Head
 	WallMs, ClockMs int64
@@ -64,7 +64,7 @@ type gatewayImage struct {
 }
 
 // Snapshot returns a function, safe to call from any goroutine, that encodes the
-// machine as it is now. It returns nil unless the window has just turned: only
+// machine as it is now. It returns nil unless a generation of writers has just begun: only
 // then are the large parts immutable.
 func (m *Machine) Snapshot() (encode func() []byte) {
 	if !m.writers.fresh {

@@ -15,9 +15,9 @@ type writer struct {
 	atMs     int64
 }
 
-// A window remembers the last writer of every key written after its floor. It
+// recentWriters remembers the last writer of every key written after its floor. It
 // forgets a generation at a time, so a witness may be at least one generation old.
-type window struct {
+type recentWriters struct {
 	young, old map[entry.Key]writer // old is never changed
 	floor      entry.Position       // the last position before old
 	turn       entry.Position       // the last position before young
@@ -26,7 +26,7 @@ type window struct {
 }
 
 // last returns the key's last writer, or none if that is no later than the floor.
-func (w *window) last(k entry.Key) writer {
+func (w *recentWriters) last(k entry.Key) writer {
 	if p, ok := w.young[k]; ok {
 		return p
 	}
@@ -34,7 +34,7 @@ func (w *window) last(k entry.Key) writer {
 }
 
 // age starts a new generation if one is due.
-func (w *window) age(clockMs int64, last entry.Position) bool {
+func (w *recentWriters) age(clockMs int64, last entry.Position) bool {
 	w.fresh = clockMs-w.turnedMs >= generationMs || len(w.young) >= generationKeys
 	if w.fresh {
 		w.old, w.young = w.young, make(map[entry.Key]writer, len(w.young))
