@@ -1,0 +1,31 @@
+# Draining a pause: early nonces, and flows for what comes late
+
+## The problem
+
+When a hot pool's group has been paused for 10 s at 25,000 tx/s, 190,000 transactions wait. About half of them wait only for an earlier nonce of their sender, and that is often at another gateway.
+A gateway can't know whether the earlier one is about to reach the lane. If it waits until the log has it, a sender's chain pays a round trip for each link. If it sends all that it has, they may only lie in the lane.
+
+At 400 groups the lane had 21,000 such transactions set aside. Each counted against its client's bytes under way, so gateways gave that client no cores, not even for the nonces that were missing.
+The lane returned them after 400 ms, and they came again.
+
+## What was tried
+
+| Rule for sending a nonce ahead of the log | After the busiest token's pause |
+|---|---|
+| Always, until the lane has once waited in vain for that sender | The backlog was gone in 15 s, after the load had stopped. The others' worst second had a p99 of 3,184 ms |
+| Within 100 ms of its arrival; later, only as far ahead as twice the sender's recent progress | Gone in 6.6 s, at 50,000 tx/s. The others' worst second had 1,417 ms. After the pool's pause: 9.8 s, and 208 ms |
+
+These are single runs on the same machines. The second rule is a window like TCP's: it opens as a backlog moves, and closes when it stops. It replaced two flags.
+That run also counted an offer's keys at a third of their weight. It let a client have more unfinished attempts than a test allows, so it was taken back. Instead, early nonces may now take only two thirds of their client's bytes.
+
+## What comes late is a flow of its own
+
+In the run above, most of the others were prompt, and a few waited for as long as the backlog did. A flow is named by its hot keys, or else by the contract that is called. But a paused contract's keys
+are not written, and so are no longer hot. Its backlog came back under the names of other flows, the router's above all, and went before their new transactions. It also had the credit of many flows at once, and the lane's queue was 10,000 long.
+
+Transactions that have waited for a group already had a flow of their own for the gateway's cores. Now it counts for credit too, and those that have waited over a second for a nonce have another.
+
+## What is left
+
+A backlog goes at the speed of the gateways and the lane, which can be more than one group's hosts can run. Nothing slows it until those are 1.2 s behind, and their witnesses come late. Then the group counts as down for a moment, and the drain stops and starts.
+We saw that once, on machines that lost a third of their CPU. A window of run time for each group, returned when its hosts have caught up, would be the cure. It is not built.
