@@ -350,3 +350,18 @@ func TestSendersThatStepAsideWasteLittleOfABusyKeysTime(t *testing.T) {
 	}
 	atMost(n, "the longest wait", longestOf(all), 330*ms)
 }
+
+// A relayer's users make more mistakes than its good transactions make up for. A lane that held for each would never catch up.
+func TestAClientWithSteadyVoidsIsNotSlowedForGood(t *testing.T) {
+	n, stop := startTrap(t, true)
+	var mints []*submission
+	for slot := range 60 {
+		n.arrangeVoid("relayer", slot)
+		for range 60 {
+			mints = append(mints, n.burst("relayer", 1, addressIn(0, "nft"), nil)...)
+			n.pass(ms)
+		}
+	}
+	stop()
+	atMost(n, "its longest wait", longestOf(mints), 4*promptly)
+}

@@ -111,7 +111,7 @@ func (l *Lane) fillBatch() {
 	b := &l.batch
 	b.number++
 	b.members = b.members[:0]
-	for len(b.members) < mostBatch && l.queue.Ready() && !l.queue.Peek().needsHold() {
+	for len(b.members) < mostBatch && l.queue.Ready() && !l.queue.Peek().needsHold(l.clock.Now()) {
 		j := l.queue.Pop()
 		j.stage = atHand
 		if j.sender.mark.batch != b.number && !l.takeTurn(j) {

@@ -131,14 +131,14 @@ func (l *Lane) predict(j *job, m *member) time.Duration {
 		gas = run.Gas
 	}
 
-	mayGuess := (l.hold.job != j || j.mayGuessInHold()) && j.client.guessing < j.client.guessWindow
+	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
 	if l.adopt(a, run, mayGuess) {
 		j.stage, j.attempt = chained, a
 		j.sender.unfinished++
 		j.sender.movedAt = l.clock.Now()
 		c.unsent = append(c.unsent, a)
 		c.unfinished++
-		if !j.client.isDistrusted() {
+		if !j.client.isDistrusted(l.clock.Now()) {
 			l.endHold(j)
 		}
 		l.wake(j.sender.at(j.Tx.Nonce + 1))

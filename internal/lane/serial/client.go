@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -17,8 +18,10 @@ const (
 	firstGuessWindow = 256
 	mostGuessWindow  = 4096
 
-	// An attempt that spoils other clients' by being void or turned down is a lapse, for which goodPerLapse outcomes make up.
-	// With more than toleratedLapses, nothing is built on the client's attempts: the lane holds until each has ended.
+	// An attempt that spoils other clients' by being void or turned down is a lapse. It costs them a round trip or two, so lapseFor
+	// of time makes up for it, and so do goodPerLapse outcomes. With more than toleratedLapses, nothing is built on the
+	// client's attempts: the lane holds until each has ended.
+	lapseFor        = 100 * time.Millisecond
 	goodPerLapse    = 100
 	toleratedLapses = 4
 	// An idle client is forgotten after clientLife.
@@ -46,7 +49,7 @@ type client struct {
 	leftAt time.Duration
 
 	guessWindow, guessing int
-	lapses                int // in parts of 1/goodPerLapse
+	lapses                fair.Debt
 }
 
 func (all *clients) join(name string) *client {
@@ -73,9 +76,15 @@ func (all *clients) sweep(now time.Duration) {
 	}
 }
 
-func (c *client) isDistrusted() bool { return c.lapses > toleratedLapses*goodPerLapse }
+func (c *client) isDistrusted(now time.Duration) bool {
+	return c.lapses.Owed(now) > toleratedLapses*lapseFor
+}
 
-func (c *client) lapse() { c.lapses = min(c.lapses+goodPerLapse, 2*toleratedLapses*goodPerLapse) }
+func (c *client) lapse(now time.Duration) {
+	c.lapses.Add(now, min(lapseFor, 2*toleratedLapses*lapseFor-c.lapses.Owed(now)))
+}
+
+func (c *client) makeUp(now time.Duration) { c.lapses.Add(now, -lapseFor/goodPerLapse) }
 
 // A hold is the lane's serving one job alone, while that waits for the network. Its client pays for the time.
 type hold struct {
@@ -90,14 +99,14 @@ type hold struct {
 	hasRenewed bool
 }
 
-func (j *job) needsHold() bool {
-	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted()
+func (j *job) needsHold(now time.Duration) bool {
+	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted(now)
 }
 
 // mayGuessInHold reports whether a job is held only for being heavy, and has not guessed wrong yet.
 // If its guesses are right, they spare all others a second run.
-func (j *job) mayGuessInHold() bool {
-	return j.Heavy && j.rounds == 0 && !j.Exact && !j.client.isDistrusted()
+func (j *job) mayGuessInHold(now time.Duration) bool {
+	return j.Heavy && j.rounds == 0 && !j.Exact && !j.client.isDistrusted(now)
 }
 
 func (l *Lane) beginHold(j *job) {

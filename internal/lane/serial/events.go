@@ -137,7 +137,8 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 
 	s := j.sender
 	if !a.void {
-		s.window, j.client.lapses = min(s.window+1, mostSenderWindow), max(j.client.lapses-1, 0)
+		s.window = min(s.window+1, mostSenderWindow)
+		j.client.makeUp(l.clock.Now())
 		l.finish(a, e)
 		return
 	}

@@ -166,7 +166,7 @@ func (l *Lane) nextJob() *job {
 			continue
 		}
 		l.returnCredit(j)
-		if j.needsHold() {
+		if j.needsHold(l.clock.Now()) {
 			l.beginHold(j)
 			if l.awaitsChain() {
 				return nil

@@ -65,8 +65,8 @@ func (l *Lane) repair() {
 		client.guessWindow = max(client.guessWindow/2-blamed.spoiled, 1)
 	case blamed.guess:
 		client.guessWindow = max(client.guessWindow-blamed.spoiled, 1)
-	case blamed.spoiledOthers || client.isDistrusted():
-		client.lapse()
+	case blamed.spoiledOthers || client.isDistrusted(l.clock.Now()):
+		client.lapse(l.clock.Now())
 	}
 	l.queue.Charge(blamed.client.id, int64(took))
 }
