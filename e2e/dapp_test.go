@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -24,8 +25,8 @@ func TestADappBesideAStranger(t *testing.T) {
 	needClients(t)
 	t.Parallel()
 	dependOn(t, "dapp", "dapp/contracts", "dapp/indexer", "dapp/indexer/src", "tools")
-	const teamName = "guestbook"
-	site := layOut(t, "--chain-id", fmt.Sprint(dappChainID), "--groups", "2", "--gateways", "2")
+	const teamName, groups = "guestbook", 2
+	site := layOut(t, "--chain-id", fmt.Sprint(dappChainID), "--groups", fmt.Sprint(groups), "--gateways", "2", "--retention", "5s")
 	site.start()
 	// The quotas of state are small, so that the stranger reaches its share in seconds and not in a quarter of an hour.
 	site.operate("team", "set", "anonymous", "--state", "1MiB")
@@ -72,6 +73,16 @@ func TestADappBesideAStranger(t *testing.T) {
 	await(t, "the last user has left", func() bool { return strings.HasSuffix(users.found(t), "done\n") })
 	signed := linesOf(strings.TrimSuffix(users.found(t), "done\n"))
 
+	// The indexer comes late, when no ordinary host has the state of its first blocks.
+	teamClient := dial(t, teamURL)
+	firstBlock, _ := new(big.Int).SetString(strings.Fields(signed[0])[2], 10)
+	await(t, "the first user's block is pruned", func() bool {
+		_, err := teamClient.StorageAt(t.Context(), guestbook, common.Hash{}, firstBlock)
+		return err != nil && strings.Contains(err.Error(), "pruned")
+	})
+	for group := range groups {
+		site.addArchive(group)
+	}
 	indexer := startPonder(t, "dapp", "indexer", []string{"WEFT_RPC=" + teamURL, "GUESTBOOK=" + guestbook.Hex()})
 	await(t, "the indexer has the last user's event", func() bool { return strings.Contains(indexer.found(t), signed[len(signed)-1]) })
 	stranger.stop()

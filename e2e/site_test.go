@@ -28,7 +28,8 @@ type site struct {
 	binary      string
 	clusterFile string
 	machines    []string
-	url         string // the load balancer's
+	controls    []*launch.Control // of each machine
+	url         string            // the load balancer's
 }
 
 // layOut runs "weft init", with its defaults but for the flags.
@@ -54,7 +55,6 @@ func layOut(t *testing.T, flags ...string) *site {
 
 // start runs each machine's nodes from that machine's own files, as "weft up" does, and then the load balancer.
 func (s *site) start() {
-	var controls []*launch.Control
 	for _, machine := range s.machines {
 		launcher, err := launch.Lock(launch.Config{
 			Binary: s.binary, Machine: machine, Dir: s.t.TempDir(),
@@ -69,9 +69,9 @@ func (s *site) start() {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		controls = append(controls, control)
+		s.controls = append(s.controls, control)
 	}
-	for _, control := range controls {
+	for _, control := range s.controls {
 		if err := control.WaitReady(s.t.Context(), launch.All); err != nil {
 			s.t.Fatal(err)
 		}
@@ -94,6 +94,18 @@ func (s *site) operate(args ...string) string {
 		s.t.Fatalf("weft %v: %v\n%s", args, err, &remarks)
 	}
 	return strings.TrimSpace(string(output))
+}
+
+// addArchive gives a group an archive host, and waits until that has caught up.
+func (s *site) addArchive(group int) {
+	name, machine := fmt.Sprint("archive-", group), group%len(s.machines)
+	s.operate("node", "add", name, "--role", "host", "--group", fmt.Sprint(group), "--archive", "--machine", s.machines[machine], "--wait=false")
+	if _, err := s.controls[machine].Do(s.t.Context(), launch.Start, name); err != nil {
+		s.t.Fatal(err)
+	}
+	if err := s.controls[machine].WaitReady(s.t.Context(), name); err != nil {
+		s.t.Fatal(err)
+	}
 }
 
 // startBalancer gives each request, and each WebSocket, to the next gateway in turn.

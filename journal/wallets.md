@@ -42,6 +42,10 @@ The rule is that of package `share`: take more only while you hold less than is 
 | 64 MiB of state and no limit on gas; a stranger adds 10 MB a second at three gateways, which restart | 0 of 10,000 | 55% of the quota |
 | The same, but its predictions show no state | 0 of 10,000 | 61% |
 
+**On real processes,** with `weft init`'s defaults and two gateways behind a load balancer, a stranger wrote new slots as fast as it might for 26 minutes. It took all the gas
+that others left, and reached its share of state in the fourteenth minute. Beside it, 21,000 new wallets sent one transaction each through viem, without retries, and none got an error.
+At the end 34 of the 64 MiB were used. That run was made before the hole above was closed, which it did not use.
+
 ## Who is credited for cleared state
 
 | Option | Why not |
