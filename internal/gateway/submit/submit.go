@@ -37,17 +37,18 @@ const (
 
 // A Pipeline is one gateway's transactions in progress.
 type Pipeline struct {
-	env   *node.Env
-	world *world
-	pool  *txpool.Pool // only the world's loop may use it
-	stats *stats
+	env    *node.Env
+	world  *world
+	pool   *txpool.Pool // only the world's loop may use it
+	stats  *stats
+	intake intake
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
 	c := cache.New(rand.Uint64(), runner.Codes())
 	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c)}
-	p.stats = newStats(p)
+	p.stats, p.intake.loop = newStats(p), p.world.Loop
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended,
@@ -129,8 +130,8 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 			done(result, err)
 		})
 	}
-	w.Post(func() {
-		stop = context.AfterFunc(ctx, func() { w.Post(func() { p.pool.Abandon(r, ctx.Err()) }) })
+	p.intake.add(r.Client, func() {
+		stop = context.AfterFunc(ctx, func() { p.intake.add(r.Client, func() { p.pool.Abandon(r, ctx.Err()) }) })
 		p.pool.Receive(r)
 	})
 }
