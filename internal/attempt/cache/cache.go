@@ -22,8 +22,9 @@ const (
 	sitesPerShard  = 256
 
 	// A key stays hot for so long after a write that the sequencers have called hot, and after it has spoiled a prediction.
-	hotFor        = time.Second
-	misleadingFor = 10 * time.Second
+	hotFor             = time.Second
+	misleadingFor      = 2 * time.Minute
+	misleadingPerShard = 64
 )
 
 // Codes holds code by its hash. It must be safe for concurrent use.
@@ -48,6 +49,8 @@ type shard struct {
 	witnesses, code generations
 	guesses         guessTable
 	sites           [sitesPerShard]siteRecord
+
+	misleadingUntil map[uint64]time.Duration // by tag
 }
 
 // generations is a map that forgets half of itself at a time.
@@ -134,16 +137,18 @@ func (c *Cache) Look(k *entry.Key, tag uint64) (known Known) {
 	s := &c.shards[tag%shards]
 	s.Lock()
 	defer s.Unlock()
+	now := time.Duration(c.now.Load())
+	known.Hot = s.misleadingUntil[tag] > now
 	if k.Kind == entry.Code {
 		if w, ok := s.code.find(k, tag); ok {
-			return Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w, Witnessed: true}
+			return Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w, Witnessed: true, Hot: known.Hot}
 		}
 	}
 	if w, ok := s.witnesses.find(k, tag); ok {
-		known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w, Witnessed: true}
+		known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w, Witnessed: true, Hot: known.Hot}
 	}
 	if g := s.guesses.find(tag); g != nil {
-		known.Writer, known.Hot = g.writer, int64(g.hotUntil) > c.now.Load()
+		known.Writer, known.Hot = g.writer, known.Hot || g.hotUntil > now
 		if g.valueAt > known.ValueAt {
 			known.Value, known.ValueAt, known.Seen = g.value, g.valueAt, true
 		}
@@ -188,10 +193,23 @@ func (c *Cache) Hear(updates []byte) {
 		case entry.Written:
 			g.learn(u.Value, u.Position)
 		case entry.Misleading:
-			g.hotUntil = now + misleadingFor
+			s.noteMisleading(u.Tag, now)
 		}
 		s.Unlock()
 	}
+}
+
+// noteMisleading keeps such keys apart from the guesses, which are soon pushed out.
+func (s *shard) noteMisleading(tag uint64, now time.Duration) {
+	if s.misleadingUntil == nil {
+		s.misleadingUntil = map[uint64]time.Duration{}
+	}
+	for other, until := range s.misleadingUntil {
+		if until <= now || len(s.misleadingUntil) >= misleadingPerShard {
+			delete(s.misleadingUntil, other)
+		}
+	}
+	s.misleadingUntil[tag] = now + misleadingFor
 }
 
 // NextNonce returns the nonce after a sender's last attempt, if that has been heard of, and else 0.
@@ -202,14 +220,18 @@ func (c *Cache) NextNonce(sender common.Address) uint64 {
 
 // A Site is a point in a function at which it reads a contract.
 //
-// A key that was never seen is guessed to hold what the last such key did at that site:
+// A key that was never seen is guessed to hold what such keys lately did at that site:
 // one stranger's balance is a good guess at another's, and a new token's owner is always zero.
 type Site uint32
 
 type siteRecord struct {
 	site  Site
 	value common.Hash
+	// trust is how many other values it takes to replace this one. A lane guesses hundreds of times before it learns of a mistake.
+	trust uint8
 }
+
+const mostTrust = 8
 
 // Guess returns the likeliest value of a key that has no witness.
 func (c *Cache) Guess(k *entry.Key, known *Known, site Site) common.Hash {
@@ -236,5 +258,12 @@ func (c *Cache) Train(site Site, actual common.Hash) {
 	s := &c.shards[site%shards]
 	s.Lock()
 	defer s.Unlock()
-	s.sites[site/shards%sitesPerShard] = siteRecord{site, actual}
+	switch r := &s.sites[site/shards%sitesPerShard]; {
+	case r.site == site && r.value == actual:
+		r.trust = min(r.trust+1, mostTrust)
+	case r.site == site && r.trust > 0:
+		r.trust--
+	default:
+		*r = siteRecord{site: site, value: actual}
+	}
 }

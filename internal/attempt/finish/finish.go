@@ -65,6 +65,9 @@ type Attempt struct {
 	Independent bool // see protocol.Submission
 	// ByHosts leaves its run to its hosts. Waiting for them keeps dear transactions from outrunning them.
 	ByHosts bool
+	// Structure, if set, is a contract whose slots lead to others of its own, as in a list of orders. A write
+	// of any of them from outside the lane could spoil a whole chain. So all its calls are to go to the lane.
+	Structure *common.Address
 
 	tag uint64
 	ordered

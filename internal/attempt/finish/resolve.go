@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/entry"
@@ -232,14 +234,35 @@ func (f *Finisher) concludeRun(a *Attempt) {
 	f.conclude(a, r.Outcome)
 }
 
+// blameVoid blames the keys that other nodes wrote behind a void attempt's back. If it is the first of a chain to go wrong, and
+// several of those are one contract's, it blames the whole contract: that probably holds a structure. See Attempt.Structure.
+func (f *Finisher) blameVoid(a *Attempt, o *entry.Outcome) {
+	var structures []common.Address
+	last, isFirst := (*entry.Claim)(nil), !a.Independent
+	for i, value := range entry.Unpack(o.Inputs, len(a.Claims)) {
+		switch c := &a.Claims[i]; {
+		case value == a.Inputs[i]:
+		case f.byPosition[c.Writer] != nil:
+			isFirst = false
+		default:
+			f.blame(c.Key)
+			if last != nil && last.Address == c.Address { // claims are sorted
+				structures = append(structures, c.Address)
+			}
+			last = c
+		}
+	}
+	for _, address := range slices.Compact(structures) {
+		if isFirst {
+			f.blame(entry.Key{Address: address, Kind: entry.Code})
+		}
+	}
+}
+
 // conclude takes an attempt's final outcome.
 func (f *Finisher) conclude(a *Attempt, o *entry.Outcome) {
 	if o.Verdict == entry.Void && !a.work.Doomed {
-		for i, value := range entry.Unpack(o.Inputs, len(a.Claims)) {
-			if c := &a.Claims[i]; value != a.Inputs[i] && f.byPosition[c.Writer] == nil {
-				f.blame(c.Key)
-			}
-		}
+		f.blameVoid(a, o)
 	}
 	f.settle(o.Settlement(a.Tx.From, a.Tx.Nonce))
 	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.entry.Place, Outcome: o})

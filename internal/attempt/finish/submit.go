@@ -44,6 +44,9 @@ func (f *Finisher) Submit(a *Attempt) {
 	f.lastTag++
 	a.tag = f.lastTag
 	f.outbox.Push(a)
+	if a.Structure != nil {
+		f.blame(entry.Key{Address: *a.Structure, Kind: entry.Code})
+	}
 }
 
 // AddCode has code travel with the next request.
@@ -151,7 +154,7 @@ func (f *Finisher) takeReply(c *call) {
 	f.forgetResults()
 }
 
-// blame makes a key hot, so that its writers go to the lane.
+// blame makes a key hot, so that its users go to the lane. Every call of a contract uses its code.
 func (f *Finisher) blame(k entry.Key) {
 	f.next.Misleading = append(f.next.Misleading, k)
 	f.sendWithin(0)

@@ -64,6 +64,9 @@ type Runner struct {
 	// Interprets keeps it from using compiled traces. What a run that is cut short has read and spent
 	// depends a little on which traces the process has, so a simulation needs this to replay.
 	Interprets bool
+	// InChain gives a lane's runner sites of its own. Its runs are ahead of the log, and find the next token's slot
+	// empty. Those of a gateway, which may share its cache, are behind, and find it taken.
+	InChain bool
 
 	cache      *cache.Cache
 	machine    *evm.Machine
@@ -142,6 +145,9 @@ func (r *Runner) Guess(k *entry.Key, known *cache.Known) (common.Hash, cache.Sit
 		if earlier.address == address {
 			contract, nth = cmp.Or(earlier.code, contract), nth+1
 		}
+	}
+	if r.InChain {
+		nth = ^nth
 	}
 	site := cache.Site(entry.Mix(entry.Mix(binary.LittleEndian.Uint64(selector[:])|uint64(k.Kind)<<32, contract), nth))
 	return r.cache.Guess(k, known, site), site

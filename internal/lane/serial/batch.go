@@ -97,7 +97,6 @@ func (l *Lane) workOnBatch() time.Duration {
 		case l.takeTurn(j):
 			l.returnCredit(j)
 			l.repair()
-			j.Keys = nil // one that goes back to the queue keeps them, or its next batch would not know its set
 			took := l.predict(j, m)
 			spent, isLong = spent+took, isLong || took > fair.SlowRun || spent > batchFor
 		}
@@ -179,7 +178,7 @@ func (l *Lane) runAhead(env evm.Env) {
 	b, cores := &l.batch, l.config.Cores
 	for len(b.views) < cores.Count() {
 		v := &view{state: &l.state, runner: predict.NewRunner(l.config.ChainID, l.config.Cache), written: map[uint64]common.Hash{}}
-		v.runner.Interprets, b.views = l.config.Interprets, append(b.views, v)
+		v.runner.Interprets, v.runner.InChain, b.views = l.config.Interprets, true, append(b.views, v)
 	}
 	for _, v := range b.views {
 		v.spent = 0

@@ -47,7 +47,7 @@ type chain struct {
 
 func (c *chain) init(config Config) {
 	c.runner, c.executor, c.lead = predict.NewRunner(config.ChainID, config.Cache), execute.New(config.ChainID), 3*leastLead
-	c.runner.Interprets = config.Interprets
+	c.runner.Interprets, c.runner.InChain = config.Interprets, true
 }
 
 func (c *chain) compact() {
@@ -127,9 +127,15 @@ func (l *Lane) predict(j *job, m *member) time.Duration {
 		gas = run.Gas
 	default:
 		c.expected = l.state.absorb(j.Keys, c.expected[:0])
-		run, j.Keys = l.run(a, c.expected), nil
+		run = l.run(a, c.expected)
 		gas = run.Gas
 	}
+	if m != nil {
+		l.noteStructure(j, m.expected)
+	} else {
+		l.noteStructure(j, c.expected)
+	}
+	j.Keys = nil
 
 	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
 	if l.adopt(a, run, mayGuess) {
@@ -149,6 +155,29 @@ func (l *Lane) predict(j *job, m *member) time.Duration {
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
 	j.cost = cost
 	return took
+}
+
+// noteStructure compares the run that has just been made with that of the job's gateway. If it has gone on to another slot
+// of a contract, and only that contract's values have changed on the way, they have led it there.
+func (l *Lane) noteStructure(j *job, expected []*cell) {
+	read, same := l.state.read, 0
+	for same < min(len(read), len(expected)) && read[same] == expected[same] {
+		same++
+	}
+	if same >= min(len(read), len(expected)) || read[same].key.Kind != entry.Storage {
+		return
+	}
+	contract, changed := read[same].key.Address, false
+	for i, c := range read[:same] {
+		if c.key.Kind == entry.Storage && c.value != j.Keys[i].Value {
+			if changed = true; c.key.Address != contract {
+				return
+			}
+		}
+	}
+	if code := (entry.Key{Address: contract, Kind: entry.Code}); changed && !l.config.Cache.Look(&code, l.config.Cache.Tag(&code)).Hot {
+		j.structure = &code.Address
+	}
 }
 
 // run runs an attempt's job on the map as it is now, for the block that it aims at.
@@ -375,7 +404,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)
 	}
-	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget}
+	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
 	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
 	j.claims, j.inputs = nil, nil
 	s.Time, s.Ancestry = a.run.Block()

@@ -68,6 +68,7 @@ type job struct {
 	misses    int // of its block
 	voids     uint8
 
+	structure *common.Address // see finish.Attempt
 	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.
 	mustReach map[entry.Key]entry.Position
 }
