@@ -72,15 +72,15 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 func (p *Pool) checkTotals() error {
 	type totals struct {
 		inState                                       [ended]int
-		weight, clientsWeight                         weight
+		footprint, clientsWeight                      footprint
 		backlog, offers, credits, ownWrites, ofSender int
 	}
 	var counted totals
 	for _, j := range p.byHash {
 		counted.inState[j.state]++
-		counted.weight.add(j.weight)
-		counted.clientsWeight.add(j.weight)
-		if j.weight.staying > 0 {
+		counted.footprint.add(j.footprint)
+		counted.clientsWeight.add(j.footprint)
+		if j.footprint.staying > 0 {
 			counted.backlog++
 		}
 		if j.offer != nil {
@@ -98,10 +98,10 @@ func (p *Pool) checkTotals() error {
 	}
 
 	r := &p.room
-	kept := totals{inState: p.inState, weight: weight{r.all.total, r.staying.total, r.active.total}, backlog: r.backlog, offers: len(p.lane.offers)}
+	kept := totals{inState: p.inState, footprint: footprint{r.all.total, r.staying.total, r.active.total}, backlog: r.backlog, offers: len(p.lane.offers)}
 	for _, c := range r.clients {
-		kept.clientsWeight.add(c.weight)
-		if c.isPaused && c.weight.active == 0 {
+		kept.clientsWeight.add(c.footprint)
+		if c.isPaused && c.footprint.active == 0 {
 			return fmt.Errorf("client %q gets no core, and has nothing under way that would change that", c.name)
 		}
 	}
@@ -123,6 +123,6 @@ func (p *Pool) checkTotals() error {
 	return nil
 }
 
-func (w *weight) add(other weight) {
+func (w *footprint) add(other footprint) {
 	w.all, w.staying, w.active = w.all+other.all, w.staying+other.staying, w.active+other.active
 }

@@ -265,3 +265,57 @@ func TestHostsThatLagHoldNewWorkBack(t *testing.T) {
 	atMost(n, "an entry was placed while the hosts lagged by", lag, 2*time.Second)
 	n.isLeftEmpty()
 }
+
+func TestAClientWithManyFlowsGetsNoMoreOfTheLane(t *testing.T) {
+	const flows = 512
+	contracts, addresses := map[common.Address]cluster.Account{}, []common.Address{}
+	for i := range flows + 1 {
+		address := addressIn(0, fmt.Sprint("pool ", i))
+		contracts[address], addresses = cluster.Account{Code: counting()}, append(addresses, address)
+	}
+	n := start(t, setup{contracts: contracts})
+	n.perGas = 10 * time.Nanosecond
+	for _, address := range addresses {
+		n.gateways[0].take(n.newAccount().call(0, address, nil)).runs(promptly)
+	}
+	for _, address := range addresses {
+		n.heat(entry.Key{Address: address})
+	}
+	var one, many []*submission
+	for step := range 4000 { // each client alone could fill the lane
+		one = append(one, n.burst("one", 2, addresses[0], nil)...)
+		for i := range 3 {
+			many = append(many, n.burst("many", 1, addresses[1+(3*step+i)%flows], nil)...)
+		}
+		n.step()
+	}
+	served := func(all []*submission) int {
+		return len(slices.DeleteFunc(all, func(s *submission) bool { return !s.answered || s.err != nil }))
+	}
+	atMost(n, "receipts of the client with many flows", served(many), served(one)*11/10)
+}
+
+// A call that needs no hot slot could still write one that a chain is about to use.
+func TestAllCallsOfAContractWithAStructureGoToTheLane(t *testing.T) {
+	for name, c := range map[string]struct {
+		busy   []byte
+		offers uint64
+	}{"slots that follow a counter": {mint().Bytes(), 1}, "only a counter": {counting(), 0}} {
+		t.Run(name, func(t *testing.T) {
+			const own = 64 // with data, a call jumps here and writes only its caller's slot
+			code := program.New().Op(vm.CALLDATASIZE).Push(own).Op(vm.JUMPI).Append(c.busy)
+			code.Append(make([]byte, own-code.Size())).Op(vm.JUMPDEST, vm.CALLER, vm.CALLER, vm.SSTORE)
+			address := addressIn(0, "drop")
+			n := start(t, setup{contracts: map[common.Address]cluster.Account{address: {Code: code.Bytes()}}})
+			for range 3 {
+				longestOf(n.burst("client", 50, address, nil))
+			}
+			n.pass(promptly)
+			before := n.gateways[0].Counts().Offers
+			longestOf(n.burst("client", 1, address, []byte{1}))
+			if got := n.gateways[0].Counts().Offers - before; got != c.offers {
+				t.Errorf("the quiet call made %d offers, not %d", got, c.offers)
+			}
+		})
+	}
+}

@@ -73,7 +73,7 @@ type job struct {
 	creditedAt time.Duration
 	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
 	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
-	weight     weight
+	footprint  footprint
 	isOverdue  bool // it was under way at backlogAge, and has yet to be given room to stay
 	timeline   Timeline
 }
@@ -144,7 +144,7 @@ func (p *Pool) setState(j *job, next state) {
 	if next.isWaiting() || next >= checking && next != atLane {
 		p.returnCredit(j)
 	}
-	p.weigh(j)
+	p.measure(j)
 	if j.isOverdue && next <= queued {
 		p.room.overdue.Push(j.ref())
 	}

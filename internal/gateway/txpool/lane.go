@@ -34,9 +34,10 @@ const (
 type laneLink struct {
 	named protocol.Lane // by the sequencers
 	node  string        // where offers go
-	rate  uint32        // see protocol.ReportRequest
 	way   time.Duration // from a job's taking credit until the lane has it, on average
 	flows map[flowKey]*flow
+
+	rate, clientRate uint32 // see protocol.ReportRequest
 
 	lastTicket uint64
 	offers     map[uint64]*job // those atLane, by ticket
@@ -75,10 +76,14 @@ func (l *laneLink) init(seed uint64) {
 	l.rate, l.lastTicket, l.flows, l.offers = firstRate, seed, map[flowKey]*flow{}, map[uint64]*job{}
 }
 
-// window returns how many of a flow's jobs may hold credit. It is the same for every flow, and only keeps the
+// window returns how many jobs may hold credit at a rate. Credit keeps the
 // lane's queue short. How the lane's time is shared between clients is decided by that queue.
-func (l *laneLink) window() int {
-	return max(int(time.Duration(l.rate)*(2*l.way+spareCredit)/time.Second), 1)
+func (l *laneLink) window(rate uint32) int {
+	return max(int(time.Duration(rate)*(2*l.way+spareCredit)/time.Second), 1)
+}
+
+func (l *laneLink) hasCredit(c *client, f *flow) bool {
+	return f.used < l.window(l.rate) || c.credited < l.window(l.clientRate)
 }
 
 // takeCredit gives a job credit if it has none, unless it has to wait for that.
@@ -91,7 +96,7 @@ func (p *Pool) takeCredit(j *job) bool {
 	if f == nil {
 		f = &flow{flowKey: key}
 		p.lane.flows[key] = f
-	} else if f.waiting.Len() > 0 || f.used >= p.lane.window() {
+	} else if f.waiting.Len() > 0 || !p.lane.hasCredit(j.client, f) {
 		return false
 	}
 	p.grant(j, f)
@@ -101,6 +106,7 @@ func (p *Pool) takeCredit(j *job) bool {
 func (p *Pool) grant(j *job, f *flow) {
 	j.credit, j.creditedAt = f, p.clock.Now()
 	f.used++
+	j.client.credited++
 }
 
 // awaitCredit follows a takeCredit that has failed.
@@ -116,7 +122,8 @@ func (p *Pool) returnCredit(j *job) {
 	}
 	j.credit = nil
 	f.used--
-	for window := p.lane.window(); f.used < window && f.waiting.Len() > 0; {
+	j.client.credited--
+	for f.waiting.Len() > 0 && p.lane.hasCredit(j.client, f) {
 		next := dequeue(&f.waiting)
 		p.grant(next, f)
 		p.wake(next)
@@ -226,7 +233,7 @@ func (p *Pool) followLane() {
 
 func (p *Pool) switchLane(node string) {
 	l := &p.lane
-	l.node, l.rate, l.failingSince = node, firstRate, 0
+	l.node, l.rate, l.clientRate, l.failingSince = node, firstRate, 0, 0
 	p.recallAll()
 }
 
@@ -288,7 +295,7 @@ func (p *Pool) recall(j *job) {
 func (p *Pool) Report(report *protocol.ReportRequest) {
 	l := &p.lane
 	if report.Lane == l.node {
-		l.rate = report.Rate
+		l.rate, l.clientRate = report.Rate, report.ClientRate
 	}
 	for _, ticket := range report.Taken {
 		if j := l.offers[ticket]; j != nil {

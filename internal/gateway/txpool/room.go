@@ -53,15 +53,17 @@ type arrival struct {
 	at time.Duration
 }
 
-// A weight is the bytes that a job, or all of a client's, take of each kind of room.
-type weight struct{ all, staying, active int }
+// A footprint is the bytes that a job, or all of a client's, take of each kind of room.
+type footprint struct{ all, staying, active int }
 
 // A client is a team, or else an IP address. It is forgotten with its last job.
 type client struct {
-	name   string
-	id     uint64
-	weight weight
-	cost   time.Duration // of its recent runs
+	name      string
+	id        uint64
+	footprint footprint
+	cost      time.Duration // of its recent runs
+
+	credited int // jobs that hold credit
 
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes
@@ -79,46 +81,46 @@ func (p *Pool) makeRoom(j *job, name string) bool {
 	if c == nil {
 		c = &client{name: name, id: xxhash.Sum64String(name)}
 	}
-	if !r.all.admits(c.weight.all) {
+	if !r.all.admits(c.footprint.all) {
 		return false
 	}
-	j.client, r.clients[name], j.weight.all = c, c, jobBytes+len(j.tx.Raw)
-	c.weight.all, r.all.total = c.weight.all+j.weight.all, r.all.total+j.weight.all
+	j.client, r.clients[name], j.footprint.all = c, c, jobBytes+len(j.tx.Raw)
+	c.footprint.all, r.all.total = c.footprint.all+j.footprint.all, r.all.total+j.footprint.all
 	r.young.Push(arrival{j, p.clock.Now()})
 	return true
 }
 
 func (p *Pool) freeRoom(j *job) {
 	r, c := &p.room, j.client
-	c.weight.all, r.all.total = c.weight.all-j.weight.all, r.all.total-j.weight.all
-	if j.weight.staying > 0 {
-		c.weight.staying, r.staying.total = c.weight.staying-j.weight.staying, r.staying.total-j.weight.staying
+	c.footprint.all, r.all.total = c.footprint.all-j.footprint.all, r.all.total-j.footprint.all
+	if j.footprint.staying > 0 {
+		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
 		r.backlog--
 	}
 	p.forgetClient(c)
 }
 
 func (p *Pool) forgetClient(c *client) {
-	if c.weight.all == 0 && !c.takesTurn {
+	if c.footprint.all == 0 && !c.takesTurn {
 		delete(p.room.clients, c.name)
 	}
 }
 
-// weigh brings a job's active bytes up to date, after a change of state.
-func (p *Pool) weigh(j *job) {
+// measure brings a job's active bytes up to date, after a change of state.
+func (p *Pool) measure(j *job) {
 	bytes := 0
 	switch {
 	case j.offer != nil:
-		bytes = j.weight.all + keyBytes*len(j.offer.Keys)
+		bytes = j.footprint.all + keyBytes*len(j.offer.Keys)
 	case j.prepared != nil:
-		bytes = j.weight.all + keyBytes*len(j.prepared.reads)
+		bytes = j.footprint.all + keyBytes*len(j.prepared.reads)
 		if j.isSlow() { // gas that the run lost in an instant, as a failed frame does, may be real work at the hosts
 			bytes = max(bytes, int(activeBytes*fair.LongestRun(j.prepared.run.Gas)/activeWork))
 		}
 	}
-	if change := bytes - j.weight.active; change != 0 {
-		j.weight.active = bytes
-		j.client.weight.active += change
+	if change := bytes - j.footprint.active; change != 0 {
+		j.footprint.active = bytes
+		j.client.footprint.active += change
 		p.room.active.total += change
 		if c := j.client; c.isPaused == p.mayStart(c) {
 			p.pace(c)
@@ -128,7 +130,7 @@ func (p *Pool) weigh(j *job) {
 
 // mayStart reports whether a client may have more jobs under way. One that has none always may.
 func (p *Pool) mayStart(c *client) bool {
-	return c.weight.active == 0 || p.room.active.admits(c.weight.active)
+	return c.footprint.active == 0 || p.room.active.admits(c.footprint.active)
 }
 
 // pace has the cores pass over a client's jobs, or serve them again.
@@ -150,7 +152,7 @@ func (p *Pool) pace(c *client) {
 func (p *Pool) shedExcess() {
 	r, now := &p.room, p.clock.Now()
 	for r.young.Len() > 0 && now-r.young.Peek().at >= backlogAge {
-		if j := r.young.Pop().j; j.state != ended && j.weight.staying == 0 {
+		if j := r.young.Pop().j; j.state != ended && j.footprint.staying == 0 {
 			p.keepOrShed(j)
 		}
 	}
@@ -176,7 +178,7 @@ func (p *Pool) keepOrShed(j *job) {
 	case j.sender != nil && j.tx.Nonce-j.sender.jobs[0].tx.Nonce >= maxSenderJobs:
 		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
 		return
-	case r.staying.admits(c.weight.staying):
+	case r.staying.admits(c.footprint.staying):
 	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
 		p.end(j, errFull)
 		return
@@ -184,8 +186,8 @@ func (p *Pool) keepOrShed(j *job) {
 		p.refuse(j, &protocol.Refusal{Message: why + ": try again later", Retry: true})
 		return
 	}
-	j.weight.staying, j.isOverdue = j.weight.all, false
-	c.weight.staying, r.staying.total = c.weight.staying+j.weight.staying, r.staying.total+j.weight.staying
+	j.footprint.staying, j.isOverdue = j.footprint.all, false
+	c.footprint.staying, r.staying.total = c.footprint.staying+j.footprint.staying, r.staying.total+j.footprint.staying
 	r.backlog++
 }
 

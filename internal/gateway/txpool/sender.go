@@ -180,7 +180,7 @@ func (p *Pool) isTooEarly(j *job) bool {
 	if j.nature.heavy || !s.isChained(j) || ahead >= protocol.MaxPending {
 		return true
 	}
-	return p.age(j) > justCame && (ahead+2 > 2*p.progress(s) || !p.room.active.admits(2*j.client.weight.active))
+	return p.age(j) > justCame && (ahead+2 > 2*p.progress(s) || !p.room.active.admits(2*j.client.footprint.active))
 }
 
 // progress returns a sender's, which halves with each of a few round trips.

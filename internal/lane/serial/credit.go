@@ -77,7 +77,7 @@ func (l *Lane) flushReports() time.Duration {
 		case g.due > l.clock.Now():
 			next = min(next, g.due)
 		default:
-			g.report.Rate = l.rate()
+			g.report.Rate, g.report.ClientRate = l.rate(), uint32(time.Second/l.credit.cost)/uint32(len(l.credit.gateways))
 			l.world.Report(g.name, g.report)
 			g.report = nil
 		}

@@ -11,6 +11,8 @@
 //
 // A Lane is a step function. Its driver gives it offers, the finisher's events and the sequencers' updates. It calls
 // Flush after each step, and again no later than the time that Flush returns.
+//
+// It is tested together with its gateways: in gateway/txpool, and in the simulation.
 package serial
 
 import (

@@ -19,7 +19,7 @@ type Limits struct {
 	Sends     int `json:"sends,omitempty"`
 	Reads     int `json:"reads,omitempty"`
 	HeldBytes int `json:"heldBytes,omitempty"`
-	// Waiting bounds the transactions that wait for a group, a contract or an earlier nonce.
+	// Waiting is the room for one client's transactions that have waited over a second, in units of 2 KiB. All clients together may have twice that.
 	Waiting int `json:"waiting,omitempty"`
 	// CallGas bounds eth_call and its like. Transactions have the protocol's own limit.
 	CallGas uint64 `json:"callGas,omitempty"`

@@ -48,10 +48,12 @@ type Offered struct {
 type ReportRequest struct {
 	Lane string
 	// Rate is the credit of each of the gateway's flows: so many transactions for each second that they take to reach the lane.
-	Rate     uint32
-	Taken    []uint64 // the tickets that have left the lane's queue, and so hold no credit any more
-	Finished []Finished
-	Returned []Returned
+	Rate uint32
+	// ClientRate is the least credit of all a client's flows together. Rate shrinks with the lane's queue, whoever has filled it, but this does not.
+	ClientRate uint32
+	Taken      []uint64 // the tickets that have left the lane's queue, and so hold no credit any more
+	Finished   []Finished
+	Returned   []Returned
 }
 
 // Finished has the final outcome of an offer, as far as its receipt needs it.

@@ -8438,10 +8438,11 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Lane)
 	o = msgp.AppendUint32(o, z.Rate)
+	o = msgp.AppendUint32(o, z.ClientRate)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
 	for za0001 := range z.Taken {
 		o = msgp.AppendUint64(o, z.Taken[za0001])
@@ -8473,8 +8474,8 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Lane, bts, err = msgp.ReadStringBytes(bts)
@@ -8485,6 +8486,11 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Rate, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.ClientRate, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ClientRate")
 		return
 	}
 	var zb0002 uint32
@@ -8547,7 +8553,7 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReportRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Taken) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Taken) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Finished {
 		s += z.Finished[za0002].Msgsize()
 	}
