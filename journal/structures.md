@@ -14,7 +14,7 @@ Nearly all were quiet slots: a give-away went straight to the log, and changed i
 |---|---|---|---|
 | Those on a key that has caused a void | 21 to 27% | 8.5 to 10.8% | 8,400 |
 | Those on any contract that had a changed input in a chain's first void | 1.5 to 4.1% | 5.9 to 6.1% | **17,800** |
-| Those on a contract that is seen to hold a structure | 2.2% | 2.6% | OFFERS |
+| Those on a contract that is seen to hold a structure | 2.2% | 2.6% | 9,900 |
 
 The first two columns are runs of 5 to 9 s from a cold start on one machine, in which most voids come before anything has been learned. Only the first row is from the alternating runs.
 
