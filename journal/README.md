@@ -4,7 +4,7 @@ A page for each decision: the problem, the options with their numbers, the choic
 of its time, in the words and folders of its time. [docs/](../docs/README.md) says what is true now.
 
 **† marks a page about mechanisms that are gone.** The gateway's first core had a gate, lobbies, turns, crowds, a home gateway for each sender and a lane,
-and the sequencer put off what came "too soon". [The transaction pool](../docs/architecture.md#a-contended-mint) replaced them all. Such a page's problems and measurements
+and the sequencer put off what came "too soon". Its second had locks, an overlay and leases. [Gateways and lanes](lanes.md) replaced them all. Such a page's problems and measurements
 are still of use, but not as a guide to the code.
 
 ## Ordering and delivery
@@ -32,17 +32,26 @@ are still of use, but not as a guide to the code.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
 
+## Gateways and lanes
+
+- [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
+- [Several cores within one lane](running-ahead.md)
+- [A gateway's attempt never waits for another node's](independent-attempts.md)
+- [Who runs an entry for its receipt](runs-after-ordering.md)
+- [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.
+- [Contracts that hold a structure](structures.md), and a guess that a gateway had spoiled.
+
 ## The gateway
 
-- [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys.
-- [Which gateway predicts what](leases.md): leases, and why they merged too much.
+- [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys. †
+- [Which gateway predicts what](leases.md): leases, and why they merged too much. †
 - [Telling gateways what the others write](updates.md): a feed of updates, in place of three rules that guessed.
-- [Doing less at the lease holder](holder.md), and why a backlog drains slowly.
-- [Who steps the pool](pool-loop.md): a mutex, a spin lock, or one goroutine.
+- [Doing less at the lease holder](holder.md), and why a backlog drains slowly. †
+- [Who steps the pool](pool-loop.md): a mutex, a spin lock, or one goroutine. †
 - [Admission by age](admission.md)
 - [Four ways to starve others](fair-shares.md): claims of gas, equal shares of the overlay, keys in bytes, and bursts.
-- [Switching off each rule of admission](switching-off.md): each was missed, and half had no test.
-- [Keys that steer nobody](loose-keys.md): where the second core was slower than the first, and a cure that failed twice.
+- [Switching off each rule of admission](switching-off.md): each was missed, and half had no test. †
+- [Keys that steer nobody](loose-keys.md): where the second core was slower than the first, and a cure that failed twice. †
 - [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): the first admission control. † All three.
@@ -64,7 +73,7 @@ are still of use, but not as a guide to the code.
 
 - [The baseline](baseline.md): the first complete version's figures. †
 - The first core's results, on [one machine](first-core-results.md) and on [separate machines](first-core-scale.md). †
-- [The second core's first results](second-core-results.md)
+- The second core's [first results](second-core-results.md) and [its last](second-core-last-results.md). †
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
 - [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)

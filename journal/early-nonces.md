@@ -18,6 +18,20 @@ The lane returned them after 400 ms, and they came again.
 These are single runs on the same machines. The second rule is a window like TCP's: it opens as a backlog moves, and closes when it stops. It replaced two flags.
 That run also counted an offer's keys at a third of their weight. It let a client have more unfinished attempts than a test allows, so it was taken back. Instead, early nonces may now take only two thirds of their client's bytes.
 
+## The window starved a busy sender
+
+Offered 12,000 tx/s of `busy-sender` on one machine, that rule carried 3,500, where `3e7bb84` had 6,900. The lane was 30% busy. We guessed that the window was too small, but one four times as wide changed nothing.
+A gateway remembered the lowest nonce that had waited, woke only that, and forgot it. If that job had since gone on, the real edge of the window was lost until the log reached it. And a job that had just been run could be sent back to wait.
+
+| Offered 9,000 on 16 cores; single runs of 3 s | Receipts in the second and third second, `--rtt 2ms` | 10 ms |
+|---|---|---|
+| No window at all | 7,122; 7,564 | 5,647; 5,269 |
+| Four times as wide | 4,299; 3,475 | 1,262; 1,241 |
+| The edge is never lost | 5,161; 4,337 | |
+| And a run is not wasted, and the window grows with the square of the progress | 6,066; 5,687 | 3,967; 5,871 |
+
+The last is kept. No scripted test shows the lost edge: one sender's backlog at two gateways drains in time with it too.
+
 ## What comes late is a flow of its own
 
 In the run above, most of the others were prompt, and a few waited for as long as the backlog did. A flow is named by its hot keys, or else by the contract that is called. But a paused contract's keys

@@ -43,4 +43,4 @@ We built it again on top of [the feed of updates](updates.md), which keeps a loo
 On one machine it held 12,000 tx/s of `hot-pool`, with a p99 of about 50 ms. On separate machines, with 128 groups, it carried only 6,500 to 7,000, with 2.6 to 16% void. We saw three causes.
 A gateway could have a pool's reserves from one position and its balances from another, so the prediction reverted, and claimed too few keys. Hosts fell behind on the real chain. And keys went to and fro between loose and leased.
 
-So it was taken out again, and the effort went into [doing less at the holder](holder.md). On the same machines the second core now carries about as much as the first, but its tail is longer: see [the results](../docs/results.md).
+So it was taken out again, and the effort went into [doing less at the holder](holder.md). On the same machines the second core now carries about as much as the first, but its tail is longer: see [the results](second-core-last-results.md).

@@ -50,7 +50,7 @@ Two things that we got wrong:
 
 ## What it holds
 
-[The results](../docs/results.md) have the figures. `uniswap-v3` went from under 200 tx/s to 7,500, which is 91% of go-ethereum's rate on one core.
+[The results](second-core-last-results.md) have the figures. `uniswap-v3` went from under 200 tx/s to 7,500, which is 91% of go-ethereum's rate on one core.
 
 What is still slow, and why:
 

@@ -1,6 +1,6 @@
 # The second core's first results
 
-These are from before [the feed of updates](updates.md) and [the changes at the lease holder](holder.md). [The results](../docs/results.md) say how they were measured, and have the present figures.
+These are from before [the feed of updates](updates.md) and [the changes at the lease holder](holder.md). [The results](second-core-last-results.md) say how they were measured, and have the present figures.
 
 **Figures from separate machines are single runs,** on virtual machines that lost up to a third of their time to neighbours. R varies by as much between runs.
 "Earlier" means a commit shortly before `2c40401`, with other [rules for merging leases](leases.md). The journal has the first core's figures, from

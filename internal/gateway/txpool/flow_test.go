@@ -319,3 +319,16 @@ func TestAllCallsOfAContractWithAStructureGoToTheLane(t *testing.T) {
 		})
 	}
 }
+
+// Neither gateway has two nonces in a row, so only the sender's progress tells them how far ahead to go.
+func TestOneSendersBacklogAtTwoGatewaysDrainsAtTheLanesRate(t *testing.T) {
+	const calls = 8000
+	n := startPools(t, setup{gateways: 2})
+	n.logTakes = 10 * ms
+	sender := n.newAccount()
+	var all []*submission
+	for nonce := range uint64(calls) {
+		all = append(all, n.gateways[nonce%2].take(sender.call(nonce, nearPool, nil)))
+	}
+	atMost(n, "the longest wait", longestOf(all), calls*time.Second/3000)
+}

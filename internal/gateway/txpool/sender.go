@@ -46,7 +46,7 @@ type sender struct {
 	fast bool // two of its nonces have come closer together than nonceEvery each
 	// progress counts the nonces that the log has lately taken, as of movedAt. See isTooEarly.
 	progress uint64
-	earliest uint64 // no job that waits for its nonce, and follows none that waits, has a lower one
+	earliest uint64 // no job that waits for its nonce has one between next and this
 
 	movedAt   time.Duration // when next last grew, or its first job came
 	isWaiting bool          // it is in senders.waiting
@@ -167,6 +167,7 @@ func (s *sender) isChained(j *job) bool {
 //
 // It may go ahead to the lane only if the nonces before it are likely to get there soon. They are if it has just
 // come, or else as far as the sender's recent progress reaches: a window that opens as a backlog moves, and closes when it stops.
+// It grows with the square of that, so that a busy sender's is soon wide open, however long a round trip is.
 // Such jobs leave a part of their client's active bytes free, or they could keep the very nonces that they wait for from a core.
 func (p *Pool) isTooEarly(j *job) bool {
 	s := j.sender
@@ -180,7 +181,11 @@ func (p *Pool) isTooEarly(j *job) bool {
 	if j.nature.heavy || !s.isChained(j) || ahead >= protocol.MaxPending {
 		return true
 	}
-	return p.age(j) > justCame && (ahead+2 > 2*p.progress(s) || !p.room.active.admits(2*j.client.footprint.active))
+	if p.age(j) <= justCame || j.prepared != nil { // its run is not to be wasted
+		return false
+	}
+	progress := p.progress(s)
+	return ahead+2 > progress*(progress+1) || !p.room.active.admits(2*j.client.footprint.active)
 }
 
 // progress returns a sender's, which halves with each of a few round trips.
@@ -210,10 +215,13 @@ func (p *Pool) wakeEarly(jobs []*job) {
 // wakeFirstEarly looks at the jobs that the sender's progress may have let go. If they go, they wake their successors.
 func (p *Pool) wakeFirstEarly(s *sender) {
 	p.wakeEarly(s.from(s.next))
-	if s.earliest > s.next {
-		p.wakeEarly(s.from(s.earliest))
+	later := s.jobs[s.index(max(s.earliest, s.next+1)):]
+	if i := slices.IndexFunc(later, func(j *job) bool { return j.state == awaitingNonce }); i >= 0 {
+		s.earliest = later[i].tx.Nonce
+		p.wakeEarly(s.at(s.earliest))
+	} else {
+		s.earliest = math.MaxUint64
 	}
-	s.earliest = math.MaxUint64
 }
 
 // wakeSuccessors is called when a job no longer holds them up.
