@@ -49,6 +49,7 @@ func (s *stage) overtakeMint(headStart time.Duration, overtaken func()) mint {
 	})
 	s.sleep(headStart)
 	s.insist(s.ctx, 1, s.sign(s.callKnot(contract, "mint")))
+	s.sleep(headStart / 2) // for its settlement: behind an unsettled write, the sequencers turn the first mint down, and it is not void
 	overtaken()
 	return m
 }
