@@ -41,5 +41,8 @@ Transactions that have waited for a group already had a flow of their own for th
 
 ## What is left
 
+**A large backlog still feeds itself.** With a million transactions waiting at six gateways, the lane returned 10,000 offers a second, and the rate fell to a sixth: see [the results](../docs/results.md#overload).
+We did not trace that run, and the wider window may have made it worse. Each gateway guesses whether another is about to send the missing nonce. The lane knows, so it should probably ask for a sender's next nonces, as it grants credit.
+
 A backlog goes at the speed of the gateways and the lane, which can be more than one group's hosts can run. Nothing slows it until those are 1.2 s behind, and their witnesses come late. Then the group counts as down for a moment, and the drain stops and starts.
 We saw that once, on machines that lost a third of their CPU. A window of run time for each group, returned when its hosts have caught up, would be the cure. It is not built.

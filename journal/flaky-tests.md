@@ -30,3 +30,9 @@ Then each test that has a clock or a socket ran alone, over and over: 130,000 ru
 
 Starving whole packages found only that last one. Repeating single tests thousands of times, and the race detector's other timing, did better for their cost.
 The simulation's `TestSeeds` was suspected wrongly: two sweeps gave the same counts on four and on seven threads, so only a change of the code can fail it.
+
+## A void that the sequencers prevented
+
+`TestSeeds/12` failed in about four runs of ten: "no void was in the log when a fault began". We first blamed keys that stay hot for longer, but it failed as often without that. The script mends its cut as soon as the overtaking mint has its receipt,
+which is before its settlement is in the log. The sequencers then rightly turn the overtaken mint down as dependent, so it is never void. This changes the script's timing: it now waits 50 to 250 ms for that settlement, and demands the same as before.
+Twelve runs of twelve then had their void at the first try. An independent reader found it as strict, and would rather have it wait for the settlement itself than for a time.

@@ -42,8 +42,10 @@ Hosts do not, since a machine may run dozens of them.
 
 A flow is one client's transactions on one set of hot contracts. It may have as many on their way to the lane as the lane predicts in twice the time that they take to get there, plus 4 ms.
 Both figures are measured: the lane reports its rate, and the gateway times the way. The rest wait at their gateway as bytes, with no run, witness or timer, and are prepared when their turn comes.
-So waiting does not make a transaction dearer. After a pause of 10 s at 25,000 tx/s, the network carried 41,000 to 50,000 a second until the backlog was gone.
+So waiting for credit does not make a transaction dearer. After a pause of 10 s at 25,000 tx/s, the network carried 41,000 to 50,000 a second on the best machines, and 20,000 to 32,000 on others.
+Waiting for a nonce [still can](early-nonces.md#what-is-left).
 
 ## What is not built
 
-There is one lane. The protocol has no planner, and no set of keys moves. At 25,000 tx/s the lane is about half busy, so a second one was not the next bottleneck.
+There is one lane. The protocol has no planner, and no set of keys moves. On a quiet machine its loop is 60% busy at 25,000 tx/s of `hot-pool`. On one that loses a quarter of its time, or on `market` with 60,000 contracts, that loop is the limit.
+There it takes about 100 µs a transaction, of which the EVM is about a quarter. Much of the rest is misses of the processor's cache, in its maps of cells and witnesses. Finding an offer's cells on other cores is the next step.

@@ -5,7 +5,14 @@ Either its hosts run it and are asked, or the node that submitted it runs it, on
 
 ## At the node, or at the hosts
 
-RESULT
+We built both. [The other](patches/run-at-hosts.patch) applies to `be7eea8`: it asks an entry's hosts for its outcome, and tells them the inputs that it assumes.
+
+| `hot-pool`, 25,000 tx/s for 15 s, 400 groups, the same machines | Carried | p50, ms | p99, ms | Each second's p99, from the eighth | The lane's stolen time |
+|---|---|---|---|---|---|
+| At the node, `0067b4d` | 24,869 | 41 | 228 | 59 to 79 | 9% |
+| At the hosts, on `be7eea8` | 24,877 | 79 | 693 | 107 to 254 | 23% |
+
+Only the first gets within 100 ms, and so it is kept. But this is one pair, of different commits, with different stolen time. It agrees with the prototype's figures, 12 ms against 35 to 50 for this step, but does not prove the need.
 
 The safeguards are in [quarantine](quarantine.md): every host compares every settlement with its own result, and a difference stops its source. Hosts that lag give only old witnesses, and so hold new work back.
 
