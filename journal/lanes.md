@@ -48,4 +48,4 @@ Waiting for a nonce [still can](early-nonces.md#what-is-left).
 ## What is not built
 
 There is one lane. The protocol has no planner, and no set of keys moves. On a quiet machine its loop is 60% busy at 25,000 tx/s of `hot-pool`. On one that loses a quarter of its time, or on `market` with 60,000 contracts, that loop is the limit.
-There it takes about 100 µs a transaction, of which the EVM is about a quarter. Much of the rest is misses of the processor's cache, in its maps of cells and witnesses. Finding an offer's cells on other cores is the next step.
+There it takes up to 100 µs a transaction. In one profile the EVM was about a quarter of that, and much of the rest looked like misses of the processor's cache, in its maps of cells and witnesses. Finding an offer's cells on other cores is the next step.
