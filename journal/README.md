@@ -54,6 +54,7 @@ are still of use, but not as a guide to the code.
 - [Keys that steer nobody](loose-keys.md): where the second core was slower than the first, and a cure that failed twice. †
 - [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
+- [Reads that cost other nodes](costly-reads.md): how searches for events stopped a network, and how they are charged.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): the first admission control. † All three.
 - [Sizes](sizes.md): limits that nest, the limit on code, and a share for each client.
 - [`dynamic` while a group is paused](dynamic-under-a-pause.md): what it means to touch a group. † Its remedies; the meaning remains.

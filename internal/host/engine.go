@@ -56,6 +56,7 @@ type engine struct {
 	fetcher     fetcher
 	settlements settlements
 	pages       pageBudget
+	searching   sync.Mutex // for events
 	longRuns    longRuns
 	unstored    signal
 	storeNow    signal

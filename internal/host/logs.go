@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -21,12 +22,26 @@ func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*prot
 		}
 		storedThrough = request.Last
 	}
+	// However many clients search, they leave the host's other cores to transactions.
+	e.searching.Lock()
+	defer e.searching.Unlock()
+	began := time.Now()
+	page, err := e.search(request, storedThrough, unstored)
+	if err != nil {
+		return nil, err
+	}
+	page.WorkMicros = time.Since(began).Microseconds()
+	return page, nil
+}
+
+// search makes a page of the events that are stored up to a position, and then of those that are not stored yet.
+func (e *engine) search(request *protocol.LogsRequest, storedThrough entry.Position, unstored []protocol.Result) (*protocol.LogsReply, error) {
 	page := new(protocol.LogsReply)
 	if request.First <= storedThrough {
 		workers.Spare()
 		defer workers.EndSpare()
 		var err error
-		page, err = e.store.Logs(&protocol.LogsRequest{First: request.First, Last: min(request.Last, storedThrough), Filter: request.Filter})
+		page, err = e.store.Logs(&protocol.LogsRequest{First: request.First, Last: min(request.Last, storedThrough), Filter: request.Filter}, limits.SearchTime)
 		if err != nil || page.Next != 0 {
 			return page, err
 		}

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -92,10 +93,28 @@ var questions = map[string]question{
 	"digest": func(ctx context.Context, s *subject, t *topics) error {
 		return askBoth(ctx, s, protocol.Digest, &protocol.DigestRequest{At: t.position()})
 	},
-	"logs": func(ctx context.Context, s *subject, t *topics) error {
-		last := t.position()
-		return askBoth(ctx, s, protocol.Logs, &protocol.LogsRequest{First: last - min(last, stretch), Last: last})
-	},
+	"logs": logs,
+}
+
+// logs compares two pages as far as both go, since a page may end wherever its host runs out of time.
+func logs(ctx context.Context, s *subject, t *topics) error {
+	last := t.position()
+	request := &protocol.LogsRequest{First: last - min(last, stretch), Last: last}
+	got, err := askHost(ctx, s, protocol.Logs, request)
+	if err != nil {
+		return err
+	}
+	want, err := askPeers(ctx, s, protocol.Logs, request)
+	if err != nil {
+		return err
+	}
+	end := min(cmp.Or(got.Next, entry.Forever), cmp.Or(want.Next, entry.Forever))
+	beyond := func(e protocol.Event) bool { return e.Record.Position >= end }
+	same := func(a, b protocol.Event) bool { return reflect.DeepEqual(a, b) }
+	if !slices.EqualFunc(slices.DeleteFunc(got.Events, beyond), slices.DeleteFunc(want.Events, beyond), same) {
+		return fmt.Errorf("its events from position %d to %d are not those of its replicas", request.First, min(last, end))
+	}
+	return nil
 }
 
 // askBoth is for a request that has only one right answer.

@@ -61,10 +61,18 @@ func (c *Chain) Block(ctx context.Context, head Head, number uint64) (*Block, er
 	if block, ok := c.blocks.Get(number); ok {
 		return block, nil
 	}
+	request := &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true}
+	if isOld(head, number) { // all clients share the loads of recent blocks, but this one is the caller's own
+		block, err := c.loadInTurn(ctx, head, request)
+		if err == nil {
+			c.blocks.Add(number, block)
+		}
+		return block, err
+	}
 	loaded := c.loading.DoChan(strconv.FormatUint(number, 10), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), loadTimeout) // others may be waiting too
 		defer cancel()
-		block, err := c.load(ctx, &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true})
+		block, err := c.load(ctx, request)
 		if err == nil {
 			c.blocks.Add(number, block)
 		}
@@ -83,19 +91,29 @@ func (c *Chain) FullBlock(ctx context.Context, head Head, number uint64) (*Block
 	if number > head.Block {
 		return nil, nil
 	}
-	return c.load(ctx, &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true, Raw: true})
+	return c.loadInTurn(ctx, head, &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true, Raw: true})
 }
+
+func isOld(head Head, number uint64) bool { return number+cachedBlocks <= head.Block }
 
 func (c *Chain) load(ctx context.Context, request *protocol.BlockRequest) (*Block, error) {
 	reply, err := c.describe(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	rawBytes := 0
+	return c.complete(ctx, request.Seq, reply)
+}
+
+func rawBytesOf(reply *protocol.BlockReply) (bytes int) {
 	for i := range reply.Entries {
-		rawBytes += len(reply.Entries[i].Raw)
+		bytes += len(reply.Entries[i].Raw)
 	}
-	if err := share.Reserve(ctx, 2*rawBytes); err != nil {
+	return bytes
+}
+
+// complete gives a listed block its verdicts and its system transactions.
+func (c *Chain) complete(ctx context.Context, seq uint64, reply *protocol.BlockReply) (*Block, error) {
+	if err := share.Reserve(ctx, 2*rawBytesOf(reply)); err != nil {
 		return nil, err
 	}
 	block := &Block{Span: spanOf(reply)}
@@ -106,7 +124,7 @@ func (c *Chain) load(ctx context.Context, request *protocol.BlockRequest) (*Bloc
 	if err != nil {
 		return nil, err
 	}
-	if err := c.awaitVoids(ctx, request.Seq, unnoted); err != nil {
+	if err := c.awaitVoids(ctx, seq, unnoted); err != nil {
 		return nil, err
 	}
 	opening := entry.Place{Position: block.First - 1, Block: block.Number, Time: block.Time, Ancestry: block.Ancestry}

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"weft.dev/weft/internal/gateway/share"
@@ -33,12 +32,13 @@ type Chain struct {
 	network    *peers.Network
 	blocks     *lru.Cache[uint64, *Block]
 	loading    singleflight.Group
-	rebuilding *semaphore.Weighted
+	rebuilding *share.Turns
+	work       *share.Work
 }
 
-// New returns the chain of a network.
-func New(n *peers.Network) *Chain {
-	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), rebuilding: semaphore.NewWeighted(rebuiltAtOnce)}
+// New returns the chain of a network. It charges each costly read to the client that its context names.
+func New(n *peers.Network, work *share.Work) *Chain {
+	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), rebuilding: share.NewTurns(rebuiltAtOnce), work: work}
 }
 
 // A Head is the end of the log, as a quorum confirmed it.

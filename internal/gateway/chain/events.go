@@ -49,7 +49,7 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 			c.network.NotePruned(next)
 			g.forget(next)
 		}
-		page, err := peers.AskHistory(ctx, c.network, protocol.Logs, &protocol.LogsRequest{First: next, Last: max(g.last, next), Filter: filter})
+		page, err := c.searchHistory(ctx, &protocol.LogsRequest{First: next, Last: max(g.last, next), Filter: filter})
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -38,7 +39,7 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 		}
 	})
 	defer rescue.Stop()
-	peers.Go(ctx, c.network.Hosts(g), protocol.Logs, request, slowPatience, func(page *protocol.LogsReply, err error) { answers <- answer{page, err} })
+	go c.searchGroup(ctx, g, request, func(page *protocol.LogsReply, err error) { answers <- answer{page, err} })
 	select {
 	case a := <-answers:
 		return a.page, a.err
@@ -50,10 +51,11 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 // rebuild takes a group's events from the outcomes of its entries. Another participant
 // has each of those, or else some host recomputes it.
 func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
-	if err := c.rebuilding.Acquire(ctx, 1); err != nil {
+	ctx, endTurn := context.WithCancel(ctx)
+	defer endTurn()
+	if err := c.rebuilding.Take(ctx, identity.Of(ctx)); err != nil {
 		return nil, err
 	}
-	defer c.rebuilding.Release(1)
 	page := new(protocol.LogsReply)
 	for after, bytes := request.First-1, 0; after < request.Last; {
 		listed, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, slowPatience)

@@ -46,6 +46,7 @@ type backend struct {
 	filters  *filters.Registry
 	hub      *subscriptions.Hub
 	large    *share.Turns
+	work     *share.Work
 	fresh    freshReceipts
 }
 
@@ -68,12 +69,13 @@ type (
 
 // New returns the methods, for a jsonrpc.Server.
 func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry, metrics promauto.Factory) (jsonrpc.API, error) {
-	limits := file.Limits.WithDefaults()
+	limits, work := file.Limits.WithDefaults(), share.NewWork()
 	b := &backend{
 		chainID:  file.ChainID,
 		limits:   limits,
 		network:  n,
-		chain:    chain.New(n),
+		chain:    chain.New(n, work),
+		work:     work,
 		runner:   runner,
 		pipeline: pipeline,
 		filters:  installed,

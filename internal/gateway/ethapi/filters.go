@@ -61,7 +61,7 @@ func (e eth) UninstallFilter(id filterID) (bool, error) {
 }
 
 func (e eth) GetFilterLogs(ctx context.Context, id filterID) (events, error) {
-	f, err := e.filters.Find(string(id))
+	f, err := e.findFilter(ctx, string(id))
 	if err != nil {
 		return nil, filterError(err)
 	}
@@ -78,7 +78,7 @@ func (e eth) GetFilterChanges(ctx context.Context, id filterID) (any, error) {
 }
 
 func (b *backend) poll(ctx context.Context, id string) (any, error) {
-	f, err := b.filters.Find(id)
+	f, err := b.findFilter(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +90,21 @@ func (b *backend) poll(ctx context.Context, id string) (any, error) {
 		return b.nextEvents(ctx, f, head)
 	}
 	return b.nextBlocks(ctx, f, head)
+}
+
+// findFilter charges for the copies that the filter's keepers send. They may be a thousand times as large as the poll.
+func (b *backend) findFilter(ctx context.Context, id string) (*protocol.InstalledFilter, error) {
+	end, err := b.work.Begin(ctx, identity.Of(ctx), b.filters)
+	if err != nil {
+		return nil, err
+	}
+	f, err := b.filters.Find(id)
+	cost := chain.RequestCost
+	if err == nil && f.Logs != nil {
+		cost = chain.FilterCost(&f.Logs.Filter)
+	}
+	end(filters.Copies * cost)
+	return f, err
 }
 
 // nextBlocks moves a filter on, unless it fails.

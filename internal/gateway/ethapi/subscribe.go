@@ -45,6 +45,9 @@ func (b *backend) subscribeToLogs(ctx context.Context, params []gjson.Result) (j
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 1: %v", err)
 		}
 	}
+	if err := b.work.Pay(ctx, identity.Of(ctx), subscriptions.Cost(&c.filter)); err != nil {
+		return nil, err
+	}
 	head, err := b.chain.Head(ctx)
 	if err == nil {
 		err = b.resolveRange(ctx, head, &c)

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -16,8 +17,12 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// digestWait is how long a host may take to reach a position and sum up its state.
-const digestWait = 10 * time.Second
+const (
+	// digestWait is how long a host may take to reach a position and sum up its state.
+	digestWait = 10 * time.Second
+	// digestCost is about what that takes a host that has the position.
+	digestCost = 500 * time.Microsecond
+)
 
 // GroupOf returns the group that hosts an address.
 func (w weft) GroupOf(ctx context.Context, address common.Address) (entry.Group, error) {
@@ -48,9 +53,12 @@ func (w weft) Digests(ctx context.Context, at position) ([]hostDigest, error) {
 	if err := head.Has(request.At); err != nil {
 		return nil, err
 	}
+	hosts := w.network.WithRole(cluster.Host)
+	if err := w.work.Pay(ctx, identity.Of(ctx), w.chain.HostsCost(time.Duration(len(hosts))*digestCost)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, digestWait)
 	defer cancel()
-	hosts := w.network.WithRole(cluster.Host)
 	digests := make([]hostDigest, len(hosts))
 	var asking sync.WaitGroup
 	for i, host := range hosts {

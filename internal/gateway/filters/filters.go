@@ -34,8 +34,8 @@ import (
 )
 
 const (
-	// copies is how many gateways keep each filter.
-	copies = 3
+	// Copies is how many gateways keep each filter.
+	Copies = 3
 	// keeperTimeout is how long a keeper may take before it is suspected.
 	keeperTimeout = 2 * time.Second
 	// redialTime is how long the others may go on taking a gateway for dead once it has started.
@@ -169,7 +169,7 @@ func (r *Registry) keepersOf(id string) []*peers.Member {
 	slices.SortFunc(gateways, func(a, b *peers.Member) int {
 		return cmp.Compare(xxhash.Sum64String(id+a.Name), xxhash.Sum64String(id+b.Name))
 	})
-	return gateways[:min(len(gateways), copies)]
+	return gateways[:min(len(gateways), Copies)]
 }
 
 // ask sends a request to all the keepers at once. It returns a reply for each, which is nil if none came.

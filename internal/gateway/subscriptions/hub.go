@@ -65,6 +65,9 @@ type Hub struct {
 	active   *prometheus.GaugeVec
 	followed prometheus.Counter
 
+	// changing is taken before mu to add or close a subscription, so that the followers never wait behind more than one of those.
+	changing sync.Mutex
+
 	mu    sync.Mutex    // also guards the followers, and the fields of subscriptions that say so
 	logs  *logFollower  // nil while there is no subscription to logs
 	heads *headFollower // likewise

@@ -3,6 +3,7 @@ package subscriptions
 import (
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -13,7 +14,14 @@ const (
 	maxFields = 5
 	// maxKeys bounds the combinations of values that one filter is listed under.
 	maxKeys = 4096
+	// keyCost is about how long it takes to list a filter under one of those, and to take it off again.
+	keyCost = 4 * time.Microsecond
 )
+
+// Cost returns the time that a subscription with this filter takes to begin and to end.
+func Cost(filter *protocol.Filter) time.Duration {
+	return time.Duration(len(listingOf(filter).keys)) * keyCost
+}
 
 // An index finds the subscriptions that an event may match, without looking at the others.
 //

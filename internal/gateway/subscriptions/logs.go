@@ -94,6 +94,8 @@ func (h *Hub) Logs(client string, head chain.Head, query Query) (*Subscription, 
 	if s.Subscription, err = h.newSubscription(client, s.filterBytes()); err != nil {
 		return nil, err
 	}
+	h.changing.Lock()
+	defer h.changing.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.logs == nil {
@@ -104,11 +106,7 @@ func (h *Hub) Logs(client string, head chain.Head, query Query) (*Subscription, 
 }
 
 func (s *logSubscription) filterBytes() int {
-	values := len(s.query.Filter.Addresses)
-	for _, topics := range s.query.Filter.Topics {
-		values += len(topics)
-	}
-	bytes := (len(s.listing.keys) + values) * keyBytes
+	bytes := (len(s.listing.keys) + s.query.Filter.Values()) * keyBytes
 	if !s.listing.exact || s.query.Covers != nil {
 		bytes += inexactBytes
 	}

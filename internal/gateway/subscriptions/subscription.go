@@ -81,6 +81,8 @@ func (s *Subscription) take(limit int) ([][]byte, error) {
 
 // Close ends the subscription. It may be called more than once.
 func (s *Subscription) Close() {
+	s.hub.changing.Lock()
+	defer s.hub.changing.Unlock()
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
 	s.end(context.Canceled)

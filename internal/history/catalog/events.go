@@ -32,6 +32,7 @@ func (c *Catalog) Events(ctx context.Context, request *protocol.LogsRequest) (*p
 		if p.Next > request.Last {
 			p.Next = 0
 		}
+		p.WorkMicros = time.Since(p.began).Microseconds()
 		return &p.LogsReply, err
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -69,7 +70,8 @@ func (s *Store) Results(after, last entry.Position, maxBytes int) (results []pro
 }
 
 // Logs returns a page of the events of the group's own contracts in a range of stored positions.
-func (s *Store) Logs(request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+// The page ends once the search has taken about the budget, even if it has found nothing.
+func (s *Store) Logs(request *protocol.LogsRequest, budget time.Duration) (*protocol.LogsReply, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -82,9 +84,15 @@ func (s *Store) Logs(request *protocol.LogsRequest) (*protocol.LogsReply, error)
 	if err := cmp.Or(h.holds(request.Last), s.retained(request.First)); err != nil {
 		return nil, err
 	}
+	began := time.Now()
+	var deadline time.Time
 	search := func(pack []byte) (bool, error) {
 		if page.Next != 0 {
 			return false, nil
+		}
+		// Each page has to look its packs up first. It searches for that long too, so that most of its time is progress.
+		if deadline.IsZero() {
+			deadline = time.Now().Add(budget + time.Since(began))
 		}
 		err := unpack(pack, request.First, request.Last, func(r protocol.Result, _ int) error {
 			if page.Next != 0 {
@@ -94,7 +102,9 @@ func (s *Store) Logs(request *protocol.LogsRequest) (*protocol.LogsReply, error)
 			for i := len(page.Events); i < len(found); i++ {
 				size += found[i].Log.Size()
 			}
-			if page.Events = found; size >= limits.PageBytes && r.Record.Position < request.Last {
+			page.Events = found
+			isFull := size >= limits.PageBytes || !time.Now().Before(deadline)
+			if isFull && r.Record.Position < request.Last {
 				page.Next = r.Record.Position + 1
 			}
 			return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -185,7 +186,7 @@ func (m *model) checkResults(t *testing.T, s *store.Store, first, last entry.Pos
 		filter.Addresses = append(filter.Addresses, m.key().Address, foreign)
 	}
 	results, through, resultsErr := s.Results(first-1, last, m.IntN(100_000))
-	page, logsErr := s.Logs(&protocol.LogsRequest{First: first, Last: last, Filter: filter})
+	page, logsErr := s.Logs(&protocol.LogsRequest{First: first, Last: last, Filter: filter}, time.Hour)
 	one, resultErr := s.Result(first)
 	if first < s.Oldest() {
 		if rpc.CodeOf(resultsErr) != rpc.Pruned || rpc.CodeOf(logsErr) != rpc.Pruned || rpc.CodeOf(resultErr) != rpc.Pruned {
@@ -211,6 +212,34 @@ func (m *model) checkResults(t *testing.T, s *store.Store, first, last entry.Pos
 	}
 	if !slices.Equal(got, want) {
 		t.Fatalf("events from %d to %d: got %v, want %v", first, last, got, want)
+	}
+}
+
+func TestASearchThatIsOutOfTimeEndsItsPage(t *testing.T) {
+	m, s := &model{Rand: rand.New(rand.NewPCG(1, 0))}, open(t, vfs.NewMem())
+	defer s.Close()
+	must(t, s.Apply(m.grow(500), m.through))
+	filters := map[string]protocol.Filter{
+		"nothing":      {Topics: [][]common.Hash{{word(99)}}},
+		"one topic":    {Topics: [][]common.Hash{{word(1)}}},
+		"one contract": {Addresses: []common.Address{m.key().Address}},
+	}
+	for name, filter := range filters {
+		whole, err := s.Logs(&protocol.LogsRequest{First: 1, Last: m.through, Filter: filter}, time.Hour)
+		must(t, err)
+		var events []protocol.Event
+		pages := 0
+		for next := entry.Position(1); next != 0; pages++ {
+			page, err := s.Logs(&protocol.LogsRequest{First: next, Last: m.through, Filter: filter}, -time.Hour)
+			must(t, err)
+			if page.Next != 0 && page.Next <= next {
+				t.Fatalf("%s: the page from %d goes on at %d", name, next, page.Next)
+			}
+			events, next = append(events, page.Events...), page.Next
+		}
+		if whole.Next != 0 || pages < 2 || !reflect.DeepEqual(events, whole.Events) {
+			t.Errorf("%s: %d pages have %d events, and one has %d", name, pages, len(events), len(whole.Events))
+		}
 	}
 }
 

@@ -9,6 +9,8 @@
 // What an operator may change, such as the size of a JSON-RPC request, is in cluster.Limits.
 package limits
 
+import "time"
+
 // The limits of one transaction. They decide outcomes, so they are among the
 // log's rules, and docs/developers.md documents them.
 const (
@@ -62,6 +64,8 @@ const (
 	// Events and EventBytes bound an answer of eth_getLogs. Each is more than one transaction has the gas to emit.
 	Events     = 50_000
 	EventBytes = 24 << 20
+	// SearchTime is about how long a host searches for one page of events. The page then ends, however empty.
+	SearchTime = 5 * time.Millisecond
 	// TraceBytes bounds a trace, as JSON.
 	TraceBytes = 16 << 20
 )

@@ -119,6 +119,15 @@ func (f *Filter) Matches(log *entry.Log) bool {
 	return true
 }
 
+// Values counts the filter's addresses and topics.
+func (f *Filter) Values() int {
+	values := len(f.Addresses)
+	for _, choices := range f.Topics {
+		values += len(choices)
+	}
+	return values
+}
+
 // A LogsRequest covers the positions from First to Last.
 type LogsRequest struct {
 	First, Last entry.Position
@@ -129,6 +138,8 @@ type LogsRequest struct {
 type LogsReply struct {
 	Events []Event
 	Next   entry.Position // where the next page begins; 0 if this one is the last
+	// WorkMicros is how long the search took, without its wait for a turn. The gateway charges that to its client.
+	WorkMicros int64
 }
 
 // An Event is a log with its origin.

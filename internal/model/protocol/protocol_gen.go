@@ -5284,9 +5284,9 @@ func (z *LogQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Events"
-	o = append(o, 0x82, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
+	o = append(o, 0x83, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
 	for za0001 := range z.Events {
 		// map header, size 3
@@ -5311,6 +5311,9 @@ func (z *LogsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Next"
 	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Next))
+	// string "WorkMicros"
+	o = append(o, 0xaa, 0x57, 0x6f, 0x72, 0x6b, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.WorkMicros)
 	return
 }
 
@@ -5396,6 +5399,12 @@ func (z *LogsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Next = entry.Position(zb0004)
 			}
+		case "WorkMicros":
+			z.WorkMicros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkMicros")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5414,7 +5423,7 @@ func (z *LogsReply) Msgsize() (s int) {
 	for za0001 := range z.Events {
 		s += 1 + 7 + z.Events[za0001].Record.Msgsize() + 6 + msgp.Uint32Size + 4 + z.Events[za0001].Log.Msgsize()
 	}
-	s += 5 + msgp.Uint64Size
+	s += 5 + msgp.Uint64Size + 11 + msgp.Int64Size
 	return
 }
 

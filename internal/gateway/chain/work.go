@@ -1,0 +1,93 @@
+package chain
+
+import (
+	"context"
+	"time"
+
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// This file charges clients for the work that their reads give to other nodes. See share.Work.
+
+const (
+	// RequestCost is about what one request to another node takes, at both ends together.
+	RequestCost = 100 * time.Microsecond
+	// valueCost is the same for one address or topic of a filter that travels with a request.
+	valueCost = 200 * time.Nanosecond
+	// entryCost and byteCost are the same for listing one entry of a block, and one of its signed bytes.
+	entryCost = 10 * time.Microsecond
+	byteCost  = 2 * time.Nanosecond
+	// groupsPerCore lets a client have more of the hosts' time in a large network, where one read may ask hundreds of groups.
+	groupsPerCore = 32
+)
+
+// These name the sources of work, besides groups. Only old blocks may have to wait for history.
+type (
+	oldEvents struct{}
+	blocks    struct{ old bool }
+)
+
+// FilterCost returns what it takes to send a filter to another node.
+func FilterCost(filter *protocol.Filter) time.Duration {
+	return RequestCost + time.Duration(filter.Values())*valueCost
+}
+
+// HostsCost returns what a client is charged for so much of the hosts' time.
+func (c *Chain) HostsCost(took time.Duration) time.Duration {
+	return took / time.Duration(max(c.network.Groups()/groupsPerCore, 1))
+}
+
+// searchCost returns the cost of a search for events. If no page came, the node may have searched all the same.
+func searchCost(request *protocol.LogsRequest, page *protocol.LogsReply) time.Duration {
+	if page == nil {
+		return FilterCost(&request.Filter) + limits.SearchTime
+	}
+	return FilterCost(&request.Filter) + time.Duration(page.WorkMicros)*time.Microsecond
+}
+
+// searchGroup asks a group's hosts for a page of events, at the client's turn. It calls done once, which must not block.
+func (c *Chain) searchGroup(ctx context.Context, g entry.Group, request *protocol.LogsRequest, done func(*protocol.LogsReply, error)) {
+	end, err := c.work.Begin(ctx, identity.Of(ctx), g)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	peers.Go(ctx, c.network.Hosts(g), protocol.Logs, request, slowPatience, func(page *protocol.LogsReply, err error) {
+		end(c.HostsCost(searchCost(request, page)))
+		done(page, err)
+	})
+}
+
+// searchHistory asks history for a page of events, at the client's turn.
+func (c *Chain) searchHistory(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+	end, err := c.work.Begin(ctx, identity.Of(ctx), oldEvents{})
+	if err != nil {
+		return nil, err
+	}
+	// The search goes on if the client leaves, so its turn must too.
+	page, err := peers.AskHistory(context.WithoutCancel(ctx), c.network, protocol.Logs, request)
+	end(searchCost(request, page))
+	return page, err
+}
+
+// loadInTurn loads a block for one client, at its turn.
+func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.BlockRequest) (*Block, error) {
+	end, err := c.work.Begin(ctx, identity.Of(ctx), blocks{isOld(head, request.Number)})
+	if err != nil {
+		return nil, err
+	}
+	// As with a search, the work goes on if the client leaves.
+	listing, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+	defer cancel()
+	reply, err := c.describe(listing, request)
+	if err != nil {
+		end(RequestCost)
+		return nil, err
+	}
+	end(RequestCost + time.Duration(len(reply.Entries))*entryCost + time.Duration(rawBytesOf(reply))*byteCost)
+	return c.complete(ctx, request.Seq, reply)
+}

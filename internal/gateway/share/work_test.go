@@ -1,0 +1,58 @@
+package share
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAClientGetsOneCoreOfWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := NewWork(), time.Now()
+		for range 100 {
+			end, _ := w.Begin(t.Context(), "greedy", 0)
+			end(50 * time.Millisecond)
+		}
+		if took, want := time.Since(began), 99*50*time.Millisecond-workBurst; took != want {
+			t.Errorf("5 s of work began within %v, not %v", took, want)
+		}
+		began = time.Now()
+		for _, client := range []string{"modest", ""} {
+			if err := w.Pay(t.Context(), client, time.Hour); err != nil || time.Since(began) > 0 {
+				t.Errorf("client %q waited %v for another's debt: %v", client, time.Since(began), err)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if w.Pay(ctx, "modest", 0) == nil {
+			t.Error("a debt of an hour was paid off in a minute")
+		}
+		if len(w.open) > 0 {
+			t.Errorf("%d routes are left", len(w.open))
+		}
+	})
+}
+
+func TestOpenRequestsHoldUpOnlyTheirClientAtTheirSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWork()
+		begins := func(client string, source int) bool {
+			ctx, leave := context.WithTimeout(t.Context(), time.Second)
+			defer leave() // which must not end the turn: the source is still at work
+			_, err := w.Begin(ctx, client, source)
+			return err == nil
+		}
+		for range requestsAtOnce {
+			if !begins("greedy", 0) {
+				t.Fatal("a request within the bound had to wait")
+			}
+		}
+		if begins("greedy", 0) {
+			t.Error("a request beyond the bound began")
+		}
+		if !begins("greedy", 1) || !begins("modest", 0) {
+			t.Error("another source or another client was held up")
+		}
+	})
+}
