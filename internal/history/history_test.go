@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -250,6 +251,34 @@ func TestNodesWithStoresOfTheirOwnReplaceEachOther(t *testing.T) {
 	n.awaitPruning(last)
 	n.awaitState("history-0", "")
 	n.Stop("history-2")
+	n.askAgain()
+}
+
+func TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast(t *testing.T) {
+	n := start(t, 2, cluster.HistorySettings{})
+	n.awaitPruning(n.trade())
+	n.Stop("history-0")
+	n.Stop("history-1")
+	// It has nobody to copy from, and is ready until its first segment shows the gap. That is as long as a minute.
+	n.Start("history-1", func(ctx context.Context, env *node.Env) error {
+		env.SetReady()
+		<-ctx.Done()
+		return nil
+	})
+	remove := func() error {
+		_, _, err := peers.AskLeader(n.Context(), n.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: "history-0"})
+		return err
+	}
+	n.until("the removal is refused for what the other node lacks", func() bool {
+		err := remove()
+		if err == nil {
+			t.Fatal("the last copy of history was removed")
+		}
+		return strings.Contains(err.Error(), "history-1 is at block 0")
+	})
+	n.Stop("history-1")
+	n.run("history-1")
+	n.until("the removal is allowed", func() bool { return remove() == nil })
 	n.askAgain()
 }
 

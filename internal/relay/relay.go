@@ -68,6 +68,16 @@ func (r *Relay) Durable() uint64 { return r.durable.Load() }
 // Has reports whether the relay has every batch up to a Seq, if only in memory.
 func (r *Relay) Has(seq uint64) bool { return r.recent.end().Seq >= seq }
 
+// PrunedBlock returns the last block that only history has. While the relay has no archive, that may be any.
+func (r *Relay) PrunedBlock() uint64 {
+	pruned := r.recent.end().Block
+	_ = r.withArchive(func(a *logstore.Archive) error {
+		pruned, _ = a.Pruned()
+		return nil
+	})
+	return pruned
+}
+
 // AwaitDurable returns once Durable has reached a Seq, or the context has ended.
 func (r *Relay) AwaitDurable(ctx context.Context, seq uint64) error {
 	for r.Durable() < seq && ctx.Err() == nil {

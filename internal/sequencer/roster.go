@@ -226,8 +226,9 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 			return fmt.Errorf("%s may hold the last copy of group %d, as no other host of it is caught up %q", n.Name, n.Group, lacking)
 		}
 	case n.Role == cluster.History && !force:
-		if ready, lacking := caughtUp(others(net.History()), 0); ready == 0 {
-			return fmt.Errorf("without %s old receipts would be lost, as no other history node is ready %q", n.Name, lacking)
+		// A new node that could not copy the others' segments is ready too, so its store must reach to where the relays begin.
+		if ready, lacking := caughtUp(others(net.History()), s.applier.relay.PrunedBlock()); ready == 0 {
+			return fmt.Errorf("without %s old receipts would be lost, as no other history node is ready and has them all %q", n.Name, lacking)
 		}
 	case n.Role == cluster.Relay:
 		if ready, lacking := caughtUp(others(net.Relays()), head.Block); ready == 0 {
