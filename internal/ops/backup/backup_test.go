@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
@@ -175,6 +176,19 @@ func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-2-") }) {
 		t.Errorf("the backup has only %v", names)
 	}
+}
+
+func TestABackupFollowsChangesOfNodesBetweenItsSnapshots(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b := newBackup(t, r)
+	keep(t, r, b, time.Hour)
+	// To the backup, this is as if the history node had been replaced by one that it has never heard of.
+	r.Operator.SetNodes(slices.DeleteFunc(slices.Clone(r.File.Nodes), func(n cluster.Node) bool { return n.Role == cluster.History }))
+	r.Run(100)
+	last, copied := r.Last(), catalog.New(objects.Folder(b.FS, "/backup/history"), r.File)
+	r.Until("the backup copies history again", func() bool {
+		return copied.Refresh(t.Context(), true) == nil && copied.End().Last >= last
+	})
 }
 
 func TestABackupThatStoppedLongAgoCatchesUpAfterTheLoss(t *testing.T) {

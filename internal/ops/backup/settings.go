@@ -22,7 +22,7 @@ type savedTeams struct {
 	Export *protocol.TeamsExport
 }
 
-// saveSettings writes the cluster file, with the nodes that the network has now, and the teams.
+// saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.
 func (k *keeper) saveSettings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience/3)
 	defer cancel()
@@ -30,6 +30,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("asking for the list of nodes: %w", err)
 	}
+	k.net.SetNodes(roster.Nodes) // the next snapshots may be too far off to wait for
 	file := *k.Cluster
 	file.Version, file.Nodes = roster.Version, roster.Nodes
 	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
