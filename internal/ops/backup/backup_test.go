@@ -28,6 +28,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 const retentionSeconds = 2
@@ -182,8 +183,12 @@ func TestABackupFollowsChangesOfNodesBetweenItsSnapshots(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	keep(t, r, b, time.Hour)
-	// To the backup, this is as if the history node had been replaced by one that it has never heard of.
-	r.Operator.SetNodes(slices.DeleteFunc(slices.Clone(r.File.Nodes), func(n cluster.Node) bool { return n.Role == cluster.History }))
+	change := &protocol.ChangeRequest{Add: []cluster.Node{{Name: "spare", Role: cluster.Lane, Addr: "127.0.0.1:1", Ops: "127.0.0.1:2"}}}
+	if _, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.ChangeNodes, change); err != nil {
+		t.Fatal(err)
+	}
+	// To the backup, this is as if that change had replaced all but the hosts by nodes that it has never heard of.
+	r.Operator.SetNodes(r.File.WithRole(cluster.Host))
 	r.Run(100)
 	last, copied := r.Last(), catalog.New(objects.Folder(b.FS, "/backup/history"), r.File)
 	r.Until("the backup copies history again", func() bool {

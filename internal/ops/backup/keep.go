@@ -81,6 +81,8 @@ type keeper struct {
 	sealed  *catalog.Catalog
 	work    folder
 	results map[entry.Group]uint64 // how many each snapshot of this run has
+
+	nodesVersion uint64 // of the newest list of nodes that saveSettings has seen
 }
 
 // Keep takes snapshots, copies history, and saves the ledger and the settings. It goes on from what the folder has, however old that is.
@@ -107,7 +109,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	}
 	k := &keeper{
 		Backup: b, Schedule: schedule, id: id, net: net, store: store, sealed: catalog.New(store, b.Cluster),
-		work: root.in("work"), results: map[entry.Group]uint64{},
+		work: root.in("work"), results: map[entry.Group]uint64{}, nodesVersion: b.Cluster.Version,
 	}
 	if err := k.work.make(); err != nil {
 		return err

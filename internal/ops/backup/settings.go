@@ -24,13 +24,14 @@ type savedTeams struct {
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.
 func (k *keeper) saveSettings(ctx context.Context) error {
+	k.findSequencers(ctx)
 	ctx, cancel := context.WithTimeout(ctx, patience/3)
 	defer cancel()
 	roster, _, err := peers.AskLeader(ctx, k.net, protocol.ChangeNodes, &protocol.ChangeRequest{})
 	if err != nil {
 		return fmt.Errorf("asking for the list of nodes: %w", err)
 	}
-	k.net.SetNodes(roster.Nodes) // the next snapshots may be too far off to wait for
+	k.useNodes(roster)
 	file := *k.Cluster
 	file.Version, file.Nodes = roster.Version, roster.Nodes
 	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
@@ -46,6 +47,23 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 		return fmt.Errorf("asking for the teams: %w", err)
 	}
 	return k.root().in(teamsFile).writeChecked(teams)
+}
+
+// findSequencers takes a newer list of nodes from any node that answers. All the sequencers on the backup's own may have been replaced.
+func (k *keeper) findSequencers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience/10)
+	defer cancel()
+	// A question that names no log is answered at once. If none is, asking the leader will fail and say why.
+	if roster, err := peers.Ask(ctx, k.net.Members(), protocol.WatchRoster, &protocol.Roster{}, peers.Patience); err == nil {
+		k.useNodes(roster)
+	}
+}
+
+func (k *keeper) useNodes(roster *protocol.Roster) {
+	if roster.Nodes != nil && roster.Version >= k.nodesVersion {
+		k.nodesVersion = roster.Version
+		k.net.SetNodes(roster.Nodes)
+	}
 }
 
 func (b *Backup) loadTeams() (teams savedTeams, _ error) {
