@@ -10,7 +10,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -56,8 +55,7 @@ type Lane struct {
 	finishing  *remote.World
 	finisher   *finish.Finisher
 
-	verifiers sync.Pool   // of *predict.Runner
-	isInUse   atomic.Bool // it has had an offer since it was last empty
+	verifiers sync.Pool // of *predict.Runner
 }
 
 // Start runs a lane until the context ends. Its caller follows the updates. Reports for the node's own gateway, if it has one, go to that function.
@@ -68,21 +66,13 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 	config := finish.Config{Name: name, LaneOnly: env.Self.Role == cluster.Lane, ChainID: chainID, Seed: rand.Uint64(), Codes: c.Codes}
 	l.finisher = finish.New(config, &l.finishing.Clock, l.finishing)
 
-	go l.predicting.Run(ctx, l.flushSerial)
+	go l.predicting.Run(ctx, l.serial.Flush)
 	go l.finishing.Run(ctx, l.flushFinisher)
 	protocol.Offer.HandleInline(env.Server, func(_ context.Context, request *protocol.OfferRequest, reply func(*protocol.None, error)) {
 		reply(new(protocol.None), l.Offer(request))
 	})
 	l.export()
 	return l
-}
-
-func (l *Lane) flushSerial() time.Duration {
-	due := l.serial.Flush()
-	if l.serial.IsEmpty() {
-		l.isInUse.Store(false)
-	}
-	return due
 }
 
 func (l *Lane) flushFinisher() time.Duration {
@@ -93,8 +83,8 @@ func (l *Lane) flushFinisher() time.Duration {
 }
 
 // Hear takes a page of updates that the cache has had.
-func (l *Lane) Hear(updates []byte) {
-	if l.isInUse.Load() { // a gateway's standby need not wake for them
+func (l *Lane) Hear(page []byte) {
+	if updates := l.serial.Sift(page); len(updates) > 0 {
 		l.predicting.Post(func() { l.serial.Hear(updates) })
 	}
 }
@@ -103,7 +93,7 @@ func (l *Lane) Hear(updates []byte) {
 func (l *Lane) Offer(request *protocol.OfferRequest) error {
 	offers := make([]*serial.Offer, 0, len(request.Offers))
 	for i := range request.Offers {
-		offer, err := serial.Decode(&request.Offers[i])
+		offer, err := l.serial.Decode(&request.Offers[i])
 		switch {
 		case err != nil:
 			return err
@@ -120,10 +110,7 @@ func (l *Lane) Offer(request *protocol.OfferRequest) error {
 }
 
 func (l *Lane) take(gateway string, offers []*serial.Offer) {
-	l.predicting.Post(func() {
-		l.isInUse.Store(true)
-		l.serial.Take(gateway, offers)
-	})
+	l.predicting.Post(func() { l.serial.Take(gateway, offers) })
 }
 
 // world is the serial.World of a lane.

@@ -17,14 +17,13 @@ type lane struct {
 	serial                *serial.Lane
 	finisher              *finish.Finisher
 
-	isInUse   bool          // it has had an offer since it was last empty
 	lapAt     time.Duration // how much its loop had worked by the last lap
 	inlineGas uint64        // as much of the finisher's as has been charged
 }
 
 func newLane(p *predictor) *lane {
 	l := &lane{predictor: p}
-	l.predicting, l.finishing = newLoop(p.node, l.flushSerial), newLoop(p.node, l.flushFinisher)
+	l.predicting, l.finishing = newLoop(p.node, func() time.Duration { return l.serial.Flush() }), newLoop(p.node, l.flushFinisher)
 	config := serial.Config{Name: p.name, ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict}
 	if p.w.cores > 1 {
 		config.Cores = &laneCores{loop: l.predicting, worked: make([]time.Duration, p.w.cores)}
@@ -34,12 +33,6 @@ func newLane(p *predictor) *lane {
 	l.finisher = finish.New(finishing, &l.finishing.clock, remote{p, l.finishing})
 	p.every(inspectEvery, l.inspect)
 	return l
-}
-
-func (l *lane) flushSerial() time.Duration {
-	due := l.serial.Flush()
-	l.isInUse = l.isInUse && !l.serial.IsEmpty()
-	return due
 }
 
 func (l *lane) flushFinisher() time.Duration {
@@ -63,8 +56,8 @@ func (l *loop) chargeRepairs(charged *uint64, counts finish.Counts) {
 	}
 }
 
-func (l *lane) hear(updates []byte) {
-	if l.isInUse {
+func (l *lane) hear(page []byte) {
+	if updates := l.serial.Sift(page); len(updates) > 0 {
 		l.predicting.post(func() { l.serial.Hear(updates) })
 	}
 }
@@ -73,12 +66,11 @@ func (l *lane) take(request *protocol.OfferRequest) {
 	offers := make([]*serial.Offer, len(request.Offers))
 	for i := range request.Offers {
 		var err error
-		offers[i], err = serial.Decode(&request.Offers[i])
+		offers[i], err = l.serial.Decode(&request.Offers[i])
 		must(err)
 		l.w.note("offer arrives", l, "from", request.Gateway, offers[i].Hash)
 	}
 	l.predicting.post(func() {
-		l.isInUse = true
 		l.predicting.charge(time.Duration(len(offers)) * eventTime)
 		l.serial.Take(request.Gateway, offers)
 	})

@@ -277,7 +277,7 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 		}
 		var decoded []*serial.Offer
 		for i := range request.Offers {
-			offer, err := serial.Decode(&request.Offers[i])
+			offer, err := to.Decode(&request.Offers[i])
 			if err != nil {
 				g.n.Fatal(err)
 			}
@@ -335,7 +335,7 @@ func (d *node) startLane(laneOnly bool) *lane {
 	l.Lane = serial.New(serial.Config{Name: d.name, ChainID: cluster.DevChainID, Cache: d.cache, Interprets: true}, &l.clock, l)
 	config := finish.Config{Name: d.name, LaneOnly: laneOnly, ChainID: cluster.DevChainID, Seed: d.cache.Seed + 1<<39, Codes: d.cache.Codes}
 	l.finisher = finish.New(config, &l.finishing.clock, &l.finishing)
-	d.hearers = append(d.hearers, func(updates []byte) { l.post(func() { l.Hear(updates) }) })
+	d.hearers = append(d.hearers, func(updates []byte) { l.post(func() { l.Hear(l.Sift(updates)) }) })
 	d.n.lanes = append(d.n.lanes, l)
 	return l
 }

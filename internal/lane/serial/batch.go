@@ -7,10 +7,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/fair"
 )
 
@@ -40,30 +38,18 @@ type batch struct {
 	number  uint32
 	members []member
 	sets    []set
-	views   []*view // one for each core
-	spare   [][]evm.Access
+	cores   []*core
 }
 
 // A member is a job of the batch.
 type member struct {
-	job      *job
-	expected []*cell
-	parent   int // another of its set, or itself
-	next     int // of its set, or -1
-
-	run   *predict.Run // nil if it has not been run ahead
-	reads []read
-	took  time.Duration
+	job    *job
+	parent int        // another of its set, or itself
+	next   int        // of its set, or -1
+	ahead  prediction // without a run, if it has not been run ahead
 }
 
 type set struct{ first, last, size int }
-
-// A read is how a run that was made ahead came by the value of one of its accesses.
-type read struct {
-	cell *cell // nil if the map had none
-	tag  uint64
-	site cache.Site // if it guessed
-}
 
 // A mark says which member of a batch was the first to write a cell, or to have a sender.
 type mark struct {
@@ -91,16 +77,20 @@ func (l *Lane) workOnBatch() time.Duration {
 	l.credit.spread(spent)
 	for i := range b.members {
 		m := &b.members[i]
+		ahead := &m.ahead
+		if ahead.Run == nil {
+			ahead = nil
+		}
 		switch j := m.job; {
-		case isLong && m.run == nil: // others may be due first, by now
+		case isLong && ahead == nil: // others may be due first, by now
 			l.admit(j)
 		case l.takeTurn(j):
 			l.returnCredit(j)
 			l.repair()
-			took := l.predict(j, m)
+			took := l.predict(j, ahead)
 			spent, isLong = spent+took, isLong || took > fair.SlowRun || spent > batchFor
 		}
-		m.job, m.run = nil, nil
+		m.job, m.ahead.Run = nil, nil
 	}
 	return max(spent, time.Microsecond)
 }
@@ -119,9 +109,10 @@ func (l *Lane) fillBatch() {
 		i := len(b.members)
 		b.members = slices.Grow(b.members, 1)[:i+1]
 		m := &b.members[i]
-		*m = member{job: j, expected: l.state.absorb(j.Keys, m.expected[:0]), parent: i, next: -1, reads: m.reads[:0]}
+		m.job, m.parent, m.next = j, i, -1
+		l.absorb(j.Offer)
 		b.meet(&j.sender.mark, i)
-		for k, c := range m.expected {
+		for k, c := range j.cells {
 			if j.Keys[k].Write {
 				b.meet(&c.mark, i)
 			}
@@ -154,7 +145,7 @@ func (b *batch) root(i int) int {
 // divide lists the sets, the largest first.
 func (b *batch) divide() {
 	for i := range b.members {
-		for _, c := range b.members[i].expected {
+		for _, c := range b.members[i].job.cells {
 			if c.mark.batch == b.number {
 				b.meet(&c.mark, i)
 			}
@@ -176,99 +167,27 @@ func (b *batch) divide() {
 
 func (l *Lane) runAhead(env evm.Env) {
 	b, cores := &l.batch, l.config.Cores
-	for len(b.views) < cores.Count() {
-		v := &view{state: &l.state, runner: predict.NewRunner(l.config.ChainID, l.config.Cache), written: map[uint64]common.Hash{}}
-		v.runner.Interprets, v.runner.InChain, b.views = l.config.Interprets, true, append(b.views, v)
+	for len(b.cores) < cores.Count() {
+		c := l.newCore()
+		c.written, b.cores = map[*cell]common.Hash{}, append(b.cores, c)
 	}
-	for _, v := range b.views {
-		v.spent = 0
-	}
-	for len(b.spare) < len(b.members) {
-		b.spare = append(b.spare, nil)
+	for _, c := range b.cores {
+		c.spent = 0
 	}
 	cores.Each(len(b.sets), func(core, s int) {
-		v := b.views[core]
-		clear(v.written)
+		c := b.cores[core]
+		clear(c.written)
 		cores.Lap(core, 0)
-		for i := b.sets[s].first; i >= 0 && v.spent < aheadFor; i = b.members[i].next {
+		for i := b.sets[s].first; i >= 0 && c.spent < aheadFor; i = b.members[i].next {
 			m := &b.members[i]
-			v.runner.Reuse(b.spare[i])
-			v.run(m, env)
-			b.spare[i], m.took = m.run.Result.Accesses, cores.Lap(core, m.run.Gas)
-			v.spent += m.took
+			c.run(m.job, env, &m.ahead)
+			for k := range m.ahead.Result.Accesses {
+				if access := &m.ahead.Result.Accesses[k]; predict.Writes(access) {
+					c.written[m.ahead.cells[k]] = access.After
+				}
+			}
+			m.ahead.took = cores.Lap(core, m.ahead.Gas)
+			c.spent += m.ahead.took
 		}
 	})
 }
-
-// A view is the map as one core sees it, with the writes of the set that it is running on top.
-type view struct {
-	state   *state
-	runner  *predict.Runner
-	written map[uint64]common.Hash // by tag
-	spent   time.Duration
-
-	expected []*cell
-	reads    []read
-}
-
-func (v *view) run(m *member, env evm.Env) {
-	v.expected, v.reads = m.expected, m.reads
-	m.run = v.runner.Run(m.job.Tx, env, v, m.job.rounds, false)
-	m.reads = v.reads
-	for i := range m.run.Result.Accesses {
-		if access := &m.run.Result.Accesses[i]; predict.Writes(access) {
-			v.written[m.reads[i].tag] = access.After
-		}
-	}
-}
-
-// Read makes a view a predict.Source.
-func (v *view) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
-	var r read
-	if len(v.expected) > 0 && v.expected[0].key == *k {
-		r.cell, r.tag, v.expected = v.expected[0], v.expected[0].tag, v.expected[1:]
-	} else {
-		r.cell, r.tag = v.state.find(k, v.state.cache.Tag(k))
-	}
-	value, isWritten := v.written[r.tag]
-	switch {
-	case isWritten:
-	case r.cell != nil:
-		value = r.cell.value
-	default:
-		known := v.state.cache.Look(k, r.tag)
-		if value = known.Value; !known.Witnessed {
-			value, r.site = guesser.Guess(k, &known)
-		}
-	}
-	v.reads = append(v.reads, r)
-	return value
-}
-
-// stands reports whether a member has been run ahead on the values that the map has now. If so, it is as if the lane had just made that run.
-func (s *state) stands(m *member) bool {
-	if m == nil || m.run == nil {
-		return false
-	}
-	s.read = s.read[:0]
-	for i := range m.run.Result.Accesses {
-		access, r := &m.run.Result.Accesses[i], &m.reads[i]
-		c := r.cell
-		if c == nil {
-			c = s.cellOf(&access.Key, guessed{access.Before, r.site})
-		}
-		if c.value != access.Before {
-			return false
-		}
-		c.usedAt, s.read = s.clock.Now(), append(s.read, c)
-	}
-	return true
-}
-
-// guessed is a guess that has been made already.
-type guessed struct {
-	value common.Hash
-	site  cache.Site
-}
-
-func (g guessed) Guess(*entry.Key, *cache.Known) (common.Hash, cache.Site) { return g.value, g.site }

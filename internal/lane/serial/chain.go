@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -30,24 +31,33 @@ type chain struct {
 	sent, unsent []*attempt          // both may still have attempts that are over
 	unanswered   step.FIFO[*attempt] // those of sent that may have no answer yet
 	unfinished   int
-	culprit      culprit
+	// wrong means that an attempt may have other inputs than it was predicted on.
+	wrong   bool
+	culprit culprit
 
 	aim      time.Duration // never goes back, so that no attempt has to wait for one that aims at a later block
 	lead     time.Duration
 	adjusted uint64 // the last block for which the lead shrank
 	missed   uint64 // and grew
 
-	runner   *predict.Runner
+	core     *core // the loop's own
 	executor *execute.Executor
 	// Spare memory:
 	order     []int32
-	expected  []*cell
 	spareUses [][]use
 }
 
-func (c *chain) init(config Config) {
-	c.runner, c.executor, c.lead = predict.NewRunner(config.ChainID, config.Cache), execute.New(config.ChainID), 3*leastLead
-	c.runner.Interprets, c.runner.InChain = config.Interprets, true
+// all returns the attempts that are not over, in order.
+func (c *chain) all() iter.Seq[*attempt] {
+	return func(yield func(*attempt) bool) {
+		for _, attempts := range [...][]*attempt{c.sent, c.unsent} {
+			for _, a := range attempts {
+				if a.phase != over && !yield(a) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (c *chain) compact() {
@@ -104,41 +114,33 @@ func (c *chain) aimAt(now time.Duration) time.Duration {
 	return c.aim
 }
 
-// predict runs a job, unless it is the member of a batch that has done so, and appends its attempt if it can. It returns the time that this took.
-func (l *Lane) predict(j *job, m *member) time.Duration {
+// predict appends the attempt of a job whose witnesses have been absorbed, if it can, and returns the time that this took.
+// It runs the job, unless a run that was made ahead still stands.
+func (l *Lane) predict(j *job, ahead *prediction) time.Duration {
 	c := &l.chain
 	if l.hold.job == j {
 		l.aimHeld(j)
 	}
 	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
-	var run *predict.Run
-	var gas uint64
-	var ahead time.Duration
-	if m != nil && m.run != nil {
+	var p prediction
+	var gas uint64 // that the loop has run
+	var cost time.Duration
+	if ahead != nil {
 		l.Counts.RunsAhead++
-		ahead = m.took
+		cost = ahead.Cost(ahead.took)
 	}
-	switch {
-	case l.state.stands(m):
+	if ahead != nil && ahead.stands() {
 		l.Counts.Stood++
-		run = m.run
-	case m != nil:
-		run = l.run(a, m.expected)
-		gas = run.Gas
-	default:
-		c.expected = l.state.absorb(j.Keys, c.expected[:0])
-		run = l.run(a, c.expected)
-		gas = run.Gas
-	}
-	if m != nil {
-		l.noteStructure(j, m.expected)
+		p = *ahead
 	} else {
-		l.noteStructure(j, c.expected)
+		p = l.run(a)
+		gas = p.Gas
 	}
-	j.Keys = nil
+	l.noteStructure(j, p.cells)
+	j.Keys, j.cells = nil, nil
 
 	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
-	if l.adopt(a, run, mayGuess) {
+	if l.adopt(a, p, mayGuess) {
 		j.stage, j.attempt = chained, a
 		j.sender.unfinished++
 		j.sender.movedAt = l.clock.Now()
@@ -149,9 +151,9 @@ func (l *Lane) predict(j *job, m *member) time.Duration {
 		}
 		l.wake(j.sender.at(j.Tx.Nonce + 1))
 	}
-	took := run.Cost(l.world.Lap(gas))
+	took := p.Cost(l.world.Lap(gas))
 	l.credit.count(took)
-	cost := took + run.Cost(ahead)
+	cost += took
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
 	j.cost = cost
 	return took
@@ -159,8 +161,8 @@ func (l *Lane) predict(j *job, m *member) time.Duration {
 
 // noteStructure compares the run that has just been made with that of the job's gateway. If it has gone on to another slot
 // of a contract, and only that contract's values have changed on the way, they have led it there.
-func (l *Lane) noteStructure(j *job, expected []*cell) {
-	read, same := l.state.read, 0
+func (l *Lane) noteStructure(j *job, read []*cell) {
+	expected, same := j.cells, 0
 	for same < min(len(read), len(expected)) && read[same] == expected[same] {
 		same++
 	}
@@ -181,27 +183,26 @@ func (l *Lane) noteStructure(j *job, expected []*cell) {
 }
 
 // run runs an attempt's job on the map as it is now, for the block that it aims at.
-func (l *Lane) run(a *attempt, expected []*cell) *predict.Run {
+// The result is good until the next.
+func (l *Lane) run(a *attempt) prediction {
 	l.Counts.Runs++
-	j := a.job
-	l.state.expected, l.state.read = expected, l.state.read[:0]
-	run := l.chain.runner.Run(j.Tx, l.log.EnvAt(a.aim), &l.state, j.rounds, j.Heavy)
-	l.chain.runner.Reuse(run.Result.Accesses) // its next run comes after this one has been adopted
+	c := l.chain.core
+	c.run(a.job, l.log.EnvAt(a.aim), &c.last)
 	if l.config.Mispredict != nil {
-		l.config.Mispredict(run)
+		l.config.Mispredict(c.last.Run)
 	}
-	return run
+	return c.last
 }
 
-// adopt makes the run that has just been made the attempt's, and applies it to the map. If that
+// adopt makes a run the attempt's, and applies it to the map. If that
 // is not possible it reports false, and has set the job aside or returned it.
-func (l *Lane) adopt(a *attempt, run *predict.Run, mayGuess bool) bool {
-	j, accesses := a.job, run.Result.Accesses
+func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
+	j, run, accesses := a.job, p.Run, p.Result.Accesses
 	if run.Result.OverBudget {
 		l.giveBack(j, protocol.OverBudget, nil)
 		return false
 	}
-	cells := l.state.read[:len(accesses)]
+	cells := p.cells[:len(accesses)]
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
 		l.hold.hasRenewed = true
@@ -374,7 +375,7 @@ func (l *Lane) sendReady() time.Duration {
 		case predict.Late:
 			l.Counts.Late++
 			c.wasLate(a)
-			l.state.wrong = true
+			l.chain.wrong = true
 			l.repair()
 			return now // by a clock that has moved on
 		}
@@ -493,6 +494,6 @@ func (l *Lane) release(a *attempt) {
 func (l *Lane) withdraw(a *attempt) {
 	fetches := a.fetches
 	l.remove(a)
-	l.state.wrong = true
+	l.chain.wrong = true
 	l.retry(a.job, fetches)
 }

@@ -27,6 +27,9 @@ func (l *Lane) Check() error {
 				counted.guessing++
 			}
 		}
+		if l.table.find(tag) != s.cell {
+			return fmt.Errorf("the updates would not find the sender %v", s.cell.key.Address)
+		}
 		if unfinished != s.unfinished {
 			return fmt.Errorf("a sender counts %d unfinished attempts, but has %d", s.unfinished, unfinished)
 		}
@@ -34,7 +37,7 @@ func (l *Lane) Check() error {
 	}
 	counted.clientsJobs, counted.inChain = counted.jobs, counted.unfinished
 
-	attempts := slices.DeleteFunc(slices.Concat(l.chain.sent, l.chain.unsent), func(a *attempt) bool { return a.phase == over })
+	attempts := slices.Collect(l.chain.all())
 	kept := totals{jobs: l.jobs, queued: l.queue.Len(), unfinished: l.chain.unfinished, inChain: len(attempts)}
 	for _, c := range l.clients.byName {
 		kept.clientsJobs, kept.guessing = kept.clientsJobs+c.jobs, kept.guessing+c.guessing
@@ -67,16 +70,18 @@ func (l *Lane) checkCells(attempts []*attempt) error {
 	for _, a := range attempts {
 		for i := range a.uses {
 			c := a.uses[i].cell
-			if l.state.cells[c.tag] != c {
+			if l.table.find(c.tag) != c {
 				return fmt.Errorf("%v uses %v, which has been dropped", a.job.Hash, c.key)
 			}
 			users[c]++
 		}
 	}
-	if kept := l.state.kept.Len(); kept != len(l.state.cells) {
-		return fmt.Errorf("the map has %d keys, but %d would ever be dropped", len(l.state.cells), kept)
+	var cells []*cell
+	for i := range l.table.shards {
+		s := &l.table.shards[i]
+		cells = slices.AppendSeq(slices.AppendSeq(cells, maps.Values(s.young)), maps.Values(s.old))
 	}
-	for _, c := range l.state.kept.All() {
+	for _, c := range cells {
 		switch {
 		case c.users != users[c]:
 			return fmt.Errorf("%v counts %d users, but has %d", c.key, c.users, users[c])

@@ -37,7 +37,7 @@ func (l *Lane) Handle(events []finish.Event) {
 
 func (l *Lane) placed(a *attempt, admission *protocol.Admission) {
 	// One that was given up for spoiled has a position after all if its requests were sent twice.
-	l.state.wrong = l.state.wrong || a.phase == spoiled
+	l.chain.wrong = l.chain.wrong || a.phase == spoiled
 	a.phase, a.place, a.after, a.placedAt = placed, &admission.Place, nil, l.clock.Now()
 	if admission.Previous == 0 {
 		a.previous = nil
@@ -72,7 +72,7 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 		missing = a.codeOf(admission.Missing)
 	}
 	l.remove(a)
-	l.state.wrong = true
+	l.chain.wrong = true
 
 	switch status {
 	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode: // a client can arrange these
@@ -113,19 +113,19 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 	j, o, position := a.job, e.Outcome, a.place.Position
 	if e.Err != nil {
 		l.remove(a)
-		l.state.wrong, j.ambiguous = true, true
+		l.chain.wrong, j.ambiguous = true, true
 		l.giveBack(j, protocol.NonceTaken, nil)
 		return
 	}
 	wasVoid := a.void
 	if a.setOutputs(o) {
-		l.state.wrong = true
+		l.chain.wrong = true
 		for i, value := range entry.Unpack(o.Inputs, len(a.uses)) {
-			l.state.learn(a.uses[i].cell, value, position-1)
+			l.learn(a.uses[i].cell, value, position-1)
 		}
 	}
 	for i := 0; a.void && i < len(o.Changes); i++ { // a void outcome has all its inputs there, even code
-		l.state.learn(l.state.cellOf(&o.Changes[i].Key, nil), o.Changes[i].Before, position)
+		l.learn(l.table.cellOf(&o.Changes[i].Key, nil), o.Changes[i].Before, position)
 	}
 	for i := range a.uses {
 		if u := &a.uses[i]; u.write && position > u.cell.baseAt {

@@ -16,6 +16,10 @@ import (
 type Offer struct {
 	protocol.Offered
 	Tx *evm.Tx
+	// These are the cells of its keys, as found after so many turns of the table, until it has been run. Its sender's tells the nonce.
+	cells      []*cell
+	senderCell *cell
+	turns      uint32
 	// claims is memory for its first attempt. To get that takes a tenth of the time of a swap.
 	claims entry.Claims
 	inputs []common.Hash
@@ -24,15 +28,17 @@ type Offer struct {
 // spareClaims allows for the claims that need no witness.
 const spareClaims = 2
 
-// Decode does the part of taking an offer that needs no step.
-func Decode(offered *protocol.Offered) (*Offer, error) {
+// Decode does the part of taking an offer that needs no step. Any goroutine may call it.
+func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
 	tx, err := evm.Decode(offered.Raw, offered.Sender)
 	if err != nil {
 		return nil, err
 	}
 	tx.Hash = offered.Hash
 	n := len(offered.Keys) + spareClaims
-	return &Offer{*offered, tx, make(entry.Claims, n), make([]common.Hash, n)}, nil
+	o := &Offer{Offered: *offered, Tx: tx, claims: make(entry.Claims, n), inputs: make([]common.Hash, n)}
+	l.table.findCells(o)
+	return o, nil
 }
 
 // A stage is what a job waits for.
@@ -78,7 +84,7 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 	g, now := l.credit.gateway(gatewayName), l.clock.Now()
 	for _, offer := range offers {
 		l.Counts.Taken++
-		s := l.senderOf(offer.Sender)
+		s := l.senderOf(offer)
 		if twin := s.at(offer.Tx.Nonce); twin != nil {
 			l.takeTwin(twin, g, offer)
 			continue

@@ -22,7 +22,7 @@ import (
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
-	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -74,7 +74,7 @@ type Counts struct {
 	Voids            uint64
 }
 
-// A Lane is not safe for concurrent use.
+// A Lane is not safe for concurrent use, but for Decode and Sift.
 type Lane struct {
 	Counts Counts
 
@@ -91,20 +91,21 @@ type Lane struct {
 	hold    hold
 	credit  credit
 
-	state   state
-	chain   chain
-	batch   batch
-	sweptAt time.Duration
+	table table
+	chain chain
+	batch batch
+
+	sweptAt, turnedAt time.Duration
 }
 
 // New returns a lane with nothing to do.
 func New(config Config, clock *step.Clock, world World) *Lane {
 	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock)}
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
-	l.fetcher.OnWitness = l.state.witnessArrived
+	l.fetcher.OnWitness = l.witnessArrived
 	l.senders.byTag, l.clients.byName, l.credit.cost = map[uint64]*sender{}, map[string]*client{}, fair.UsualCost
-	l.state.init(config.Cache, clock, l.fetcher)
-	l.chain.init(config)
+	l.table.cache = config.Cache
+	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
 	return l
 }
 
@@ -116,7 +117,7 @@ func (l *Lane) Flush() time.Duration {
 		l.sweptAt = now
 		l.sweepSenders()
 		l.clients.sweep(now)
-		l.state.sweep()
+		l.sweepCells()
 		l.chain.compact()
 		l.checkOnParticipants()
 	}
@@ -148,6 +149,7 @@ func (l *Lane) work() bool {
 		if j == nil {
 			break
 		}
+		l.absorb(j.Offer)
 		spent += max(l.predict(j, nil), time.Microsecond)
 	}
 	return spent > 0
@@ -179,34 +181,22 @@ func (l *Lane) nextJob() *job {
 	return nil
 }
 
-// Hear takes a page of the sequencers' updates, after the cache has.
-func (l *Lane) Hear(updates []byte) {
-	for u := range entry.Updates(updates) {
-		if u.News != entry.Written {
-			continue
-		}
-		if c := l.state.cells[u.Tag]; c != nil {
-			l.state.learn(c, u.Value, u.Position)
-		} else if s := l.senders.byTag[u.Tag]; s != nil {
-			l.advanceSender(s, protocol.NonceOf(u.Value))
-		}
-	}
-}
-
-// IsEmpty reports whether the lane holds neither a job nor a key, and so has no use for updates.
-func (l *Lane) IsEmpty() bool { return l.jobs == 0 && len(l.state.cells) == 0 }
+// IsEmpty reports whether the lane holds neither a job nor a key.
+func (l *Lane) IsEmpty() bool { return l.jobs == 0 && !l.table.inUse.Load() }
 
 // A Status says what the lane holds now.
 type Status struct {
 	Lane                         protocol.Lane // as the sequencers name it
 	Queued, SetAside, Unfinished int           // transactions
 	QueuedFor                    time.Duration // the work that those in the queue amount to
-	Keys                         int
+	Keys                         int           // in its map. Some count twice
 }
 
 // Status describes the lane.
 func (l *Lane) Status() Status {
-	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished, QueuedFor: l.queuedFor(), Keys: len(l.state.cells)}
+	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished, QueuedFor: l.queuedFor()}
+	young, old := l.table.count()
+	s.Keys = young + old
 	s.SetAside = l.jobs - s.Queued - s.Unfinished
 	return s
 }

@@ -31,17 +31,15 @@ func (c *culprit) spoil(a *attempt) {
 // writes back to its base, and walks forward: an attempt with the inputs that it had is applied as it is, and any other is run again.
 func (l *Lane) repair() {
 	c := &l.chain
-	if !l.state.wrong {
+	if !c.wrong {
 		return
 	}
 	l.Counts.Walks++
 	c.compact()
-	for _, attempts := range [...][]*attempt{c.sent, c.unsent} {
-		for _, a := range attempts {
-			for i := range a.uses {
-				if u := &a.uses[i]; u.write {
-					u.cell.value, u.cell.last = u.cell.base, nil
-				}
+	for a := range c.all() {
+		for i := range a.uses {
+			if u := &a.uses[i]; u.write {
+				u.cell.value, u.cell.last = u.cell.base, nil
 			}
 		}
 	}
@@ -54,7 +52,7 @@ func (l *Lane) repair() {
 			gas += l.walkUnsent(a)
 		}
 	}
-	l.state.wrong = false
+	c.wrong = false
 
 	took, blamed := l.world.Lap(gas), c.culprit
 	c.culprit = culprit{}
@@ -175,7 +173,7 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 	l.Counts.Reruns++
 	l.release(a)
 	l.endHold(j)
-	run := l.run(a, nil)
+	run := l.run(a)
 	if !l.adopt(a, run, misled == nil) {
 		l.remove(a)
 	}

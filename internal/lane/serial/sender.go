@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -28,7 +26,7 @@ type senders struct {
 
 // A sender is one account's jobs. Nonce order overrides the order of arrival.
 type sender struct {
-	tag  uint64
+	cell *cell  // of its protocol.SenderKey, which is how the updates find it
 	jobs []*job // by nonce, one for each
 	next uint64 // the first nonce without an attempt in the log, as far as is known
 
@@ -42,13 +40,13 @@ type sender struct {
 	isWaiting bool // it is in senders.waiting
 }
 
-func (l *Lane) senderOf(address common.Address) *sender {
-	key := protocol.SenderKey(address)
-	tag := l.config.Cache.Tag(&key)
-	s := l.senders.byTag[tag]
+func (l *Lane) senderOf(o *Offer) *sender {
+	l.table.renewCells(o)
+	c := o.senderCell
+	s := l.senders.byTag[c.tag]
 	if s == nil {
-		s = &sender{tag: tag, next: l.config.Cache.NextNonce(address), window: mostSenderWindow}
-		l.senders.byTag[tag] = s
+		s = &sender{cell: c, next: protocol.NonceOf(c.base), window: mostSenderWindow}
+		l.senders.byTag[c.tag] = s
 	}
 	return s
 }
@@ -84,7 +82,7 @@ func (l *Lane) leaveSender(j *job) {
 		s.blocked = nil
 	}
 	if len(s.jobs) == 0 {
-		delete(l.senders.byTag, s.tag)
+		delete(l.senders.byTag, s.cell.tag)
 	}
 	l.wake(s.at(j.Tx.Nonce + 1))
 }

@@ -1,0 +1,100 @@
+package serial
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
+)
+
+const tableShards = 64
+
+// A table finds the cell of a key, or makes one. It is safe for concurrent use, so other cores do that for the loop: most keys
+// are new, and to look them up takes as long as a swap. Of a cell that it has returned, only the key and the tag are for them to read.
+//
+// It has two generations. A cell that is looked up joins the young one, and turn drops the old one.
+type table struct {
+	cache  *cache.Cache
+	shards [tableShards]tableShard
+	turns  atomic.Uint32
+	inUse  atomic.Bool // it may have cells
+}
+
+type tableShard struct {
+	sync.Mutex
+	young, old map[uint64]*cell // by tag. Of two keys with one tag, one would only be predicted badly
+}
+
+func (t *table) lock(tag uint64) *tableShard {
+	s := &t.shards[tag%tableShards]
+	s.Lock()
+	return s
+}
+
+func (s *tableShard) add(c *cell) {
+	if s.young == nil {
+		s.young = map[uint64]*cell{}
+	}
+	s.young[c.tag] = c
+}
+
+// cellOf returns a key's cell. A new one begins with what the cache knows or, if there is a guesser, with its guess.
+//
+// The cache hears each update before the table is searched for it. So a new cell either begins with an update, or is found for it.
+func (t *table) cellOf(k *entry.Key, guesser *predict.Runner) *cell {
+	tag := t.cache.Tag(k)
+	s := t.lock(tag)
+	defer s.Unlock()
+	c := s.young[tag]
+	if c != nil && c.key == *k {
+		return c
+	}
+	if c = s.old[tag]; c == nil || c.key != *k {
+		if !t.inUse.Load() {
+			t.inUse.Store(true)
+		}
+		c = newCell(k, tag, t.cache.Look(k, tag), guesser)
+	}
+	s.add(c)
+	return c
+}
+
+// find returns the cell with a tag, or nil.
+func (t *table) find(tag uint64) *cell {
+	s := t.lock(tag)
+	defer s.Unlock()
+	if c := s.young[tag]; c != nil {
+		return c
+	}
+	return s.old[tag]
+}
+
+// keep has a cell outlast the next turn.
+func (t *table) keep(c *cell) {
+	s := t.lock(c.tag)
+	defer s.Unlock()
+	s.add(c)
+}
+
+// turn drops the cells that have been neither looked up nor kept since the last turn.
+func (t *table) turn() {
+	for i := range uint64(tableShards) {
+		s := t.lock(i)
+		clear(s.old)
+		s.young, s.old = s.old, s.young
+		s.Unlock()
+	}
+	t.turns.Add(1)
+}
+
+// count returns the number of cells in each generation. Some are in both.
+func (t *table) count() (young, old int) {
+	for i := range uint64(tableShards) {
+		s := t.lock(i)
+		young, old = young+len(s.young), old+len(s.old)
+		s.Unlock()
+	}
+	return young, old
+}
