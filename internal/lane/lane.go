@@ -62,7 +62,7 @@ type Lane struct {
 func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*protocol.ReportRequest)) *Lane {
 	l := &Lane{env: env, cache: c, ownGateway: ownGateway, predicting: remote.New(ctx, env, c.Codes), finishing: remote.New(ctx, env, c.Codes)}
 	name, chainID := env.Self.Name, env.Cluster.ChainID
-	l.serial = serial.New(serial.Config{Name: name, ChainID: chainID, Cache: c, Cores: newCores()}, &l.predicting.Clock, &world{World: l.predicting, lane: l})
+	l.serial = serial.New(serial.Config{ChainID: chainID, Cache: c, Cores: newCores()}, &l.predicting.Clock, &world{World: l.predicting, lane: l})
 	config := finish.Config{Name: name, LaneOnly: env.Self.Role == cluster.Lane, ChainID: chainID, Seed: rand.Uint64(), Codes: c.Codes}
 	l.finisher = finish.New(config, &l.finishing.Clock, l.finishing)
 

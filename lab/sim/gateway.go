@@ -73,7 +73,7 @@ func (g *gateway) addMarks() {
 	marks["pool offers a transaction"] += int(c.Offers)
 	marks["pool adopts an orphan"] += int(c.Adopted)
 	marks["pool loads a page"] += int(c.Pages)
-	marks["pool times out"] += int(c.TimeOuts)
+	marks["pool times out"] += int(c.TimeOuts + c.Overdue)
 	g.w.addFinisherMarks(c.Finisher)
 }
 

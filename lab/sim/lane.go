@@ -24,7 +24,7 @@ type lane struct {
 func newLane(p *predictor) *lane {
 	l := &lane{predictor: p}
 	l.predicting, l.finishing = newLoop(p.node, func() time.Duration { return l.serial.Flush() }), newLoop(p.node, l.flushFinisher)
-	config := serial.Config{Name: p.name, ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict}
+	config := serial.Config{ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict}
 	if p.w.cores > 1 {
 		config.Cores = &laneCores{loop: l.predicting, worked: make([]time.Duration, p.w.cores)}
 	}
@@ -178,7 +178,8 @@ func (c *laneCores) Lap(core int, gas uint64) (took time.Duration) {
 }
 
 var reasonMarks = map[protocol.Reason]string{
-	protocol.TryAgain: "for no fault of its own", protocol.NonceTaken: "whose nonce is taken", protocol.NonceEarly: "whose nonce is early",
+	protocol.TryAgain: "for no fault of its own", protocol.NonceTaken: "whose nonce is taken", protocol.NonceOffered: "whose nonce it has already",
+	protocol.NonceEarly:  "whose nonce is early",
 	protocol.GroupAbsent: "whose group is absent", protocol.OverBudget: "that is over its budget", protocol.CodeMissing: "whose code the log lacks",
 	protocol.KeysMove: "whose keys move", protocol.LogFull: "since the log is full",
 }

@@ -42,7 +42,7 @@ var planted = []struct {
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
 	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},
-	{"credit that returns wakes nobody", "holds credit", edits{{pool + "lane.go", "p.grant(next, f)\n\t\tp.wake(next)", "p.grant(next, f)"}}},
+	{"credit that returns wakes nobody", "holds credit", edits{{pool + "credit.go", "p.grant(next, f)\n\t\tp.wake(next)", "p.grant(next, f)"}}},
 	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "c.users--", ""}}},
 	{"the leader keeps counting what a restarted follower once acknowledged", "which it knows only", edits{
 		{"sequencer/consensus/recovery.go", "if f, ok := n.follower(peer); ok {", "if f, ok := n.follower(peer); ok && false {"}}},

@@ -31,7 +31,7 @@ func (p *Pool) Check() error {
 
 	var oldest *job // so that the answer does not depend on the order of a map
 	var problem string
-	for _, j := range p.byHash {
+	for _, j := range p.jobs {
 		if woken[j] || oldest != nil && oldest.serial < j.serial {
 			continue
 		}
@@ -63,7 +63,7 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 		return "has a sender that the log is not asked about"
 	case j.state == awaitingNonce && (s.hasPassed(j) || s.isNext(j) && !s.holdsUp(j)):
 		return "could go on, but waits for its sender"
-	case s != nil && (p.senders.byTag[s.tag] != s || !slices.Contains(s.at(j.tx.Nonce), j)):
+	case s != nil && (p.senders.byTag[s.tag] != s || !slices.Contains(s.jobs.At(j.tx.Nonce), j)):
 		return "is not among its sender's jobs"
 	}
 	return ""
@@ -76,7 +76,7 @@ func (p *Pool) checkTotals() error {
 		backlog, offers, credits, ownWrites, ofSender int
 	}
 	var counted totals
-	for _, j := range p.byHash {
+	for _, j := range p.jobs {
 		counted.inState[j.state]++
 		counted.footprint.add(j.footprint)
 		counted.clientsWeight.add(j.footprint)
@@ -105,7 +105,7 @@ func (p *Pool) checkTotals() error {
 			return fmt.Errorf("client %q gets no core, and has nothing under way that would change that", c.name)
 		}
 	}
-	for _, f := range p.lane.flows {
+	for _, f := range p.flows {
 		kept.credits += f.used
 		if f.used == 0 {
 			return fmt.Errorf("%d jobs wait for the credit of a flow, and none holds any", f.waiting.Len())
@@ -115,7 +115,7 @@ func (p *Pool) checkTotals() error {
 		kept.ownWrites += w.own
 	}
 	for _, s := range p.senders.byTag {
-		kept.ofSender += len(s.jobs)
+		kept.ofSender += s.jobs.Len()
 	}
 	if kept != counted {
 		return fmt.Errorf("the pool's totals are %+v, but its jobs come to %+v", kept, counted)

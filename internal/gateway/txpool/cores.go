@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// A core is given tasks for about batchFor at once, since waking it takes as long as one.
-	batchFor = 400 * time.Microsecond
-	// Their costs are only estimates. So once it has worked for longestBatch, it gives the rest back.
-	longestBatch = 5 * batchFor
+	// A core is given tasks for at least leastBatch at once, since waking it takes as long as one. See batchFor.
+	leastBatch = 400 * time.Microsecond
+	mostBatch  = 8 * time.Millisecond
+	// Their costs are only estimates. So once it has worked for mostOverrun longer, it gives the rest back.
+	mostOverrun = 4 * leastBatch
 )
 
 // cores holds the jobs that wait for one, in the two classes of package fair. Even the signature check waits there.
@@ -26,6 +27,7 @@ const (
 type cores struct {
 	fast, slow     fair.Queue[*job]
 	busy, busySlow int
+	idleFor        time.Duration // a core's usual wait between two batches
 }
 
 // flowOf names a contract.
@@ -66,8 +68,16 @@ func (p *Pool) startTasks() {
 	}
 }
 
-func (p *Pool) startFast() {
+// batchFor returns how much work a core is given. The busier the pool's own loop is, the longer
+// a core waits for its next batch. So that must grow too, as far as the queue has enough for all.
+func (p *Pool) batchFor() time.Duration {
 	c := &p.cores
+	share := time.Duration(c.fast.Len()) * fair.UsualCost / time.Duration(p.config.Cores)
+	return max(min(4*c.idleFor, share, mostBatch), leastBatch)
+}
+
+func (p *Pool) startFast() {
+	c, batchFor, began := &p.cores, p.batchFor(), p.clock.Now()
 	var tasks []*Task
 	for cost := time.Duration(0); cost < batchFor && c.fast.Ready(); {
 		j := dequeue(&c.fast)
@@ -76,7 +86,7 @@ func (p *Pool) startFast() {
 			continue
 		}
 		t := p.newTask(j)
-		if len(tasks) > 0 {
+		if t.within = batchFor + mostOverrun; len(tasks) > 0 {
 			t.before = tasks[len(tasks)-1]
 		}
 		tasks, cost = append(tasks, t), cost+max(j.nature.cost, j.client.cost)
@@ -86,7 +96,9 @@ func (p *Pool) startFast() {
 	}
 	c.busy++
 	p.world.Work(tasks, func() {
+		last := tasks[len(tasks)-1]
 		c.busy--
+		c.idleFor += (p.clock.Now() - began - last.waited - last.Took - c.idleFor) / 16
 		for _, t := range tasks {
 			p.taskDone(t, &c.fast)
 		}
@@ -138,7 +150,8 @@ type Task struct {
 	runs, heavy bool
 	env         evm.Env
 	rounds      int
-	before      *Task // in its batch
+	before      *Task         // in its batch
+	within      time.Duration // it is given back if those before it take so long
 
 	waited  time.Duration // for those before it
 	invalid error
@@ -193,7 +206,7 @@ func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
 	p.advance(j)
 }
 
-func (t *Task) isGivenBack() bool { return t.waited >= longestBatch }
+func (t *Task) isGivenBack() bool { return t.before != nil && t.waited >= t.within }
 
 // Gas returns what the task's run used, and whether it checked a signature, for a simulation to charge.
 func (t *Task) Gas() (gas uint64, checked bool) {
@@ -229,12 +242,19 @@ func (w *Worker) Do(t *Task) {
 	}
 	if t.checks {
 		t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID)
+		t.runs = t.runs && t.invalid == nil && w.mayBeNext(t.tx)
 	}
-	if t.runs && t.invalid == nil {
+	if t.runs {
 		w.reads = w.reads[:0]
 		t.run = w.Runner.Run(t.tx, t.env, w, t.rounds, t.heavy)
 		t.reads = append([]read(nil), w.reads[:min(len(w.reads), len(t.run.Result.Accesses))]...)
 	}
+}
+
+// mayBeNext reports false if a transaction's run would probably be thrown away, since its nonce is used or has to wait.
+func (w *Worker) mayBeNext(tx *evm.Tx) bool {
+	next := w.cache.NextNonce(tx.From)
+	return next == 0 || next == tx.Nonce
 }
 
 // Read makes a worker a predict.Source.

@@ -4,7 +4,7 @@ const MaxSenderJobs = maxSenderJobs
 
 // KeptKeys returns how many keys the jobs keep, in their runs and offers.
 func (p *Pool) KeptKeys() (count int) {
-	for _, j := range p.byHash {
+	for _, j := range p.jobs {
 		if j.prepared != nil {
 			count += len(j.prepared.reads)
 		}

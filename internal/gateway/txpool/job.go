@@ -1,7 +1,10 @@
 package txpool
 
 import (
+	"math"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -54,6 +57,7 @@ type job struct {
 	tx       *evm.Tx // without From until its signature has been checked
 	sender   *sender // nil until then
 	client   *client
+	tag      uint64 // of its protocol.TransactionKey
 	requests []*Request
 	serial   uint64 // its place in the order of arrival
 
@@ -87,9 +91,11 @@ type nature struct {
 	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group      entry.Group   // the last that it waited for
 	needsGroup bool          // and that is not in doubt
+	onTrial    bool          // it is being run again only to see whether it still does
 	setbacks   int           // voids, and runs in the lane that went over the budget
 	exact      bool          // the sequencers take only an exact attempt
 	insists    bool          // see protocol.Offered
+	isCopy     bool          // the updates had named it before its signature was checked
 	funded     bool          // its sender was seen to have the value
 	failures   int           // rests so far
 }
@@ -120,13 +126,16 @@ func (r jobRef) job() *job {
 	return r.j
 }
 
+// isHeldUp reports whether the job's later nonces have to wait.
+func (j *job) isHeldUp() bool { return j.state.isWaiting() || j.nature.onTrial }
+
 // setState ends whatever wait the job was in, and has it give up what its next state does not hold.
 func (p *Pool) setState(j *job, next state) {
 	if j.queue != nil {
 		j.queue.Remove(&j.place)
 		j.queue = nil
 	}
-	wasWaiting := j.state.isWaiting()
+	wasHeldUp := j.isHeldUp()
 	p.count(j, -1)
 	j.state = next
 	j.epoch++
@@ -148,7 +157,10 @@ func (p *Pool) setState(j *job, next state) {
 	if j.isOverdue && next <= queued {
 		p.room.overdue.Push(j.ref())
 	}
-	if wasWaiting && !next.isWaiting() {
+	if next >= atLane {
+		j.nature.onTrial = false
+	}
+	if wasHeldUp && !j.isHeldUp() {
 		p.wakeSuccessors(j)
 	}
 }
@@ -163,7 +175,11 @@ func (p *Pool) count(j *job, n int) {
 func (p *Pool) enqueue(j *job, next state, q *fair.Queue[*job], flow uint64) {
 	p.setState(j, next)
 	j.queue = q
-	q.Push(&j.place, j.client.id, flow, int64(j.serial), int64(j.nature.cost))
+	rank := int64(j.serial)
+	if j.nature.isCopy { // its original has had its turn
+		rank -= math.MaxInt64
+	}
+	q.Push(&j.place, j.client.id, flow, rank, int64(j.nature.cost))
 }
 
 // dequeue takes the next job out of a queue. The caller gives it another state, or wakes it.
@@ -189,9 +205,13 @@ const (
 
 // rest has a job try again later, each time after twice as long.
 func (p *Pool) rest(j *job) {
-	p.setState(j, resting)
-	p.clock.After(min(shortestRest<<min(j.nature.failures, 16), longestRest), p.waker(j))
+	p.restFor(j, min(shortestRest<<min(j.nature.failures, 16), longestRest))
 	j.nature.failures++
+}
+
+func (p *Pool) restFor(j *job, d time.Duration) {
+	p.setState(j, resting)
+	p.clock.After(d, p.waker(j))
 }
 
 // advance decides what a job does next. Whatever it waited for has come, or may have.
@@ -200,6 +220,8 @@ func (p *Pool) rest(j *job) {
 // A job without a sender has yet to have its signature checked, and one with a flow is known to be for the lane.
 func (p *Pool) advance(j *job) {
 	switch s := j.sender; {
+	case s == nil && j.nature.isCopy && len(j.requests) == 0: // its client has sent it again elsewhere
+		p.end(j, nil)
 	case s == nil:
 		p.awaitCore(j)
 	case s.hasPassed(j):
@@ -217,14 +239,25 @@ func (p *Pool) advance(j *job) {
 	}
 }
 
-// newJob returns nil if there is no room.
+// find returns a transaction's job, or nil.
+func (p *Pool) find(hash common.Hash) *job {
+	key := protocol.TransactionKey(hash)
+	if j := p.jobs[p.cache.Tag(&key)]; j != nil && j.tx.Hash == hash {
+		return j
+	}
+	return nil
+}
+
+// newJob returns nil if there is no room, or if another transaction has the same tag.
 func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 	j := &job{tx: tx, serial: p.nextSerial(), state: checking, timeline: Timeline{Arrived: p.clock.Now()}}
-	if !p.makeRoom(j, clientName) {
+	key := protocol.TransactionKey(tx.Hash)
+	if j.tag = p.cache.Tag(&key); p.jobs[j.tag] != nil || !p.makeRoom(j, clientName) {
 		return nil
 	}
 	j.place.Value, j.nature.cost = j, fair.UsualCost
-	p.byHash[tx.Hash] = j
+	j.nature.isCopy = p.cache.Look(&key, j.tag).Writer != 0
+	p.jobs[j.tag] = j
 	p.count(j, +1)
 	return j
 }
@@ -239,6 +272,9 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		j.charge(outcome)
 		j.charge = nil
 	}
+	if p.age(j) > backlogAge { // other gateways may still have a backlog, even if it was the last here
+		p.room.troubledAt = p.clock.Now()
+	}
 	p.noteAttempt(j)
 	p.end(j, nil)
 }
@@ -250,7 +286,7 @@ func (p *Pool) end(j *job, err error) {
 	if j.charge != nil && !j.pays {
 		j.charge(nil)
 	}
-	delete(p.byHash, j.tx.Hash)
+	delete(p.jobs, j.tag)
 	p.freeRoom(j)
 	if j.sender != nil {
 		p.leaveSender(j)

@@ -1,24 +1,16 @@
 package txpool
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
 )
 
 const (
-	// A flow has credit for what the lane can predict in twice the time from a job's turn to its arrival there, and in spareCredit.
-	spareCredit = 4 * time.Millisecond
-	longestWay  = 100 * time.Millisecond
-	// firstRate stands until the lane has told its own.
-	firstRate = 5000
-
 	// While an offer is unanswered the next waits so long, and so grows.
 	offerEvery = 400 * time.Microsecond
 	// A lane that fails, or leaves an offer unanswered for silentAfter, is sent all its transactions again. The sequencers
@@ -30,14 +22,10 @@ const (
 	reportWithin = 2 * time.Second
 )
 
-// A laneLink is what a gateway has of the lane, and has sent to it.
+// A laneLink is what a gateway has sent to the lane.
 type laneLink struct {
 	named protocol.Lane // by the sequencers
 	node  string        // where offers go
-	way   time.Duration // from a job's taking credit until the lane has it, on average
-	flows map[flowKey]*flow
-
-	rate, clientRate uint32 // see protocol.ReportRequest
 
 	lastTicket uint64
 	offers     map[uint64]*job // those atLane, by ticket
@@ -59,78 +47,8 @@ type call struct {
 	over   bool
 }
 
-type flowKey struct{ client, id uint64 }
-
-func (j *job) flowKey() flowKey {
-	return flowKey{j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
-}
-
-// A flow is a client's transactions on one set of hot contracts. It is first come, first served. It lasts while it has any.
-type flow struct {
-	flowKey
-	used    int // jobs that hold its credit. While any wait, there is one at least
-	waiting fair.Queue[*job]
-}
-
 func (l *laneLink) init(seed uint64) {
-	l.rate, l.lastTicket, l.flows, l.offers = firstRate, seed, map[flowKey]*flow{}, map[uint64]*job{}
-}
-
-// window returns how many jobs may hold credit at a rate. Credit keeps the
-// lane's queue short. How the lane's time is shared between clients is decided by that queue.
-func (l *laneLink) window(rate uint32) int {
-	return max(int(time.Duration(rate)*(2*l.way+spareCredit)/time.Second), 1)
-}
-
-func (l *laneLink) hasCredit(c *client, f *flow) bool {
-	return f.used < l.window(l.rate) || c.credited < l.window(l.clientRate)
-}
-
-// takeCredit gives a job credit if it has none, unless it has to wait for that.
-func (p *Pool) takeCredit(j *job) bool {
-	if j.credit != nil {
-		return true
-	}
-	key := j.flowKey()
-	f := p.lane.flows[key]
-	if f == nil {
-		f = &flow{flowKey: key}
-		p.lane.flows[key] = f
-	} else if f.waiting.Len() > 0 || !p.lane.hasCredit(j.client, f) {
-		return false
-	}
-	p.grant(j, f)
-	return true
-}
-
-func (p *Pool) grant(j *job, f *flow) {
-	j.credit, j.creditedAt = f, p.clock.Now()
-	f.used++
-	j.client.credited++
-}
-
-// awaitCredit follows a takeCredit that has failed.
-func (p *Pool) awaitCredit(j *job) {
-	p.enqueue(j, awaitingCredit, &p.lane.flows[j.flowKey()].waiting, 0)
-}
-
-// returnCredit passes a job's credit, if it has any, to those who wait for it.
-func (p *Pool) returnCredit(j *job) {
-	f := j.credit
-	if f == nil {
-		return
-	}
-	j.credit = nil
-	f.used--
-	j.client.credited--
-	for f.waiting.Len() > 0 && p.lane.hasCredit(j.client, f) {
-		next := dequeue(&f.waiting)
-		p.grant(next, f)
-		p.wake(next)
-	}
-	if f.used == 0 {
-		delete(p.lane.flows, f.flowKey)
-	}
+	l.lastTicket, l.offers = seed, map[uint64]*job{}
 }
 
 // offer hands a prepared job to the lane.
@@ -184,8 +102,6 @@ func (p *Pool) flushOffers() time.Duration {
 func (p *Pool) sendOffers() {
 	l, now := &p.lane, p.clock.Now()
 	request := &protocol.OfferRequest{Gateway: p.config.Name, Block: p.log.Head.Block, Time: p.log.Head.Time}
-	var creditedAt time.Duration // summed over those that hold credit
-	credited := 0
 	for size := 0; l.outbox.Len() > 0 && size < limits.PieceBytes; {
 		j := l.offers[l.outbox.Pop()]
 		if j == nil {
@@ -195,9 +111,6 @@ func (p *Pool) sendOffers() {
 		o.AgeMicros, o.Next = p.age(j).Microseconds(), j.sender.next
 		request.Offers, size = append(request.Offers, *o), size+o.Msgsize()
 		l.sent.Push(sentOffer{o.Ticket, now})
-		if j.credit != nil {
-			creditedAt, credited = creditedAt+j.creditedAt, credited+1
-		}
 	}
 	if request.Offers == nil {
 		return
@@ -216,14 +129,11 @@ func (p *Pool) sendOffers() {
 			for l.unanswered.Len() > 0 && l.unanswered.Peek().over {
 				l.unanswered.Pop()
 			}
-			if credited > 0 {
-				l.way += (min(p.clock.Now()-creditedAt/time.Duration(credited), longestWay) - l.way) / 16
-			}
 		}
 	})
 }
 
-// followLane acts on the sequencers' latest word. Credit ends with a lane's term.
+// followLane acts on the sequencers' latest word.
 func (p *Pool) followLane() {
 	if l := &p.lane; l.named != p.log.Lane {
 		l.named, l.bypassUntil = p.log.Lane, 0
@@ -233,7 +143,7 @@ func (p *Pool) followLane() {
 
 func (p *Pool) switchLane(node string) {
 	l := &p.lane
-	l.node, l.rate, l.clientRate, l.failingSince = node, firstRate, 0, 0
+	l.node, l.failingSince = node, 0
 	p.recallAll()
 }
 
@@ -261,7 +171,7 @@ func (p *Pool) watchLane() {
 	for l.sent.Len() > 0 && (l.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
 		if j := l.offers[l.sent.Pop().ticket]; j != nil {
 			if j.offer.Next >= j.tx.Nonce { // or else the lane may have been right to keep it, for the nonces before it
-				p.counts.TimeOuts++
+				p.counts.Overdue++
 			}
 			p.recall(j)
 		}
@@ -294,12 +204,9 @@ func (p *Pool) recall(j *job) {
 // Report takes a lane's news.
 func (p *Pool) Report(report *protocol.ReportRequest) {
 	l := &p.lane
-	if report.Lane == l.node {
-		l.rate, l.clientRate = report.Rate, report.ClientRate
-	}
-	for _, ticket := range report.Taken {
-		if j := l.offers[ticket]; j != nil {
-			p.returnCredit(j)
+	for _, taken := range report.Taken {
+		if j := l.offers[taken.Ticket]; j != nil {
+			p.taken(j, micros(taken.WaitMicros))
 		}
 	}
 	for i := range report.Finished {
@@ -314,8 +221,9 @@ func (p *Pool) Report(report *protocol.ReportRequest) {
 	}
 }
 
+func micros(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
+
 func (p *Pool) finished(j *job, f *protocol.Finished) {
-	micros := func(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
 	t := &j.timeline
 	t.InLane, t.Attempts = true, t.Attempts+1+int(f.Voids)
 	// The ways there and back count as waiting for the lane.
@@ -337,9 +245,10 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	}
 	switch r.Reason {
 	case protocol.NonceTaken:
-		j.nature.insists = true
-		p.rest(j)
-		p.probe(j.sender)
+		p.findOriginal(j)
+	case protocol.NonceOffered: // the other will probably take the nonce, and news of that ends the rest
+		p.restFor(j, longestRest)
+		p.watchSender(j.sender)
 	case protocol.NonceEarly:
 		p.tryAgain(j) // the nonce may have come since
 		p.probe(j.sender)

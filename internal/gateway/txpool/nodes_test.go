@@ -332,7 +332,7 @@ type lane struct {
 
 func (d *node) startLane(laneOnly bool) *lane {
 	l := &lane{loop: loop{node: d}, finishing: loop{node: d}}
-	l.Lane = serial.New(serial.Config{Name: d.name, ChainID: cluster.DevChainID, Cache: d.cache, Interprets: true}, &l.clock, l)
+	l.Lane = serial.New(serial.Config{ChainID: cluster.DevChainID, Cache: d.cache, Interprets: true}, &l.clock, l)
 	config := finish.Config{Name: d.name, LaneOnly: laneOnly, ChainID: cluster.DevChainID, Seed: d.cache.Seed + 1<<39, Codes: d.cache.Codes}
 	l.finisher = finish.New(config, &l.finishing.clock, &l.finishing)
 	d.hearers = append(d.hearers, func(updates []byte) { l.post(func() { l.Hear(l.Sift(updates)) }) })

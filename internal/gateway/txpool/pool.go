@@ -1,8 +1,8 @@
 // Package txpool takes a client's transaction to its final outcome.
 //
 // The pool checks the signature, runs the transaction to find its keys, and fetches their witnesses (prepare.go). If none of
-// them is hot, it submits the attempt itself (direct.go). Otherwise it offers the transaction to the lane, as far as it has
-// credit (lane.go). It takes no locks, and builds on no attempt.
+// them is hot, it submits the attempt itself (direct.go). Otherwise it offers the transaction to the lane (lane.go), as far as it has
+// credit (credit.go). It takes no locks, and builds on no attempt.
 //
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
 // core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go).
@@ -80,7 +80,8 @@ type Counts struct {
 	Late       uint64 // predictions that missed their block
 	Offers     uint64
 	Returned   uint64 // by the lane
-	TimeOuts   uint64 // waits for an update, or for the lane, that were given up
+	TimeOuts   uint64 // waits for an update that were given up
+	Overdue    uint64 // offers that were made again for want of a report
 	Adopted    uint64
 	Pages      uint64 // of a contract's state, fetched in bulk
 	Finisher   finish.Counts
@@ -97,8 +98,8 @@ type Pool struct {
 	finisher *finish.Finisher
 	counts   Counts
 
-	serial   uint64 // numbers jobs
-	byHash   map[common.Hash]*job
+	serial   uint64          // numbers jobs
+	jobs     map[uint64]*job // by tag
 	inState  [ended]int
 	runnable step.FIFO[jobRef]         // to be looked at in this step
 	awaited  step.FIFO[awaitedOutcome] // oldest first; some have come
@@ -113,12 +114,13 @@ type Pool struct {
 	probes    probes
 	writes    writes
 	parked    parked
+	flows     map[flowKey]*flow
 	lane      laneLink
 }
 
 // New returns an empty pool.
 func New(config Config, clock *step.Clock, world World) *Pool {
-	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, byHash: map[common.Hash]*job{}}
+	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, jobs: map[uint64]*job{}, flows: map[flowKey]*flow{}}
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
@@ -158,7 +160,7 @@ func (p *Pool) Flush() time.Duration {
 	switch {
 	case p.runnable.Len() > 0:
 		return now
-	case len(p.byHash) > 0:
+	case len(p.jobs) > 0:
 		return min(due, p.tickedAt+tickEvery)
 	}
 	return due
@@ -166,17 +168,22 @@ func (p *Pool) Flush() time.Duration {
 
 // Hear takes a page of the sequencers' updates.
 func (p *Pool) Hear(updates []byte) {
-	if len(p.byHash) == 0 {
+	if len(p.jobs) == 0 {
 		return
 	}
 	for u := range entry.Updates(updates) {
-		if u.News != entry.Written {
-			continue
-		}
-		if s := p.senders.byTag[u.Tag]; s != nil {
-			p.advanceSender(s, protocol.NonceOf(u.Value))
-		} else {
-			p.wakeListeners(u.Tag)
+		switch u.News {
+		case entry.Claimed:
+			if j := p.jobs[u.Tag]; j != nil && j.sender == nil && j.state == queued {
+				j.nature.isCopy = true
+				p.wake(j)
+			}
+		case entry.Written:
+			if s := p.senders.byTag[u.Tag]; s != nil {
+				p.advanceSender(s, protocol.NonceOf(u.Value))
+			} else {
+				p.wakeListeners(u.Tag)
+			}
 		}
 	}
 }
@@ -191,7 +198,7 @@ func (p *Pool) nextSerial() uint64 {
 
 // Pending returns a transaction that is in progress here, or nil.
 func (p *Pool) Pending(hash common.Hash) *evm.Tx {
-	if j := p.byHash[hash]; j != nil && j.sender != nil {
+	if j := p.find(hash); j != nil && j.sender != nil {
 		return j.tx
 	}
 	return nil
@@ -216,7 +223,7 @@ type Status struct {
 
 // Status describes the pool.
 func (p *Pool) Status() Status {
-	s := Status{InState: map[string]int{}, Jobs: len(p.byHash), Backlog: p.room.backlog, Bytes: p.room.all.total, Lane: p.log.Lane}
+	s := Status{InState: map[string]int{}, Jobs: len(p.jobs), Backlog: p.room.backlog, Bytes: p.room.all.total + p.room.active.total, Lane: p.log.Lane}
 	for state, n := range p.inState {
 		s.InState[stateNames[state]] += n
 	}

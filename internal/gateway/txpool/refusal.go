@@ -71,6 +71,7 @@ func (p *Pool) findOriginal(j *job) {
 			case err != nil:
 				p.end(j, err)
 			case s.free <= j.tx.Nonce:
+				j.nature.insists = true
 				p.wake(j)
 			default:
 				find(func() { p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, s.free)) })
@@ -81,7 +82,7 @@ func (p *Pool) findOriginal(j *job) {
 
 // checkFunds refuses a transfer that the sender can't afford at the end of the log. A witness may be out of date.
 func (p *Pool) checkFunds(j *job) {
-	if j.sender.jobs[0].tx.Nonce < j.tx.Nonce || !j.sender.isNext(j) { // an earlier transaction may yet bring the money
+	if j.sender.first().tx.Nonce < j.tx.Nonce || !j.sender.isNext(j) { // an earlier transaction may yet bring the money
 		p.rest(j)
 		p.watchSender(j.sender)
 		return

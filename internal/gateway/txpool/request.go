@@ -46,7 +46,7 @@ func (i Invalid) Unwrap() error { return i.Err }
 
 // Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
 func (p *Pool) Receive(r *Request) {
-	j := p.byHash[r.Tx.Hash]
+	j := p.find(r.Tx.Hash)
 	if j == nil {
 		if j = p.newJob(r.Tx, r.Client); j == nil {
 			p.answer(r, Result{Tx: r.Tx}, errFull)
@@ -72,7 +72,7 @@ func (p *Pool) Abandon(r *Request, err error) {
 
 // Adopt takes over an attempt that its gateway or lane seems to have dropped: what is saved runs even if nobody waits for it.
 func (p *Pool) Adopt(e *entry.Entry) {
-	if p.byHash[e.Hash] != nil {
+	if p.find(e.Hash) != nil {
 		return
 	}
 	tx, err := evm.Decode(e.Raw, e.Sender)

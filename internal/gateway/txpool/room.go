@@ -40,7 +40,7 @@ type room struct {
 	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
 	backlog    int
-	troubledAt time.Duration // when a job that was not itself waiting for a nonce last reached backlogAge
+	troubledAt time.Duration // when a job last reached backlogAge, unless that may have been for a gap in its nonces
 }
 
 // A tally is the bytes that all clients have of one kind of room. One client alone may have size, and many together up to twice that.
@@ -62,8 +62,6 @@ type client struct {
 	id        uint64
 	footprint footprint
 	cost      time.Duration // of its recent runs
-
-	credited int // jobs that hold credit
 
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes
@@ -175,7 +173,7 @@ func (p *Pool) keepOrShed(j *job) {
 		j.isOverdue = true
 		r.young.Push(arrival{j, p.clock.Now()})
 		return
-	case j.sender != nil && j.tx.Nonce-j.sender.jobs[0].tx.Nonce >= maxSenderJobs:
+	case j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs:
 		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
 		return
 	case r.staying.admits(c.footprint.staying):
@@ -197,7 +195,7 @@ func (p *Pool) reasonForWait(j *job) string {
 	case awaitingGroup:
 		return fmt.Sprintf("group %d is down and too many transactions wait for it", j.nature.group)
 	case awaitingNonce:
-		if first := j.sender.jobs[0]; first.state == awaitingGroup {
+		if first := j.sender.first(); first.state == awaitingGroup {
 			return p.reasonForWait(first)
 		}
 		return fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", j.tx.From)

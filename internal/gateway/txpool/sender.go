@@ -1,7 +1,6 @@
 package txpool
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/attempt/nonces"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -16,7 +16,10 @@ import (
 const (
 	// Nonces that pass through the log one after another, from any gateways, take up to nonceEvery each. A sender that is faster goes to the lane.
 	nonceEvery = 30 * time.Millisecond
-	justCame   = 100 * time.Millisecond
+	// A sender's reach begins at firstReach, and grows by two with each nonce that the log takes. It halves in
+	// each reachHalves, which outlasts a nonce's way through a busy lane and the log, and back.
+	firstReach  = 3
+	reachHalves = 200 * time.Millisecond
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
 
@@ -36,17 +39,16 @@ type senders struct {
 type sender struct {
 	address common.Address
 	tag     uint64
-	jobs    []*job // by nonce
+	jobs    nonces.List[*job] // several with one nonce are rivals
 
 	// These are as in protocol.SenderNonces. free is the log's own word, and never too high. next may come from an update, and be wrong.
 	free, next uint64
 	known      bool   // next is more than a default
 	changes    uint32 // counts what has been learned, so that an older answer does not undo it
 
-	fast bool // two of its nonces have come closer together than nonceEvery each
-	// progress counts the nonces that the log has lately taken, as of movedAt. See isTooEarly.
-	progress uint64
-	earliest uint64 // no job that waits for its nonce has one between next and this
+	fast     bool    // two of its nonces have come closer together than nonceEvery each
+	reach    float64 // as of movedAt. See isTooEarly
+	earliest uint64  // no job that waits for its nonce has one between next and this
 
 	movedAt   time.Duration // when next last grew, or its first job came
 	isWaiting bool          // it is in senders.waiting
@@ -68,22 +70,24 @@ func (p *Pool) findSender(address common.Address) (*sender, uint64) {
 
 func (p *Pool) hasTooManyRivals(j *job) bool {
 	s, _ := p.findSender(j.tx.From)
-	return s != nil && len(s.at(j.tx.Nonce)) >= maxRivals
+	return s != nil && len(s.jobs.At(j.tx.Nonce)) >= maxRivals
 }
 
 func (p *Pool) joinSender(j *job) {
 	s, tag := p.findSender(j.tx.From)
 	if s == nil {
-		s = &sender{address: j.tx.From, tag: tag, next: p.cache.NextNonce(j.tx.From), movedAt: p.clock.Now()}
+		s = &sender{address: j.tx.From, tag: tag, next: p.cache.NextNonce(j.tx.From), reach: firstReach, movedAt: p.clock.Now()}
 		s.known, p.senders.byTag[tag] = s.next > 0, s
 	}
-	i := s.index(j.tx.Nonce) + len(s.at(j.tx.Nonce))
 	wasFast := s.fast
-	for _, other := range s.jobs[max(i-1, 0):min(i+1, len(s.jobs))] {
-		nonces := max(j.tx.Nonce, other.tx.Nonce) - min(j.tx.Nonce, other.tx.Nonce)
-		s.fast = s.fast || uint64((j.timeline.Arrived-other.timeline.Arrived).Abs()/nonceEvery) < nonces
+	for _, others := range [...][]*job{s.jobs.Last(0, j.tx.Nonce), s.jobs.First(j.tx.Nonce + 1)} {
+		for _, other := range others {
+			between := max(j.tx.Nonce, other.tx.Nonce) - min(j.tx.Nonce, other.tx.Nonce)
+			s.fast = s.fast || uint64((j.timeline.Arrived-other.timeline.Arrived).Abs()/nonceEvery) < between
+		}
 	}
-	j.sender, s.jobs = s, slices.Insert(s.jobs, i, j)
+	j.sender = s
+	s.jobs.Add(j.tx.Nonce, j)
 	if s.fast && !wasFast {
 		p.wakeFirstEarly(s)
 	}
@@ -91,49 +95,14 @@ func (p *Pool) joinSender(j *job) {
 
 func (p *Pool) leaveSender(j *job) {
 	s := j.sender
-	first := s.index(j.tx.Nonce)
-	if i := first + slices.Index(s.jobs[first:], j); i == 0 {
-		s.jobs[0], s.jobs = nil, s.jobs[1:]
-	} else {
-		s.jobs = slices.Delete(s.jobs, i, i+1)
-	}
-	if len(s.jobs) == 0 {
+	s.jobs.Remove(j.tx.Nonce, j)
+	if s.jobs.Len() == 0 {
 		delete(p.senders.byTag, s.tag)
 	}
 	p.wakeSuccessors(j)
 }
 
-// index returns that of the first job whose nonce is not lower.
-func (s *sender) index(nonce uint64) int {
-	i, _ := slices.BinarySearchFunc(s.jobs, nonce, func(j *job, nonce uint64) int { return cmp.Compare(j.tx.Nonce, nonce) })
-	return i
-}
-
-// at returns the jobs with a nonce. There are several only if they are rivals.
-func (s *sender) at(nonce uint64) []*job {
-	first := s.index(nonce)
-	end := first
-	for end < len(s.jobs) && s.jobs[end].tx.Nonce == nonce {
-		end++
-	}
-	return s.jobs[first:end]
-}
-
-// from returns the jobs with the first nonce here that is not lower.
-func (s *sender) from(nonce uint64) []*job {
-	if i := s.index(nonce); i < len(s.jobs) {
-		return s.at(s.jobs[i].tx.Nonce)
-	}
-	return nil
-}
-
-// before returns the jobs with the last nonce here that is lower than a job's, unless the log has passed that.
-func (s *sender) before(j *job) []*job {
-	if i := s.index(j.tx.Nonce); i > 0 && s.jobs[i-1].tx.Nonce >= s.next {
-		return s.at(s.jobs[i-1].tx.Nonce)
-	}
-	return nil
-}
+func (s *sender) first() *job { return s.jobs.All()[0] }
 
 // hasPassed reports whether the log seems to have an attempt at the job's nonce that the job does not know.
 func (s *sender) hasPassed(j *job) bool {
@@ -145,30 +114,28 @@ func (s *sender) isNext(j *job) bool {
 	if s.known {
 		return j.tx.Nonce <= s.next
 	}
-	return j.tx.Nonce == s.jobs[0].tx.Nonce
+	return j.tx.Nonce == s.first().tx.Nonce
 }
 
-// holdsUp reports whether the job follows one that waits.
+// holdsUp reports whether the job follows one that is held up.
 func (s *sender) holdsUp(j *job) bool {
-	before := s.before(j)
-	return len(before) > 0 && !slices.ContainsFunc(before, func(other *job) bool { return !other.state.isWaiting() })
+	before := s.jobs.Last(s.next, j.tx.Nonce)
+	return len(before) > 0 && !slices.ContainsFunc(before, func(other *job) bool { return !other.isHeldUp() })
 }
 
 // isChained reports whether the job should follow its sender's earlier ones in the lane, where a link costs no round trip.
 func (s *sender) isChained(j *job) bool {
-	if s.fast && len(s.jobs) > 1 {
+	if s.fast && s.jobs.Len() > 1 {
 		return true
 	}
 	isAtLane := func(other *job) bool { return other.state == atLane }
-	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.before(j), isAtLane))
+	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.jobs.Last(s.next, j.tx.Nonce), isAtLane))
 }
 
 // isTooEarly reports whether the job has to wait here for its nonce.
 //
-// It may go ahead to the lane only if the nonces before it are likely to get there soon. They are if it has just
-// come, or else as far as the sender's recent progress reaches: a window that opens as a backlog moves, and closes when it stops.
-// It grows with the square of that, so that a busy sender's is soon wide open, however long a round trip is.
-// Such jobs leave a part of their client's active bytes free, or they could keep the very nonces that they wait for from a core.
+// It may go ahead to the lane if the nonces before it will soon be there too. Of those that this gateway does not have, only
+// the sender's pace tells. So it may skip as many as the sender's reach: a window that opens as they move, and closes when they stop.
 func (p *Pool) isTooEarly(j *job) bool {
 	s := j.sender
 	switch {
@@ -178,20 +145,12 @@ func (p *Pool) isTooEarly(j *job) bool {
 		return !s.fast || j.nature.heavy
 	}
 	ahead := j.tx.Nonce - s.next
-	if j.nature.heavy || !s.isChained(j) || ahead >= protocol.MaxPending {
-		return true
-	}
-	if p.age(j) <= justCame || j.prepared != nil { // its run is not to be wasted
-		return false
-	}
-	progress := p.progress(s)
-	return ahead+2 > progress*(progress+1) || !p.room.active.admits(2*j.client.footprint.active)
+	here := uint64(len(s.jobs.Between(s.next, j.tx.Nonce)))
+	return j.nature.heavy || !s.isChained(j) || ahead >= min(here+uint64(p.reach(s))+1, protocol.MaxPending)
 }
 
-// progress returns a sender's, which halves with each of a few round trips.
-func (p *Pool) progress(s *sender) uint64 {
-	period := p.log.Overdue()
-	return s.progress >> min(uint64(p.clock.Now()/period-s.movedAt/period), 63)
+func (p *Pool) reach(s *sender) float64 {
+	return s.reach * math.Exp2(float64(s.movedAt-p.clock.Now())/float64(reachHalves))
 }
 
 func (p *Pool) awaitNonce(j *job) {
@@ -214,11 +173,11 @@ func (p *Pool) wakeEarly(jobs []*job) {
 
 // wakeFirstEarly looks at the jobs that the sender's progress may have let go. If they go, they wake their successors.
 func (p *Pool) wakeFirstEarly(s *sender) {
-	p.wakeEarly(s.from(s.next))
-	later := s.jobs[s.index(max(s.earliest, s.next+1)):]
+	p.wakeEarly(s.jobs.First(s.next))
+	later := s.jobs.From(max(s.earliest, s.next+1))
 	if i := slices.IndexFunc(later, func(j *job) bool { return j.state == awaitingNonce }); i >= 0 {
 		s.earliest = later[i].tx.Nonce
-		p.wakeEarly(s.at(s.earliest))
+		p.wakeEarly(s.jobs.At(s.earliest))
 	} else {
 		s.earliest = math.MaxUint64
 	}
@@ -226,8 +185,8 @@ func (p *Pool) wakeFirstEarly(s *sender) {
 
 // wakeSuccessors is called when a job no longer holds them up.
 func (p *Pool) wakeSuccessors(j *job) {
-	if s := j.sender; s != nil && len(s.jobs) > 0 {
-		p.wakeEarly(s.from(j.tx.Nonce + 1))
+	if s := j.sender; s != nil && s.jobs.Len() > 0 {
+		p.wakeEarly(s.jobs.First(j.tx.Nonce + 1))
 	}
 }
 
@@ -248,15 +207,12 @@ func (p *Pool) advanceSender(s *sender, next uint64) {
 // stopSender notes a sender's first nonce without a live attempt, and wakes the jobs that this concerns.
 func (p *Pool) stopSender(s *sender, next uint64) {
 	old := s.next
-	if next > old {
-		s.progress, s.movedAt = p.progress(s)+min(next-old, protocol.MaxPending), p.clock.Now()
-	}
-	if !s.known {
-		s.progress = 0
+	if next > old && s.known {
+		s.reach, s.movedAt = p.reach(s)+2*float64(next-old), p.clock.Now()
 	}
 	s.known, s.next = true, next
 	s.changes++
-	for _, j := range s.jobs[s.index(min(old, next)):s.index(max(next, s.free))] {
+	for _, j := range s.jobs.Between(min(old, next), max(next, s.free)) {
 		if (j.state.isWaiting() || j.state == queued) && s.hasPassed(j) { // to say so takes no core
 			p.wake(j)
 		}
@@ -277,7 +233,7 @@ func (p *Pool) probeWaitingSenders() {
 	for n, probed := waiting.Len(), 0; n > 0 && probed < probesPerTick; n-- {
 		s := waiting.Pop()
 		s.isWaiting = false
-		if slices.ContainsFunc(s.jobs, func(j *job) bool { return j.state.isWaiting() }) {
+		if slices.ContainsFunc(s.jobs.All(), func(j *job) bool { return j.state.isWaiting() }) {
 			p.watchSender(s)
 			p.probe(s)
 			probed++
@@ -312,10 +268,10 @@ func (p *Pool) refuseAfterGap(s *sender) {
 	if now-p.room.troubledAt < gapPatience || p.fetcher.Suspects() {
 		patience = longGapPatience
 	}
-	if now-s.movedAt < patience || len(s.at(s.next)) > 0 {
+	if now-s.movedAt < patience || len(s.jobs.At(s.next)) > 0 {
 		return
 	}
-	for _, j := range s.jobs[s.index(s.next):] {
+	for _, j := range s.jobs.From(s.next) {
 		if j.state == awaitingNonce && j.exposure != saved && p.age(j) >= patience {
 			message := fmt.Sprintf("nonce too high: address %s, tx: %d state: %d", j.tx.From, j.tx.Nonce, s.next)
 			p.refuse(j, &protocol.Refusal{Message: message, Gap: true, Next: s.next})

@@ -74,7 +74,6 @@ func (l *Lane) workOnBatch() time.Duration {
 	}
 
 	spent, isLong := l.world.Lap(0), false
-	l.credit.spread(spent)
 	for i := range b.members {
 		m := &b.members[i]
 		ahead := &m.ahead
@@ -101,8 +100,7 @@ func (l *Lane) fillBatch() {
 	b.number++
 	b.members = b.members[:0]
 	for len(b.members) < mostBatch && l.queue.Ready() && !l.queue.Peek().needsHold(l.clock.Now()) {
-		j := l.queue.Pop()
-		j.stage = atHand
+		j := l.dequeue()
 		if j.sender.mark.batch != b.number && !l.takeTurn(j) {
 			continue
 		}

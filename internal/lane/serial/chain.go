@@ -152,8 +152,8 @@ func (l *Lane) predict(j *job, ahead *prediction) time.Duration {
 		l.wake(j.sender.at(j.Tx.Nonce + 1))
 	}
 	took := p.Cost(l.world.Lap(gas))
-	l.credit.count(took)
 	cost += took
+	l.usualCost += (cost - l.usualCost) / 128
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
 	j.cost = cost
 	return took

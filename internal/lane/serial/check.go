@@ -13,7 +13,7 @@ func (l *Lane) Check() error {
 	var counted totals
 	for _, tag := range slices.Sorted(maps.Keys(l.senders.byTag)) {
 		s, unfinished := l.senders.byTag[tag], 0
-		for _, j := range s.jobs {
+		for _, j := range s.jobs.All() {
 			if problem := l.problemOf(j); problem != "" {
 				return fmt.Errorf("%v (nonce %d, stage %d) %s", j.Hash, j.Tx.Nonce, j.stage, problem)
 			}
@@ -33,7 +33,7 @@ func (l *Lane) Check() error {
 		if unfinished != s.unfinished {
 			return fmt.Errorf("a sender counts %d unfinished attempts, but has %d", s.unfinished, unfinished)
 		}
-		counted.jobs, counted.unfinished = counted.jobs+len(s.jobs), counted.unfinished+unfinished
+		counted.jobs, counted.unfinished = counted.jobs+s.jobs.Len(), counted.unfinished+unfinished
 	}
 	counted.clientsJobs, counted.inChain = counted.jobs, counted.unfinished
 
@@ -44,6 +44,9 @@ func (l *Lane) Check() error {
 	}
 	if kept != counted {
 		return fmt.Errorf("the lane's totals are %+v, but its jobs come to %+v", kept, counted)
+	}
+	if c := &l.Counts; c.Taken != c.Finished+c.Returned+c.Repeated+uint64(l.jobs) {
+		return fmt.Errorf("the lane has %d jobs, so it has dropped one without a report: %+v", l.jobs, *c)
 	}
 	return l.checkCells(attempts)
 }

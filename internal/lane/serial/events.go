@@ -2,7 +2,6 @@ package serial
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -156,7 +155,6 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 func (l *Lane) finish(a *attempt, e *finish.Event) {
 	l.Counts.Finished++
 	j, o := a.job, e.Outcome
-	micros := func(d time.Duration) uint32 { return uint32(d.Microseconds()) }
 	report := l.reportTo(j.gateway, 0)
 	report.Finished = append(report.Finished, protocol.Finished{
 		Ticket: j.Ticket, Place: *e.Place, Voids: j.voids,

@@ -67,6 +67,7 @@ type job struct {
 	ambiguous bool          // a submission of it went unanswered
 	arrival   time.Duration // at its gateway
 	offeredAt time.Duration
+	queuedAt  time.Duration
 	cost      time.Duration // of its last run
 	rounds    int           // runs that needed witnesses which they could not guess, or which did not come
 	ahead     time.Duration // how far its last held runs aimed
@@ -81,7 +82,7 @@ type job struct {
 
 // Take receives a gateway's offers.
 func (l *Lane) Take(gatewayName string, offers []*Offer) {
-	g, now := l.credit.gateway(gatewayName), l.clock.Now()
+	g, now := l.gateway(gatewayName), l.clock.Now()
 	for _, offer := range offers {
 		l.Counts.Taken++
 		s := l.senderOf(offer)
@@ -90,7 +91,7 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 			continue
 		}
 		j := &job{Offer: offer, gateway: g, client: l.clients.join(offer.Client), sender: s, credited: true, offeredAt: now}
-		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, l.credit.cost, j
+		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, l.usualCost, j
 		l.jobs++
 		s.add(j, now)
 		l.advanceSender(s, offer.Next)
@@ -101,13 +102,14 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 // takeTwin takes an offer whose nonce a job has already.
 func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
+		l.Counts.Repeated++
 		twin.Ticket, twin.credited = offer.Ticket, true
 		l.returnCredit(twin)
 		return
 	}
 	l.Counts.Returned++
 	report := l.reportTo(g, 0)
-	report.Returned = append(report.Returned, protocol.Returned{Ticket: offer.Ticket, Reason: protocol.NonceTaken})
+	report.Returned = append(report.Returned, protocol.Returned{Ticket: offer.Ticket, Reason: protocol.NonceOffered})
 }
 
 // admit queues a job that has no attempt, if it is its turn.
@@ -119,8 +121,16 @@ func (l *Lane) admit(j *job) {
 }
 
 func (l *Lane) enqueue(j *job) {
-	j.stage = queued
+	j.stage, j.queuedAt = queued, l.clock.Now()
+	j.gateway.queued++
 	l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
+}
+
+func (l *Lane) dequeue() *job {
+	j := l.queue.Pop()
+	j.stage = atHand
+	j.gateway.queued--
+	return j
 }
 
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.

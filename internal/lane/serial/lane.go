@@ -47,7 +47,6 @@ type World interface {
 
 // A Config describes one lane.
 type Config struct {
-	Name    string
 	ChainID uint64
 	Cache   *cache.Cache
 	// Cores may be nil. See batch.go.
@@ -60,7 +59,7 @@ type Config struct {
 
 // Counts are totals since the lane began.
 type Counts struct {
-	Taken, Finished, Returned uint64 // transactions
+	Taken, Finished, Returned, Repeated uint64 // offers. The last are of jobs that it had already
 
 	Runs             uint64 // on the loop
 	RunsAhead, Stood uint64 // in batches, and those of them that were of use
@@ -84,12 +83,13 @@ type Lane struct {
 	log     *predict.Log
 	fetcher *fetch.Fetcher
 
-	queue   fair.Queue[*job] // of the jobs whose turn it is with their senders
-	senders senders
-	clients clients
-	jobs    int
-	hold    hold
-	credit  credit
+	queue     fair.Queue[*job] // of the jobs whose turn it is with their senders
+	senders   senders
+	clients   clients
+	jobs      int
+	hold      hold
+	gateways  []*gateway
+	usualCost time.Duration // of a job's run
 
 	table table
 	chain chain
@@ -103,7 +103,7 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock)}
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
 	l.fetcher.OnWitness = l.witnessArrived
-	l.senders.byTag, l.clients.byName, l.credit.cost = map[uint64]*sender{}, map[string]*client{}, fair.UsualCost
+	l.senders.byTag, l.clients.byName, l.usualCost = map[uint64]*sender{}, map[string]*client{}, fair.UsualCost
 	l.table.cache = config.Cache
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
 	return l
@@ -164,8 +164,7 @@ func (l *Lane) nextJob() *job {
 		}
 	}
 	for l.queue.Ready() && !l.isCongested() {
-		j := l.queue.Pop()
-		j.stage = atHand
+		j := l.dequeue()
 		if !l.takeTurn(j) {
 			continue
 		}
@@ -194,7 +193,7 @@ type Status struct {
 
 // Status describes the lane.
 func (l *Lane) Status() Status {
-	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished, QueuedFor: l.queuedFor()}
+	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished, QueuedFor: time.Duration(l.queue.Len()) * l.usualCost}
 	young, old := l.table.count()
 	s.Keys = young + old
 	s.SetAside = l.jobs - s.Queued - s.Unfinished

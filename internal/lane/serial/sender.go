@@ -1,10 +1,10 @@
 package serial
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/attempt/nonces"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -26,9 +26,9 @@ type senders struct {
 
 // A sender is one account's jobs. Nonce order overrides the order of arrival.
 type sender struct {
-	cell *cell  // of its protocol.SenderKey, which is how the updates find it
-	jobs []*job // by nonce, one for each
-	next uint64 // the first nonce without an attempt in the log, as far as is known
+	cell *cell             // of its protocol.SenderKey, which is how the updates find it
+	jobs nonces.List[*job] // one for each nonce
+	next uint64            // the first nonce without an attempt in the log, as far as is known
 
 	mark       mark
 	window     int
@@ -51,37 +51,28 @@ func (l *Lane) senderOf(o *Offer) *sender {
 	return s
 }
 
-func (s *sender) search(nonce uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.jobs, nonce, func(j *job, nonce uint64) int { return cmp.Compare(j.Tx.Nonce, nonce) })
-}
-
 // at returns the job with a nonce, or nil.
 func (s *sender) at(nonce uint64) *job {
-	if i, found := s.search(nonce); found {
-		return s.jobs[i]
+	if jobs := s.jobs.At(nonce); len(jobs) > 0 {
+		return jobs[0]
 	}
 	return nil
 }
 
 func (s *sender) add(j *job, now time.Duration) {
-	if len(s.jobs) == 0 {
+	if s.jobs.Len() == 0 {
 		s.movedAt = now
 	}
-	i, _ := s.search(j.Tx.Nonce)
-	s.jobs = slices.Insert(s.jobs, i, j)
+	s.jobs.Add(j.Tx.Nonce, j)
 }
 
 func (l *Lane) leaveSender(j *job) {
 	s := j.sender
-	if i, _ := s.search(j.Tx.Nonce); i == 0 {
-		s.jobs[0], s.jobs = nil, s.jobs[1:]
-	} else {
-		s.jobs = slices.Delete(s.jobs, i, i+1)
-	}
+	s.jobs.Remove(j.Tx.Nonce, j)
 	if s.blocked == j {
 		s.blocked = nil
 	}
-	if len(s.jobs) == 0 {
+	if s.jobs.Len() == 0 {
 		delete(l.senders.byTag, s.cell.tag)
 	}
 	l.wake(s.at(j.Tx.Nonce + 1))
@@ -130,10 +121,9 @@ func (l *Lane) advanceSender(s *sender, next uint64) {
 	if next <= s.next {
 		return
 	}
-	from, _ := s.search(s.next)
+	passed := slices.Clone(s.jobs.Between(s.next, next+1))
 	s.next, s.movedAt = next, l.clock.Now()
-	to, _ := s.search(next + 1)
-	for _, j := range slices.Clone(s.jobs[from:max(from, to)]) {
+	for _, j := range passed {
 		l.wake(j)
 	}
 }
@@ -149,7 +139,7 @@ func (l *Lane) sweepSenders() {
 			continue
 		}
 		s.isWaiting, s.sweptAt = false, l.clock.Now()
-		for _, j := range slices.Clone(s.jobs) {
+		for _, j := range slices.Clone(s.jobs.All()) {
 			// Those behind a job that is under way here are only waiting for the lane.
 			if j.stage != early {
 				isStuck = false
@@ -164,7 +154,7 @@ func (l *Lane) sweepSenders() {
 				l.returnCredit(j)
 			}
 		}
-		if !s.isWaiting && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.stage == early }) {
+		if !s.isWaiting && slices.ContainsFunc(s.jobs.All(), func(j *job) bool { return j.stage == early }) {
 			s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, s)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple OfferRequest Offered ReportRequest Finished Returned CodeRef
+//msgp:tuple OfferRequest Offered ReportRequest Taken Finished Returned CodeRef
 
 var (
 	// Offer gives a lane transactions to predict. It is answered at once. After an error they may yet run.
@@ -38,22 +38,23 @@ type Offered struct {
 
 	Next     uint64         // the sender's first nonce without an attempt, as far as the gateway knows
 	Replaces entry.Position // its void attempt, if any
-	Insists  bool           // a lane has returned it as NonceTaken, which may have rested on a wrong update: now the sequencers are to decide
+	Insists  bool           // it was returned as NonceTaken, but the leader has said that the nonce is free
 	Exact    bool           // the sequencer takes only an exact attempt
 	Heavy    bool           // its run needs more than the usual budget of gas
 	Verifies bool           // its run checks signatures or proofs
 }
 
-// A ReportRequest may have nothing but a new rate.
+// A ReportRequest has news of one gateway's offers.
 type ReportRequest struct {
-	Lane string
-	// Rate is the credit of each of the gateway's flows: so many transactions for each second that they take to reach the lane.
-	Rate uint32
-	// ClientRate is the least credit of all a client's flows together. Rate shrinks with the lane's queue, whoever has filled it, but this does not.
-	ClientRate uint32
-	Taken      []uint64 // the tickets that have left the lane's queue, and so hold no credit any more
-	Finished   []Finished
-	Returned   []Returned
+	Taken    []Taken
+	Finished []Finished
+	Returned []Returned
+}
+
+// Taken says that an offer is not in the lane's queue, and so holds no credit any more.
+type Taken struct {
+	Ticket     uint64
+	WaitMicros uint32 // in its flow's queue, or as long as its gateway's others there will take; 0 if it has been set aside without that
 }
 
 // Finished has the final outcome of an offer, as far as its receipt needs it.
@@ -70,14 +71,15 @@ type Finished struct {
 type Reason uint8
 
 const (
-	TryAgain    Reason = iota // nothing is wrong with the transaction
-	NonceTaken                // it, or a rival, has an attempt already or is about to
-	NonceEarly                // the nonce before it has not come
-	GroupAbsent               // it needs a group that is suspected to be down
-	OverBudget                // it is heavy, and was not offered as such
-	CodeMissing               // the log lacks some of its code
-	KeysMove                  // it has held up the lane for too long
-	LogFull                   // the log takes no new transactions
+	TryAgain     Reason = iota // nothing is wrong with the transaction
+	NonceTaken                 // it, or a rival, seems to have an attempt already
+	NonceOffered               // it, or a rival, is at the lane already
+	NonceEarly                 // the nonce before it has not come
+	GroupAbsent                // it needs a group that is suspected to be down
+	OverBudget                 // it is heavy, and was not offered as such
+	CodeMissing                // the log lacks some of its code
+	KeysMove                   // it has held up the lane for too long
+	LogFull                    // the log takes no new transactions
 )
 
 // Returned says that the lane will make no further attempt at an offer.

@@ -8447,14 +8447,14 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendString(o, z.Lane)
-	o = msgp.AppendUint32(o, z.Rate)
-	o = msgp.AppendUint32(o, z.ClientRate)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
 	for za0001 := range z.Taken {
-		o = msgp.AppendUint64(o, z.Taken[za0001])
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Taken[za0001].Ticket)
+		o = msgp.AppendUint32(o, z.Taken[za0001].WaitMicros)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
 	for za0002 := range z.Finished {
@@ -8483,23 +8483,8 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Lane, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	z.Rate, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rate")
-		return
-	}
-	z.ClientRate, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClientRate")
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -8511,25 +8496,40 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Taken) >= int(zb0002) {
 		z.Taken = (z.Taken)[:zb0002]
 	} else {
-		z.Taken = make([]uint64, zb0002)
+		z.Taken = make([]Taken, zb0002)
 	}
 	for za0001 := range z.Taken {
-		z.Taken[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Taken", za0001)
 			return
 		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Taken[za0001].Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken", za0001, "Ticket")
+			return
+		}
+		z.Taken[za0001].WaitMicros, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken", za0001, "WaitMicros")
+			return
+		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Finished")
 		return
 	}
-	if cap(z.Finished) >= int(zb0003) {
-		z.Finished = (z.Finished)[:zb0003]
+	if cap(z.Finished) >= int(zb0004) {
+		z.Finished = (z.Finished)[:zb0004]
 	} else {
-		z.Finished = make([]Finished, zb0003)
+		z.Finished = make([]Finished, zb0004)
 	}
 	for za0002 := range z.Finished {
 		bts, err = z.Finished[za0002].UnmarshalMsg(bts)
@@ -8538,16 +8538,16 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Returned")
 		return
 	}
-	if cap(z.Returned) >= int(zb0004) {
-		z.Returned = (z.Returned)[:zb0004]
+	if cap(z.Returned) >= int(zb0005) {
+		z.Returned = (z.Returned)[:zb0005]
 	} else {
-		z.Returned = make([]Returned, zb0004)
+		z.Returned = make([]Returned, zb0005)
 	}
 	for za0003 := range z.Returned {
 		bts, err = z.Returned[za0003].UnmarshalMsg(bts)
@@ -8562,7 +8562,7 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReportRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Taken) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Taken) * (19 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Finished {
 		s += z.Finished[za0002].Msgsize()
 	}
@@ -12260,6 +12260,48 @@ func (z *TailRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TailRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Taken) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendUint32(o, z.WaitMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	z.WaitMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitMicros")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Taken) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -84,6 +84,9 @@ const MaxPending = 1024
 // SenderKey stands for a sender in updates.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
 
+// TransactionKey stands for a transaction in updates. Each of its attempts claims it.
+func TransactionKey(hash common.Hash) entry.Key { return entry.Key{Kind: entry.Logs, Slot: hash} }
+
 // NonceValue is the value of a SenderKey: the nonce after that of the sender's last attempt.
 func NonceValue(next uint64) (value common.Hash) {
 	binary.BigEndian.PutUint64(value[common.HashLength-8:], next)

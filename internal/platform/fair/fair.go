@@ -48,6 +48,14 @@ const (
 // Len returns how many items wait.
 func (q *Queue[T]) Len() int { return q.len }
 
+// LenOf returns how many of them are in one flow.
+func (q *Queue[T]) LenOf(client, flow uint64) int {
+	if f := q.branches[path{client, flow, true}]; f != nil {
+		return len(f.children)
+	}
+	return 0
+}
+
 // Push adds an item. Within its flow, lower ranks go first.
 func (q *Queue[T]) Push(item *Item[T], client, flow uint64, rank, cost int64) {
 	c, flowPath := q.client(client), path{client, flow, true}

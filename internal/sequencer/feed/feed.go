@@ -101,6 +101,7 @@ func (f *Feed) addEntry(e *entry.Entry, isHot func(entry.Key) bool) {
 			f.push(update{key: c.Key, news: entry.Claimed, position: e.Position})
 		}
 	}
+	f.push(update{key: protocol.TransactionKey(e.Hash), news: entry.Claimed, position: e.Position})
 	f.push(update{protocol.SenderKey(e.Sender), entry.Written, protocol.NonceValue(e.Nonce + 1), e.Position})
 }
 

@@ -81,6 +81,10 @@ func left(k entry.Key, p entry.Position, value common.Hash) entry.Update {
 	return entry.Update{Tag: k.Tag(seed), Position: p, News: entry.Written, Value: value}
 }
 
+func ordered(hash common.Hash, p entry.Position) entry.Update {
+	return claimed(protocol.TransactionKey(hash), p)
+}
+
 func hasSent(sender byte, p entry.Position) entry.Update {
 	return left(protocol.SenderKey(common.Address{sender}), p, protocol.NonceValue(1))
 }
@@ -91,7 +95,7 @@ func TestEveryReaderHearsOfEachEntryOnce(t *testing.T) {
 	// c repeats a's transaction, and so makes no entry.
 	l.apply(attempt("a", 1, slot(1)), attempt("c", 1, slot(1)), attempt("b", 2, slot(2), slot(3)))
 	for _, next := range readers {
-		l.expect(next(), claimed(slot(1), 1), hasSent(1, 1), claimed(slot(2), 2), claimed(slot(3), 2), hasSent(2, 2))
+		l.expect(next(), claimed(slot(1), 1), ordered(common.Hash{1}, 1), hasSent(1, 1), claimed(slot(2), 2), claimed(slot(3), 2), ordered(common.Hash{2}, 2), hasSent(2, 2))
 		l.expect(next())
 	}
 }
@@ -116,14 +120,15 @@ func TestValuesFollowClaims(t *testing.T) {
 	}
 }
 
-func TestEachAttemptTellsItsSendersNextNonce(t *testing.T) {
+func TestEachAttemptTellsItsHashAndItsSendersNextNonce(t *testing.T) {
 	l := newLeader(t)
 	next := l.follow()
 	for nonce := range uint64(3) {
 		request := attempt("a", 2)
 		request.Submissions[0].Attempt.Nonce, request.Submissions[0].Attempt.Hash = nonce, common.Hash{2, byte(nonce)}
 		l.apply(request)
-		l.expect(next(), left(protocol.SenderKey(common.Address{2}), entry.Position(nonce+1), protocol.NonceValue(nonce+1)))
+		p := entry.Position(nonce + 1)
+		l.expect(next(), ordered(common.Hash{2, byte(nonce)}, p), left(protocol.SenderKey(common.Address{2}), p, protocol.NonceValue(nonce+1)))
 	}
 }
 
@@ -139,7 +144,7 @@ func TestReadersHearWhichKeysAreHotOrMisleading(t *testing.T) {
 	p := l.apply(request).Last
 	hot, misleading := claimed(slot(1), p), claimed(slot(3), 0)
 	hot.News, misleading.News = entry.ClaimedHot, entry.Misleading
-	l.expect(next(), misleading, hot, claimed(slot(2), p), hasSent(sender, p))
+	l.expect(next(), misleading, hot, claimed(slot(2), p), ordered(common.Hash{sender}, p), hasSent(sender, p))
 }
 
 func (l *leader) expectOutput(p entry.Position, k entry.Key, want protocol.Output) {
@@ -212,9 +217,9 @@ func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
 			writes = append(writes, slot(int(p)*keys+i))
 			all = append(all, claimed(writes[i], p))
 		}
-		all = append(all, hasSent(byte(p), p))
+		all = append(all, ordered(common.Hash{byte(p)}, p), hasSent(byte(p), p))
 		l.apply(attempt("a", byte(p), writes...))
-		l.expect(quick(), all[len(all)-keys-1:]...)
+		l.expect(quick(), all[len(all)-keys-2:]...)
 	}
 	if got := slices.Collect(entry.Updates(slow().Updates)); !slices.Equal(got, all[len(all)-pageUpdates:]) {
 		t.Errorf("it got %d updates, which are not the last %d", len(got), pageUpdates)
@@ -237,7 +242,7 @@ func TestAGatewayHearsAllThatANewLeaderHas(t *testing.T) {
 			// b's cursor is beyond all that this one has.
 			change(l, own)
 			l.apply(settlement("a", old, entry.Committed, make([]common.Hash, 4)...), attempt("a", 3, slot(5)))
-			l.expect(b(), claimed(slot(5), 3), hasSent(3, 3))
+			l.expect(b(), claimed(slot(5), 3), ordered(common.Hash{3}, 3), hasSent(3, 3))
 			l.expect(b())
 		})
 	}
