@@ -108,7 +108,7 @@ func (p *Pool) sendOffers() {
 			continue
 		}
 		o := j.offer
-		o.AgeMicros, o.Next = p.age(j).Microseconds(), j.sender.next
+		o.AgeMicros, o.Next, o.Term = p.age(j).Microseconds(), j.sender.next, l.named.Term
 		request.Offers, size = append(request.Offers, *o), size+o.Msgsize()
 		l.sent.Push(sentOffer{o.Ticket, now})
 	}

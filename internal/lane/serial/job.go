@@ -103,7 +103,7 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
-		twin.Ticket, twin.credited = offer.Ticket, true
+		twin.Ticket, twin.Term, twin.credited = offer.Ticket, offer.Term, true
 		l.returnCredit(twin)
 		return
 	}

@@ -86,11 +86,14 @@ func (j *job) previous() *attempt {
 	return nil
 }
 
-// takeTurn sets a job aside or returns it, and reports false, unless its sender's nonces let it be predicted now.
+// takeTurn sets a job aside or returns it, and reports false, unless it may be predicted now.
 func (l *Lane) takeTurn(j *job) bool {
 	s, nonce := j.sender, j.Tx.Nonce
 	before := s.at(nonce - 1)
 	switch {
+	case j.Term < l.log.Lane.Term: // another lane probably has it, and a second attempt would spoil this chain
+		l.giveBack(j, protocol.TryAgain, nil)
+		return false
 	case nonce < s.next && j.Replaces == 0 && !j.Insists:
 		l.giveBack(j, protocol.NonceTaken, nil)
 		return false

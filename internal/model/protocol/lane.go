@@ -35,6 +35,7 @@ type Offered struct {
 	Client    string // who sent it, for fair shares
 	Flow      uint64 // which of that client's queues it is in
 	AgeMicros int64  // since it came to the gateway
+	Term      uint64 // of the Lane, as its gateway knew it. Once that has passed, the gateway offers it anew
 
 	Next     uint64         // the sender's first nonce without an attempt, as far as the gateway knows
 	Replaces entry.Position // its void attempt, if any
