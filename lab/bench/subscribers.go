@@ -75,10 +75,10 @@ type sighting struct {
 	position uint64
 	index    uint16 // among its transaction's
 	digest   uint64
-	at       time.Time
+	at       time.Duration // since the audience began: a time.Time has a pointer, for the garbage collector to scan
 }
 
-func sight(position uint64, index int, log *types.Log, at time.Time) sighting {
+func sight(position uint64, index int, log *types.Log, at time.Duration) sighting {
 	return sighting{position, uint16(index), verify.NewReceipt(true, 0, common.Address{}, []*types.Log{log}).Digest, at}
 }
 
@@ -89,6 +89,7 @@ func (s sighting) compare(other sighting) int {
 // An audience holds subscriptions open during a load, and compares what they hear with the receipts.
 type audience struct {
 	hangUp context.CancelFunc
+	began  time.Time
 
 	mu        sync.Mutex
 	listeners []*listener
@@ -108,7 +109,7 @@ func (b *bench) subscribe(ctx context.Context, plan *workload.Plan) (*audience, 
 		return nil, errors.New("only a Weft network's events can be checked")
 	}
 	ctx, hangUp := context.WithCancel(ctx)
-	a := &audience{hangUp: hangUp, owed: map[interest][]sighting{}}
+	a := &audience{hangUp: hangUp, began: time.Now(), owed: map[interest][]sighting{}}
 	for _, i := range b.Subscribers.interests(plan.Stream().Next) {
 		a.listeners, a.owed[i] = append(a.listeners, &listener{interest: i}), nil
 	}
@@ -234,7 +235,7 @@ func (a *audience) hear(params []byte, byID map[string]*listener) {
 			index = d.number(value)
 		}
 	}
-	heard := sight(position, int(index), d.log(event), time.Now())
+	heard := sight(position, int(index), d.log(event), time.Since(a.began))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if l == nil || d.err != nil || position == 0 {
@@ -249,7 +250,7 @@ func (a *audience) expect(position uint64, logs []*types.Log) {
 	if a == nil {
 		return
 	}
-	now := time.Now()
+	now := time.Since(a.began)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for index, log := range logs {
@@ -322,7 +323,7 @@ func (l *listener) compare(owed []sighting, known map[uint64]bool, delays *sampl
 		case len(owed) == 0 || heard.compare(owed[0]) < 0 || heard.digest != owed[0].digest:
 			return fmt.Errorf("got an event %d of position %d that the receipt does not have", heard.index, heard.position)
 		}
-		delays.add(uint32(max(heard.at.Sub(owed[0].at), 0).Microseconds()), false)
+		delays.add(uint32(max(heard.at-owed[0].at, 0).Microseconds()), false)
 		owed = owed[1:]
 	}
 	if len(owed) > 0 && l.closed == nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
@@ -42,6 +43,7 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 // A coalescer is a connection on which everything written during one system
 // call, or just after it, leaves in the next, so that the cost of a reply falls as load rises.
+// It has a goroutine only while something is waiting or leaving.
 type coalescer struct {
 	net.Conn
 	memory *share.Pool
@@ -49,19 +51,21 @@ type coalescer struct {
 	stall  time.Duration
 	// messageDue is when the message being read must be complete; zero between messages. Only the reader uses it.
 	messageDue time.Time
+	// lastWrite is when the last system call ended. Only drain uses it.
+	lastWrite time.Time
 
-	mu      sync.Mutex
-	changed sync.Cond
-	waiting *[]byte // nil if there is nothing
-	owed    int     // bytes that are waiting or leaving
-	taken   int     // of memory
-	closed  bool
+	mu       sync.Mutex
+	changed  sync.Cond
+	waiting  *[]byte // nil if there is nothing
+	owed     int     // bytes that are waiting or leaving
+	taken    int     // of memory
+	closed   bool
+	draining bool // drain is running
 }
 
 func newCoalescer(conn net.Conn, memory *share.Pool, client string, stall time.Duration) *coalescer {
 	c := &coalescer{Conn: conn, memory: memory, client: client, stall: stall}
 	c.changed.L = &c.mu
-	go c.drain()
 	return c
 }
 
@@ -104,7 +108,7 @@ func (c *coalescer) Write(b []byte) (int, error) {
 		c.waiting = writeBuffers.Get().(*[]byte)
 	}
 	*c.waiting = append(*c.waiting, b...)
-	c.changed.Broadcast()
+	c.startDraining()
 	return len(b), nil
 }
 
@@ -126,29 +130,53 @@ func (c *coalescer) Close() error {
 	defer c.mu.Unlock()
 	c.closed = true
 	c.changed.Broadcast()
+	c.startDraining()
 	return nil
 }
 
 // SetWriteDeadline does nothing: drain sets its own.
 func (c *coalescer) SetWriteDeadline(time.Time) error { return nil }
 
-func (c *coalescer) drain() {
-	defer c.Conn.Close()
-	for leaving := c.next(); leaving != nil; leaving = c.next() {
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.stall)) // if it fails, so does the write
-		_, err := c.Conn.Write(*leaving)
-		c.left(leaving, err)
-		time.Sleep(flushInterval)
+// startDraining is called with the lock held.
+func (c *coalescer) startDraining() {
+	if !c.draining {
+		c.draining = true
+		workers.Go(c.drain)
 	}
 }
 
-// next waits for something to write. It returns nil once there will be no more.
+// drain writes until nothing waits. It then closes the connection, if that has been asked for or a write has failed.
+func (c *coalescer) drain() {
+	for {
+		more, closed := c.keepDraining()
+		if closed {
+			c.Conn.Close()
+		}
+		if !more {
+			return
+		}
+		time.Sleep(flushInterval - time.Since(c.lastWrite))
+		leaving := c.next()
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.stall)) // if it fails, so does the write
+		_, err := c.Conn.Write(*leaving)
+		c.lastWrite = time.Now()
+		c.left(leaving, err)
+	}
+}
+
+// keepDraining reports whether something waits. If nothing does, it notes that drain
+// is ending, and reports whether there will never be more.
+func (c *coalescer) keepDraining() (more, closed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.draining = c.waiting != nil
+	return c.draining, c.closed && !c.draining
+}
+
+// next takes what waits, which makes room for more.
 func (c *coalescer) next() (leaving *[]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.waiting == nil && !c.closed {
-		c.changed.Wait()
-	}
 	leaving, c.waiting = c.waiting, nil
 	c.changed.Broadcast()
 	return leaving
@@ -160,6 +188,7 @@ func (c *coalescer) left(buffer *[]byte, failure error) {
 	if c.owe(c.owed - len(*buffer)); failure != nil {
 		c.closed, c.waiting = true, nil
 		c.owe(0)
+		c.changed.Broadcast()
 	}
 	if *buffer = (*buffer)[:0]; cap(*buffer) <= 2*backlogBytes {
 		writeBuffers.Put(buffer)

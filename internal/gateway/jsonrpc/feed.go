@@ -5,17 +5,23 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/gorilla/websocket"
+
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
 	// eventsAtOnce is how many events a subscription sends before the socket's others get a turn.
 	eventsAtOnce = 64
-	// maxThrottled is how long a subscription may be held back by its client's rate, without once catching up.
+	// maxThrottled is how long a socket's events may be held back by its client's rate, without once catching up.
 	maxThrottled = 10 * time.Second
 )
 
@@ -23,10 +29,35 @@ var errOverRate = errors.New("rate limit exceeded: each event counts as a call")
 
 // A Feed gives a subscription's events, as JSON.
 type Feed interface {
-	// Next waits for events, and returns up to limit of them. After an error of its own the
-	// connection is closed, so that the client cannot miss events unawares.
-	Next(ctx context.Context, limit int) ([][]byte, error)
+	// Take returns up to limit events, and does not wait. If it has neither an event nor an error, the feed
+	// calls wake once, as soon as it has. After an error of the feed's own the connection is closed,
+	// so that the client cannot miss events unawares.
+	Take(limit int, wake func()) ([][]byte, error)
 	Close()
+}
+
+// A dispatcher sends the events of one socket's subscriptions, which take turns.
+//
+// It has a goroutine only while there is something to send, and keeps little for each subscription. Every
+// garbage collection scans all stacks and objects, and the gateway's other work is slower while that lasts.
+type dispatcher struct {
+	server *Server
+	socket *socket
+	name   string // the client's
+	from   *client
+
+	mu      sync.Mutex // feeds take it when they wake, so none is called while it is held
+	byID    map[string]*delivery
+	due     []*delivery // those whose feeds may have something, in turn
+	running bool
+}
+
+// A delivery is one subscription.
+type delivery struct {
+	id      string
+	feed    Feed
+	wake    func() // makes it due
+	removed atomic.Bool
 }
 
 // subscription appends the result of eth_subscribe or eth_unsubscribe.
@@ -38,11 +69,7 @@ func (e *exchange) subscription(ctx context.Context, c *call, reply []byte) ([]b
 	case len(params) == 0:
 		return nil, Errorf(InvalidParams, "missing value for required argument 0")
 	case c.method == "eth_unsubscribe":
-		stop, found := k.feeds.LoadAndDelete(params[0].Str)
-		if found {
-			stop.(context.CancelFunc)()
-		}
-		return strconv.AppendBool(reply, found), nil
+		return strconv.AppendBool(reply, k.events.remove(params[0].Str)), nil
 	}
 	feed, err := e.api.Subscribe(ctx, params)
 	if err != nil {
@@ -52,43 +79,121 @@ func (e *exchange) subscription(ctx context.Context, c *call, reply []byte) ([]b
 		feed.Close()
 		return nil, e.exceeded("subscription")
 	}
-	id := NewID()
-	subscribed, stop := context.WithCancel(k.ctx)
-	k.feeds.Store(id, stop)
-	go func() {
-		defer e.subscriptions.Return(e.name, 1)
-		defer feed.Close()
+	d := k.events.add(feed)
+	if k.ctx.Err() != nil { // removeAll may have run already
+		k.events.remove(d.id)
+	}
+	workers.Go(func() {
 		<-e.answered // the client must learn the id before the first event
-		if err := e.deliver(subscribed, id, feed); subscribed.Err() == nil {
-			e.endedFeeds.Inc()
-			k.closeWith(websocket.CloseInternalServerErr, fmt.Errorf("subscription ended: %w", err))
-		}
-	}()
-	return strconv.AppendQuote(reply, id), nil
+		d.wake()
+	})
+	return strconv.AppendQuote(reply, d.id), nil
 }
 
-// deliver sends a feed's events for as long as it can. Each counts as one of the client's calls.
-func (e *exchange) deliver(ctx context.Context, id string, feed Feed) error {
-	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":`, id)
-	var throttled time.Duration // since the feed last had nothing more
-	for {
-		events, err := feed.Next(ctx, eventsAtOnce)
-		if err != nil {
-			return err
-		}
-		for _, event := range events {
-			waited, err := e.from.await(ctx, maxThrottled-throttled)
-			if err != nil {
-				return err
-			}
-			throttled += waited
-			withBuffer(func(b []byte) []byte { return append(append(append(b, opening...), event...), "}}"...) }, e.socket.write)
-		}
-		e.events.Add(float64(len(events)))
-		if len(events) < eventsAtOnce {
-			throttled = 0
-		}
+// add takes over a feed that has been counted among its client's subscriptions. Nothing is sent until it is woken.
+func (p *dispatcher) add(feed Feed) *delivery {
+	d := &delivery{id: NewID(), feed: feed}
+	d.wake = func() { p.enqueue(d) }
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.byID[d.id] = d
+	return d
+}
+
+// remove ends a subscription, and reports whether there was one.
+func (p *dispatcher) remove(id string) bool {
+	p.mu.Lock()
+	d := p.byID[id]
+	delete(p.byID, id)
+	p.mu.Unlock()
+	if d == nil {
+		return false
 	}
+	d.removed.Store(true)
+	d.feed.Close()
+	p.server.subscriptions.Return(p.name, 1)
+	return true
+}
+
+// removeAll is called once the socket's context has ended.
+func (p *dispatcher) removeAll() {
+	p.mu.Lock()
+	ids := slices.Collect(maps.Keys(p.byID))
+	p.mu.Unlock()
+	for _, id := range ids {
+		p.remove(id)
+	}
+}
+
+func (p *dispatcher) enqueue(d *delivery) {
+	if d.removed.Load() {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.due = append(p.due, d)
+	if !p.running {
+		p.running = true
+		workers.Go(p.run)
+	}
+}
+
+// dequeue returns the subscription whose turn it is. If none is due, it returns nil, and run must end.
+func (p *dispatcher) dequeue() *delivery {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.due) == 0 {
+		p.due, p.running = nil, false
+		return nil
+	}
+	d := p.due[0]
+	p.due = p.due[1:]
+	return d
+}
+
+// run sends until it has caught up. After a failure it closes the socket, and never runs again.
+func (p *dispatcher) run() {
+	patience := maxThrottled
+	for d := p.dequeue(); d != nil; d = p.dequeue() {
+		throttled, err := p.send(d, patience)
+		if p.socket.ctx.Err() != nil {
+			return
+		}
+		if err != nil && !d.removed.Load() {
+			p.server.endedFeeds.Inc()
+			p.socket.closeWith(websocket.CloseInternalServerErr, fmt.Errorf("subscription ended: %w", err))
+			return
+		}
+		patience -= throttled
+	}
+}
+
+// send gives a subscription its turn. Each event counts as one of the client's calls. It returns
+// how long it waited for the client's rate, and fails if that would be longer than patience.
+func (p *dispatcher) send(d *delivery, patience time.Duration) (throttled time.Duration, _ error) {
+	events, err := d.feed.Take(eventsAtOnce, d.wake)
+	if err != nil || len(events) == 0 {
+		return 0, err
+	}
+	for _, event := range events {
+		waited, err := p.from.await(p.socket.ctx, patience-throttled)
+		throttled += waited
+		if err != nil || d.removed.Load() {
+			return throttled, err
+		}
+		withBuffer(func(b []byte) []byte { return appendNotification(b, d.id, event) }, p.socket.write)
+		p.server.events.Inc()
+	}
+	p.enqueue(d) // the feed wakes it only after a Take that found nothing
+	return throttled, nil
+}
+
+func appendNotification(b []byte, id string, event []byte) []byte {
+	b = append(b, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"`...)
+	b = append(b, id...)
+	b = append(b, `","result":`...)
+	b = append(b, event...)
+	return append(b, "}}"...)
 }
 
 // NewID returns a name for a subscription or filter that nobody can guess.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -42,17 +43,14 @@ func newServer(t testing.TB, limits cluster.Limits, sends map[string]Send) *Serv
 // A counting feed counts up to its end, and then breaks if that is odd.
 type counting struct{ next, end int64 }
 
-func (c *counting) Next(ctx context.Context, limit int) (events [][]byte, _ error) {
+func (c *counting) Take(limit int, _ func()) (events [][]byte, _ error) {
 	for ; c.next < c.end && len(events) < limit; c.next++ {
 		events = append(events, fmt.Append(nil, c.next))
 	}
-	if len(events) > 0 {
-		return events, nil
+	if len(events) == 0 && c.end%2 == 1 {
+		return nil, errors.New("broken")
 	}
-	if c.end%2 == 0 {
-		<-ctx.Done()
-	}
-	return nil, errors.New("broken")
+	return events, nil
 }
 
 func (*counting) Close() {}
@@ -262,6 +260,35 @@ func TestSubscriptions(t *testing.T) {
 	follow(3)
 	if _, _, err := conn.ReadMessage(); !websocket.IsCloseError(err, websocket.CloseInternalServerErr) {
 		t.Fatalf("a broken feed must close the connection, but: %v", err)
+	}
+}
+
+// The stacks of idle subscriptions would be scanned by every garbage collection.
+func TestIdleSubscriptionsKeepNoGoroutinesAndEndWithTheirSocket(t *testing.T) {
+	const count = 2000
+	s := newServer(t, cluster.Limits{}, nil)
+	conn, before := dial(t, s), runtime.NumGoroutine()
+	for range count {
+		conn.WriteMessage(websocket.TextMessage, []byte(request(1, "eth_subscribe", "0")))
+	}
+	for range count {
+		if reply := exchangeOn(t, conn, ""); !reply.Get("result").Exists() {
+			t.Fatal(reply)
+		}
+	}
+	eventually(t, "few goroutines are left", func() bool { return runtime.NumGoroutine() < before+count/2 })
+	conn.Close()
+	eventually(t, "the subscriptions are given back", func() bool { return s.subscriptions.Free() == s.limits.Subscriptions })
+}
+
+func TestABusySubscriptionLeavesTheSocketsOthersTheirTurn(t *testing.T) {
+	conn := dial(t, newServer(t, cluster.Limits{}, nil))
+	endless := exchangeOn(t, conn, request(1, "eth_subscribe", "1000000000000")).Get("result").Str
+	conn.WriteMessage(websocket.TextMessage, []byte(request(2, "eth_subscribe", "2")))
+	for heard := 0; heard < 2; {
+		if id := exchangeOn(t, conn, "").Get("params.subscription"); id.Exists() && id.Str != endless {
+			heard++
+		}
 	}
 }
 

@@ -30,10 +30,10 @@ type socket struct {
 	conn   *websocket.Conn
 	pinger *time.Timer
 	calls  tally // the requests that have yet to be answered
+	events *dispatcher
 
 	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
-	feeds   sync.Map // subscription id → context.CancelFunc
 }
 
 func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *client) {
@@ -56,6 +56,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	k := &socket{ctx: ctx, hangUp: cancel, conn: conn}
+	k.events = &dispatcher{server: s, socket: k, name: name, from: from, byID: map[string]*delivery{}}
+	context.AfterFunc(ctx, k.events.removeAll)
 	if from.valid != nil {
 		defer context.AfterFunc(from.valid, func() { k.closeWith(websocket.ClosePolicyViolation, errRevoked) })()
 	}

@@ -5,7 +5,7 @@
 // depends on which groups are watched and have new entries, and not on the number of subscriptions.
 //
 // A subscription gets every match that was saved after Logs or Heads returned, once, in the order of
-// the log. If it can't go on without a gap, Next returns an error, and never anything more.
+// the log. If it can't go on without a gap, Take returns an error, and never anything more.
 // The caller must Close every subscription.
 package subscriptions
 

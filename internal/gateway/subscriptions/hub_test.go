@@ -168,14 +168,18 @@ func closeAndRest(s *Subscription) {
 
 // drain returns all that a subscription gets until nothing has come for a minute, and its error if it ends.
 func drain(s *Subscription) (heard []string, _ error) {
+	woken := make(chan struct{}, 1)
 	for {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-		messages, err := s.Next(ctx, 3)
-		cancel()
-		if errors.Is(err, context.DeadlineExceeded) {
-			return heard, nil
-		} else if err != nil {
+		messages, err := s.Take(3, func() { woken <- struct{}{} })
+		if err != nil {
 			return heard, err
+		}
+		if len(messages) == 0 {
+			select {
+			case <-woken:
+			case <-time.After(time.Minute):
+				return heard, nil
+			}
 		}
 		for _, m := range messages {
 			heard = append(heard, string(m))

@@ -25,41 +25,33 @@ type Subscription struct {
 	hub    *Hub
 	client string
 	leave  func() // takes it away from its follower; called with the hub's lock held
-	news   chan struct{}
 
 	mu           sync.Mutex
 	ready        []message
 	backlogBytes int // of all its messages, ready or not
 	chargedBytes int // taken from the client's share of the hub's memory, for those and for its filter
 	failure      error
+	wakeReader   func() // set while the reader waits
 }
 
 func (h *Hub) newSubscription(client string, filterBytes int) (*Subscription, error) {
 	if !h.memory.Take(client, filterBytes) {
 		return nil, ErrNoRoom
 	}
-	return &Subscription{hub: h, client: client, chargedBytes: filterBytes, news: make(chan struct{}, 1)}, nil
+	return &Subscription{hub: h, client: client, chargedBytes: filterBytes}, nil
 }
 
-// Next waits for messages, and returns up to limit of them. The caller must not change them.
-func (s *Subscription) Next(ctx context.Context, limit int) ([][]byte, error) {
-	for {
-		if messages, err := s.take(limit); len(messages) > 0 || err != nil {
-			return messages, err
-		}
-		select {
-		case <-s.news:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
-
-func (s *Subscription) take(limit int) ([][]byte, error) {
+// Take returns up to limit messages, which the caller must not change. If it has neither a message nor
+// an error, wake is called once, as soon as it has. Locks are held during that call, so wake must not wait.
+func (s *Subscription) Take(limit int, wake func()) ([][]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.ready) == 0 {
+	if s.failure != nil {
 		return nil, s.failure
+	}
+	if len(s.ready) == 0 {
+		s.wakeReader = wake
+		return nil, nil
 	}
 	taken := s.ready[:min(limit, len(s.ready))]
 	messages, freedBytes := make([][]byte, len(taken)), 0
@@ -88,7 +80,7 @@ func (s *Subscription) Close() {
 	s.end(context.Canceled)
 }
 
-// end drops whatever waits, and has Next return the error. The hub's lock is held.
+// end drops whatever waits, and has Take return the error. The hub's lock is held.
 func (s *Subscription) end(why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -121,9 +113,10 @@ func (s *Subscription) publish(messages ...message) {
 	s.wake()
 }
 
+// wake tells a waiting reader to take again. The subscription's lock is held.
 func (s *Subscription) wake() {
-	select {
-	case s.news <- struct{}{}:
-	default:
+	if s.wakeReader != nil {
+		s.wakeReader()
+		s.wakeReader = nil
 	}
 }
