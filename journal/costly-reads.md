@@ -21,7 +21,16 @@ Single runs on a busy machine, with 200 tx/s from another client, whose p99 was 
 | Polls of a filter with 5,000 values | 2.6 s | 22 ms |
 | `weft_digests` at old positions | 35 ms | 12 ms |
 | Old blocks of 200 transactions | 31 ms | 17 ms |
+| The receipt or the transaction of one that emitted 1.4 MB | 4.3 s | 29 to 40 ms |
+| Sending such transactions again: plainly; and waiting for the receipt | 1.7 s; 5.2 s | 64 ms; 9 ms |
+| `eth_feeHistory` of 1,024 blocks and 100 percentiles | 2.0 s | 29 ms, and 286 in another run |
+| Traces of blocks of 400 transactions | 374 ms | 47 ms |
+| The console's timelines | 56 ms | 14 ms |
+| Those blocks' receipts | 28 ms | 41 ms, and 119 in another run |
 | Subscribing with 4,096 combinations, and leaving: the longest gap in others' events | 1.6 s | 0.1 s |
 
 **What it costs.** One search through many groups now uses one core of the hosts' time, and not all of theirs at once. Over those 80,000 transactions it took 0.3 s.
 The prices of all but searches are estimates from sizes. The allowance for 400 groups has not been measured.
+
+**A wrong first draft** had a reply wait for its client's debt wherever it reserved memory. It would then have waited while it held one of the turns at large replies, which all clients share.
+So reserving only charges, and a call waits before it takes such a turn.

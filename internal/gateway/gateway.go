@@ -44,7 +44,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	if err := ethapi.ServeTeams(api, meter, env.Network); err != nil {
 		return err
 	}
-	api.Pages, api.Keys, api.NotReady = console.New(env.Network), meter.Grant, env.NotReady
+	api.Pages, api.Keys, api.NotReady = console.New(env.Network, api.Work), meter.Grant, env.NotReady
 	var metering sync.WaitGroup
 	defer metering.Wait() // for its last report
 	ctx, cancel := context.WithCancel(ctx)

@@ -143,7 +143,7 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 		return nil, nil, err
 	}
 	last := attempts[len(attempts)-1]
-	outcome, err := c.network.Outcome(ctx, &last.Place)
+	outcome, err := c.Outcome(ctx, last)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"time"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // This file charges clients for the work that their reads give to other nodes. See share.Work.
@@ -18,9 +20,11 @@ const (
 	RequestCost = 100 * time.Microsecond
 	// valueCost is the same for one address or topic of a filter that travels with a request.
 	valueCost = 200 * time.Nanosecond
-	// entryCost and byteCost are the same for listing one entry of a block, and one of its signed bytes.
+	// entryCost and byteCost are the same for listing one entry of a block, and for one signed byte or byte of an outcome.
 	entryCost = 10 * time.Microsecond
 	byteCost  = 2 * time.Nanosecond
+	// An entry that can use no more than smallOutcomeGas can emit no more than 64 KiB. Its outcome counts as an ordinary call.
+	smallOutcomeGas = 512 << 10
 	// groupsPerCore lets a client have more of the hosts' time in a large network, where one read may ask hundreds of groups.
 	groupsPerCore = 32
 )
@@ -90,4 +94,36 @@ func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.Blo
 	}
 	end(RequestCost + time.Duration(len(reply.Entries))*entryCost + time.Duration(rawBytesOf(reply))*byteCost)
 	return c.complete(ctx, request.Seq, reply)
+}
+
+// Outcome returns an entry's. One that may be large is fetched at the client's turn.
+func (c *Chain) Outcome(ctx context.Context, e *entry.Entry) (*entry.Outcome, error) {
+	if mostGas(e) <= smallOutcomeGas {
+		return c.network.Outcome(ctx, &e.Place)
+	}
+	end, err := c.work.Begin(ctx, identity.Of(ctx), e.Groups[0])
+	if err != nil {
+		return nil, err
+	}
+	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) {
+		c.network.GoOutcome(ctx, &e.Place, func(outcome *entry.Outcome, err error) {
+			bytes := 2 * limits.LogBytes // a host may have sent it all the same
+			if err == nil {
+				bytes = ReceiptBytes(outcome.Output, outcome.Logs)
+			}
+			end(RequestCost + time.Duration(bytes)*byteCost)
+			done(outcome, err)
+		})
+	})
+}
+
+// mostGas returns the most that an entry can have used.
+func mostGas(e *entry.Entry) uint64 {
+	if e.GasClaim != 0 {
+		return e.GasClaim
+	}
+	if tx, err := evm.Decode(e.Raw, e.Sender); err == nil {
+		return tx.Gas
+	}
+	return limits.TxGas
 }

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -28,6 +29,10 @@ func TestCostlyReadsAreChargedToTheirClient(t *testing.T) {
 		protocol.Block.Handle(env.Server, func(context.Context, *protocol.BlockRequest) (*protocol.BlockReply, error) {
 			requests.Add(1)
 			return &protocol.BlockReply{}, nil
+		})
+		protocol.Await.Handle(env.Server, func(context.Context, *protocol.AwaitRequest) (*entry.Outcome, error) {
+			requests.Add(1)
+			return &entry.Outcome{Verdict: entry.Committed}, nil
 		})
 		serving.Done()
 		<-ctx.Done()
@@ -59,13 +64,17 @@ func TestCostlyReadsAreChargedToTheirClient(t *testing.T) {
 		_, err := c.Block(ctx, head, number)
 		return err
 	}
+	largeOutcome := func(ctx context.Context) error {
+		_, err := c.Outcome(ctx, &entry.Entry{Place: entry.Place{Position: 15, Groups: []entry.Group{0}}, Attempt: entry.Attempt{GasClaim: 10_000_000}})
+		return err
+	}
 	for name, search := range searches {
 		client := identity.With(t.Context(), name) // the second does not wait for the first one's debt
-		if err := errors.Join(oldBlock(client), search(client)); err != nil {
+		if err := errors.Join(oldBlock(client), largeOutcome(client), search(client)); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
 		before := requests.Load()
-		for _, read := range []func(context.Context) error{searches["recent events"], searches["old events"], oldBlock} {
+		for _, read := range []func(context.Context) error{searches["recent events"], searches["old events"], oldBlock, largeOutcome} {
 			ctx, cancel := context.WithTimeout(client, 20*time.Millisecond)
 			if err := read(ctx); !errors.Is(err, context.DeadlineExceeded) || requests.Load() != before {
 				t.Errorf("after an hour's search of %s, a read made %d requests and gave %v", name, requests.Load()-before, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -20,11 +21,18 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-type console struct{ network *peers.Network }
+// timelineCost is charged for each gateway that is asked for a timeline. It searches in the loop that
+// all its transactions pass through, so the price is several times what that takes.
+const timelineCost = 4 * time.Millisecond
+
+type console struct {
+	network *peers.Network
+	work    *share.Work
+}
 
 // New returns the handler of a gateway's GET requests.
-func New(n *peers.Network) http.Handler {
-	c, monitor, mux := console{n}, health.NewMonitor(n), http.NewServeMux()
+func New(n *peers.Network, work *share.Work) http.Handler {
+	c, monitor, mux := console{n, work}, health.NewMonitor(n), http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; img-src data:; script-src '"+scriptHash()+"'; style-src 'unsafe-inline'")
@@ -93,6 +101,9 @@ type step struct {
 // timeline answers with the account of each gateway that remembers a transaction.
 func (c console) timeline(w http.ResponseWriter, r *http.Request) {
 	gateways := c.network.WithRole(cluster.Gateway)
+	if c.work.Pay(r.Context(), identity.Of(r.Context()), time.Duration(len(gateways))*timelineCost) != nil {
+		return // the reader has left
+	}
 	replies := health.AskAll(gateways, protocol.Timeline, &protocol.FindRequest{Hash: common.HexToHash(r.PathValue("hash"))})
 	timelines := []timeline{}
 	for _, gateway := range gateways {

@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"weft.dev/weft/internal/gateway/console"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -154,7 +155,7 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 			return nil
 		})
 	}
-	server := httptest.NewServer(console.New(c.Dial(certs.Operator)))
+	server := httptest.NewServer(console.New(c.Dial(certs.Operator), share.NewWork()))
 	defer server.Close()
 
 	b.do(chromedp.Navigate(server.URL))

@@ -48,13 +48,22 @@ type backend struct {
 	large    *share.Turns
 	work     *share.Work
 	fresh    freshReceipts
+	// largeReceipts are those of sends. A read may wait for a group during its turn, so they do not share large.
+	largeReceipts *share.Turns
 }
 
 // largeAtOnce bounds the replies of many megabytes that are being put together.
 const largeAtOnce = 8
 
+// largeReceiptsAtOnce gives each client one core for those.
+const largeReceiptsAtOnce = 2
+
 // awaitRoom takes a turn at building a large reply. It lasts until the call's context ends.
+// All clients share those turns, so the caller must not wait for its client's debt afterwards.
 func (b *backend) awaitRoom(ctx context.Context) error {
+	if err := b.work.Pay(ctx, identity.Of(ctx), 0); err != nil {
+		return err
+	}
 	return b.large.Take(ctx, identity.Of(ctx))
 }
 
@@ -80,6 +89,8 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		pipeline: pipeline,
 		filters:  installed,
 		large:    share.NewTurns(largeAtOnce),
+
+		largeReceipts: share.NewTurns(largeReceiptsAtOnce),
 	}
 	b.hub = subscriptions.NewHub(subscriptions.Config{
 		Source: b.chain, EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
@@ -99,6 +110,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		Reads:     reads,
 		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
 		Subscribe: b.subscribe,
+		Work:      work,
 	}, nil
 }
 

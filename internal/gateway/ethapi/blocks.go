@@ -73,12 +73,14 @@ func (b *backend) block(ctx context.Context, r blockRef, full bool) (*chain.Bloc
 	if found == nil || !full || found.First > found.Last { // system transactions always have theirs
 		return found, err
 	}
-	if len(found.Transactions) > smallBlock {
-		if err := b.awaitRoom(ctx); err != nil {
-			return nil, err
-		}
+	found, err = b.chain.FullBlock(ctx, head, number)
+	if err == nil && len(found.Transactions) > smallBlock {
+		err = b.awaitRoom(ctx)
 	}
-	return b.chain.FullBlock(ctx, head, number)
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
 }
 
 func (e eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {

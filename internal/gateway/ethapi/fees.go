@@ -3,11 +3,14 @@ package ethapi
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 )
 
 // go-ethereum's bounds on eth_feeHistory.
@@ -15,6 +18,9 @@ const (
 	maxFeeBlocks   = 1024
 	maxPercentiles = 100
 )
+
+// smallFeeBytes is more than wallets ask for before a send. They need not wait for their client's costly reads.
+const smallFeeBytes = 8 << 10
 
 // Gas is free.
 func (eth) GasPrice() hexutil.Uint64             { return 0 }
@@ -43,6 +49,11 @@ func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest b
 	if percentiles != nil && len(*percentiles) > 0 {
 		if len(*percentiles) > maxPercentiles {
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "more than %d reward percentiles", maxPercentiles)
+		}
+		if bytes := int(n) * len(*percentiles) * len(`"0x0",`); bytes > smallFeeBytes {
+			if err := e.work.Pay(ctx, identity.Of(ctx), time.Duration(bytes)*share.ReplyByteCost); err != nil {
+				return nil, err
+			}
 		}
 		history.Reward = slices.Repeat([][]hexutil.Uint64{make([]hexutil.Uint64, len(*percentiles))}, int(n))
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
@@ -22,6 +24,11 @@ const (
 	// syncWait outlasts a group's pause and the backlog after it.
 	syncWait    = time.Minute
 	maxSyncWait = 5 * time.Minute
+
+	// A receipt beyond largeReceiptBytes counts as one call for each callBytes. A duplicate uses
+	// no gas, so nothing else keeps a client from having megabytes fetched for it again and again.
+	largeReceiptBytes = 128 << 10
+	callBytes         = 32 << 10
 )
 
 // The error codes of EIP-7966.
@@ -50,6 +57,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 			done(nil, unknown(result, err))
 		default:
 			if err == nil {
+				countIfLarge(ctx, result)
 				b.fresh.keep(receipt{result.Tx, &result.Place, result.Outcome}, time.Now())
 			}
 			done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
@@ -78,10 +86,33 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: result.Tx.Hash})
 		case err != nil:
 			done(nil, unknown(result, err))
+		case countIfLarge(ctx, result):
+			go b.giveLargeReceipt(ctx, result, done)
 		default:
 			done(receipt{result.Tx, &result.Place, result.Outcome}.append, nil)
 		}
 	})
+}
+
+// countIfLarge charges a large receipt to the client's rate of calls, and reports whether it is one.
+func countIfLarge(ctx context.Context, result txpool.Result) bool {
+	bytes := chain.ReceiptBytes(result.Outcome.Output, result.Outcome.Logs)
+	if bytes <= largeReceiptBytes {
+		return false
+	}
+	jsonrpc.CountAsCalls(ctx, bytes/callBytes)
+	return true
+}
+
+// giveLargeReceipt encodes a receipt at its client's turn. Others are encoded by whoever tells the outcomes of all sends.
+func (b *backend) giveLargeReceipt(ctx context.Context, result txpool.Result, done func(jsonrpc.Result, error)) {
+	ctx, endTurn := context.WithCancel(ctx)
+	defer endTurn()
+	if err := b.largeReceipts.Take(ctx, identity.Of(ctx)); err != nil {
+		done(nil, unknown(result, err))
+		return
+	}
+	done(receipt{result.Tx, &result.Place, result.Outcome}.append, nil)
 }
 
 func isInvalid(err error) bool {

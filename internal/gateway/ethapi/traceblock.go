@@ -6,10 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/limits"
 )
@@ -19,6 +22,8 @@ const (
 	// Fetching that state is mostly waiting. A trace takes a core and megabytes.
 	fetchedAtOnce = 64
 	tracedAtOnce  = 2
+	// replayRequests is about how many requests it takes to fetch the state of one transaction.
+	replayRequests = 2
 )
 
 type transactionTrace struct {
@@ -41,11 +46,7 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 	if found == nil {
 		return nil, cmp.Or(err, errNoBlock)
 	}
-	replays := make([]*replay, len(found.Transactions))
-	err = inParallel(ctx, len(replays), fetchedAtOnce, func(ctx context.Context, i int) (err error) {
-		replays[i], err = d.replayOf(ctx, &found.Transactions[i], config)
-		return err
-	})
+	replays, err := d.replaysOf(ctx, found, config)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +69,23 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 		return nil, err
 	}
 	return traces, nil
+}
+
+// blockState names the fetching of whole blocks' state as a source of work.
+type blockState struct{}
+
+// replaysOf fetches the state for each of a block's transactions, at the client's turn.
+func (b *backend) replaysOf(ctx context.Context, block *chain.Block, config *traceConfig) ([]*replay, error) {
+	end, err := b.work.Begin(ctx, identity.Of(ctx), blockState{})
+	if err != nil {
+		return nil, err
+	}
+	replays := make([]*replay, len(block.Transactions))
+	defer end(time.Duration(len(replays)) * replayRequests * chain.RequestCost)
+	return replays, inParallel(ctx, len(replays), fetchedAtOnce, func(ctx context.Context, i int) (err error) {
+		replays[i], err = b.replayOf(ctx, &block.Transactions[i], config)
+		return err
+	})
 }
 
 // inParallel runs do for 0 to n-1, until one fails.

@@ -115,7 +115,7 @@ func (w weft) Attempts(ctx context.Context, hash common.Hash) ([]attempt, error)
 		if err := share.Reserve(ctx, claimBytes*len(e.Claims)); err != nil {
 			return nil, err
 		}
-		outcome, err := w.network.Outcome(ctx, &e.Place)
+		outcome, err := w.chain.Outcome(ctx, e)
 		if err != nil {
 			return nil, err
 		}

@@ -33,6 +33,16 @@ func (c *client) Allow() bool {
 	return c == nil || (c.valid == nil || c.valid.Err() == nil) && (c.calls == nil || c.calls.Allow())
 }
 
+type clientKey struct{}
+
+// CountAsCalls takes so many calls from the allowance of the context's client, for a call that has turned out to cost as
+// much. It does not wait: the client's next calls are turned away until it has made up for them.
+func CountAsCalls(ctx context.Context, calls int) {
+	if c, _ := ctx.Value(clientKey{}).(*client); c != nil && c.calls != nil {
+		c.calls.ReserveN(time.Now(), min(calls, c.calls.Burst()))
+	}
+}
+
 // await takes one call from the allowance, and returns how long it had to wait for that. It fails if that would be longer than patience.
 func (c *client) await(ctx context.Context, patience time.Duration) (time.Duration, error) {
 	if c.calls == nil {

@@ -43,7 +43,7 @@ type exchange struct {
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
-	return &exchange{Server: s, name: name, from: from, socket: k, budget: share.Budget{Pool: s.heldReplyBytes, Client: name, Bytes: s.limits.ReplyBytes}}
+	return &exchange{Server: s, name: name, from: from, socket: k, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // A call is one well-formed element of a request.

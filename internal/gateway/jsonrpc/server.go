@@ -47,6 +47,8 @@ type API struct {
 	Reads     *rpc.Server
 	Sends     map[string]Send
 	Subscribe func(ctx context.Context, params []gjson.Result) (Feed, error)
+	// Work is charged for the large parts of replies. It may be nil.
+	Work *share.Work
 	// Pages answers the GET requests that are not WebSocket upgrades. It may be nil.
 	Pages http.Handler
 	// Keys may be nil, and then every client is known by its address.
@@ -165,7 +167,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	from, err := s.clients.identify(r)
 	if err == nil {
-		r = r.WithContext(identity.With(r.Context(), from.name))
+		r = r.WithContext(context.WithValue(identity.With(r.Context(), from.name), clientKey{}, from))
 	}
 	switch {
 	case err != nil:

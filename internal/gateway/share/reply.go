@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 )
 
 // smallReplyBytes is what a request may always get back, however full the gateway is.
 const smallReplyBytes = 4 << 10
+
+// ReplyByteCost is about the time that it takes to build, encode and send one byte of a large reply.
+const ReplyByteCost = 8 * time.Nanosecond
 
 // A LimitError says that a reply does not fit.
 type LimitError struct {
@@ -28,6 +32,7 @@ func (LimitError) ErrorCode() int { return -32005 }
 // A Budget is the memory for the replies to one request. It is safe for concurrent use.
 type Budget struct {
 	Pool   *Pool
+	Work   *Work // is charged for what Reserve is asked for; it may be nil
 	Client string
 	Bytes  int // the most for all its replies
 
@@ -94,6 +99,9 @@ func Reserve(ctx context.Context, bytes int) error {
 	r, ok := ctx.Value(replyKey{}).(*Reply)
 	if !ok {
 		return nil
+	}
+	if work := r.Budget.Work; work != nil { // even if there is no room, since the parts have usually been fetched
+		work.Charge(r.Budget.Client, time.Duration(bytes)*ReplyByteCost)
 	}
 	r.Budget.mu.Lock()
 	defer r.Budget.mu.Unlock()

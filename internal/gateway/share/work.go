@@ -56,11 +56,12 @@ func (w *Work) Begin(ctx context.Context, client string, source any) (end func(c
 	r := route{client, source}
 	turns := w.join(r)
 	if err := turns.Acquire(ctx, 1); err != nil {
-		w.leave(r, 0)
+		w.leave(r)
 		return nil, err
 	}
 	end = func(cost time.Duration) {
-		w.leave(r, cost)
+		w.Charge(client, cost)
+		w.leave(r)
 		turns.Release(1)
 	}
 	for owed := w.owed(client); owed > workBurst; owed = w.owed(client) {
@@ -81,6 +82,13 @@ func (w *Work) Pay(ctx context.Context, client string, cost time.Duration) error
 	return err
 }
 
+// Charge adds the cost of something that has been done to a client's debt. It does not wait.
+func (w *Work) Charge(client string, cost time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.debtOf(client).Add(time.Since(w.began), cost)
+}
+
 func (w *Work) join(r route) *caller {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -93,10 +101,9 @@ func (w *Work) join(r route) *caller {
 	return c
 }
 
-func (w *Work) leave(r route, cost time.Duration) {
+func (w *Work) leave(r route) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.debtOf(r.client).Add(time.Since(w.began), cost)
 	c := w.open[r]
 	c.calls--
 	if c.calls == 0 {

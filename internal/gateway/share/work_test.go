@@ -56,3 +56,15 @@ func TestOpenRequestsHoldUpOnlyTheirClientAtTheirSource(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeReplyIsChargedEvenIfItHasNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := &Budget{Pool: NewPool(1000), Work: NewWork(), Client: "greedy", Bytes: 1000}
+		if Reserve(WithReply(t.Context(), &Reply{Budget: budget}), 1<<20) == nil {
+			t.Fatal("the reply had room")
+		}
+		if owed := budget.Work.owed("greedy"); owed != ReplyByteCost<<20 {
+			t.Errorf("its client owes %v", owed)
+		}
+	})
+}
