@@ -389,7 +389,7 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 		if missing == 0 {
 			return nil
 		}
-		e.follower.waitedAt.Store(int64(time.Since(started)))
+		e.called()
 		var progress <-chan struct{}
 		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)

@@ -24,12 +24,8 @@ const (
 	// If this many entries gather in a round trip to the relay, the next reply is not far behind.
 	denseEntries = 3
 
-	// A host stands by once nobody has called it for standbyAfter. It is patient once no read has had to wait for as long.
+	// A host stands by once nobody has waited for one of its entries for standbyAfter.
 	standbyAfter = 100 * time.Millisecond
-	// A host that stands by rests for about as long as a batch takes to gather.
-	standbyBatch = 200
-	shortestRest = 40 * time.Millisecond
-	longestRest  = 350 * time.Millisecond
 
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
@@ -40,6 +36,24 @@ const (
 	maxCreations = 4096 // of at most 24 KB each
 	maxUnsettled = 1024
 )
+
+// A pace says how long a host that stands by rests between two requests for entries: for about as long as a batch takes to gather.
+type pace struct {
+	batch             int
+	shortest, longest time.Duration
+}
+
+var (
+	// Witnesses should be recent, and should not wait for a long batch to be run.
+	witnessPace = pace{batch: 32, shortest: 5 * time.Millisecond, longest: 100 * time.Millisecond}
+	// Longer rests would save more, but the entries must still be in the relay's memory.
+	sparePace = pace{batch: 200, shortest: 40 * time.Millisecond, longest: 350 * time.Millisecond}
+)
+
+// next returns the rest that follows one in which so many entries have gathered.
+func (p pace) next(rest time.Duration, got int) time.Duration {
+	return min(max(rest*time.Duration(p.batch)/time.Duration(got), p.shortest), p.longest)
+}
 
 var started = time.Now()
 
@@ -54,7 +68,7 @@ type follower struct {
 	overtaken signal
 	called    signal
 	calledAt  atomic.Int64
-	waitedAt  atomic.Int64 // when a read last waited for an entry
+	askedAt   atomic.Int64 // for a witness
 
 	// The engine's lock guards these.
 	wanted  entry.Position
@@ -71,13 +85,12 @@ func (e *engine) current() bool {
 
 // followLog keeps one request for the group's next entries open at a relay.
 func (e *engine) followLog() error {
-	for streak, got, ready, rest := 0, 0, false, shortestRest; ; {
+	for streak, got, ready, rest := 0, 0, false, time.Duration(0); ; {
 		request, patience := e.followRequest(), idlePatience
 		if streak >= busyReplies {
 			patience = busyPatience
 		}
-		request.Patient = time.Since(started)-time.Duration(e.follower.waitedAt.Load()) > standbyAfter && !e.follower.resting.Load()
-		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries && !request.Patient)
+		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries)
 		was := ready
 		if ready = e.current(); !ready {
 			e.env.SetNotReady("catching up with the log")
@@ -107,8 +120,9 @@ func (e *engine) followLog() error {
 			streak = 0
 		}
 		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.watermark()
-		if e.follower.resting.Store(resting); resting {
-			rest = min(max(rest*standbyBatch/time.Duration(got+1), shortestRest), longestRest)
+		e.follower.resting.Store(resting)
+		if resting && got > 0 {
+			streak, rest = 0, e.pace().next(rest, got)
 			select {
 			case <-time.After(rest):
 			case <-e.follower.called:
@@ -117,11 +131,24 @@ func (e *engine) followLog() error {
 	}
 }
 
-// standingBy reports whether nobody is waiting for this host. It then takes its
-// entries in large batches, with their settlements: the same work
-// for a fraction of the messages and wake-ups.
+// standingBy reports whether nobody is waiting for this host's entries. It then takes them in batches, with their
+// settlements: the same work for a fraction of the messages and wake-ups, on warm caches.
+//
+// That is the usual state, even of the host that is asked first. Receipts come from finishers, and a witness may be a second old.
 func (e *engine) standingBy() bool {
-	return !e.first() && time.Since(started)-time.Duration(e.follower.calledAt.Load()) > standbyAfter
+	return time.Since(started)-time.Duration(e.follower.calledAt.Load()) > standbyAfter
+}
+
+func (e *engine) pace() pace {
+	if e.givesWitnesses() {
+		return witnessPace
+	}
+	return sparePace
+}
+
+// givesWitnesses reports whether this host is asked first, or has lately been asked in place of that one.
+func (e *engine) givesWitnesses() bool {
+	return e.first() || time.Since(started)-time.Duration(e.follower.askedAt.Load()) < sparePace.longest
 }
 
 // first reports whether everyone in this host's zone asks it before the group's others.
@@ -130,7 +157,7 @@ func (e *engine) first() bool {
 	return len(hosts) == 0 || hosts[0].Name == e.env.Self.Name
 }
 
-// called notes that somebody is waiting for this host.
+// called notes that somebody is waiting for one of this host's entries.
 func (e *engine) called() {
 	if now := int64(time.Since(started)); now-e.follower.calledAt.Swap(now) > int64(standbyAfter) {
 		e.follower.called.raise()
@@ -180,7 +207,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			}
 		}
 	}
-	if len(reply.Known) > 0 && !e.standingBy() {
+	if len(reply.Known) > 0 && (e.givesWitnesses() || !e.standingBy()) {
 		e.change(func() {
 			for _, part := range reply.Known {
 				e.graph.Learn(part)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -48,7 +49,7 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 	if !e.current() {
 		return nil, e.notReady()
 	}
-	e.called()
+	e.follower.askedAt.Store(int64(time.Since(started)))
 	var placed *placement.Map
 	versions, urged := make([]schedule.Version, 0, len(request.Wants)), 0
 	err := e.until(ctx, func() entry.Position {

@@ -23,8 +23,6 @@ const (
 	maxGroupPolls = 1024
 	// settledWait is how long settlements wait for an entry of their group to travel with.
 	settledWait = 12 * time.Millisecond
-	// entryWait is how long the entries of a patient poll wait for their settlements, at most.
-	entryWait = 2 * settledWait
 )
 
 // A poll is a Follow that has not been answered.
@@ -35,10 +33,6 @@ type poll struct {
 	// old answers it from the archive.
 	old func(*poll)
 
-	// So many of its entries have been kept back, the first since keptSince.
-	kept      int
-	keptSince time.Time
-
 	answer  *protocol.FollowReply
 	failure error
 }
@@ -46,7 +40,7 @@ type poll struct {
 // polls are filed so that a batch touches only those that it may concern.
 type polls struct {
 	idle  map[entry.Group][]*poll // waiting for an entry of their group
-	woken []*poll                 // to be looked at when the log has grown; those with a Need, Unsettled or kept entries stay here
+	woken []*poll                 // to be looked at when the log has grown; those with a Need or Unsettled stay here
 }
 
 func (ps *polls) wake(g entry.Group) {
@@ -83,9 +77,6 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 	case m.closed:
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay has stopped")
 	case p.After < m.before:
-	case len(list) > 0 && m.keepsBack(p, list, now):
-		m.polls.woken = append(m.polls.woken, p)
-		return false
 	case len(list) > 0:
 		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Watermark: last}
 		if n := len(p.answer.Entries); n < len(list) {
@@ -110,23 +101,6 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		m.complete(p.answer, p.FollowRequest)
 	}
 	return true
-}
-
-// keepsBack reports whether a poll's entries are to wait, so that one message brings them and their
-// settlements. A host runs at once only the entries that its group leads, and those that are exact.
-func (m *recent) keepsBack(p *poll, list []*entry.Entry, now time.Time) bool {
-	if !p.Patient || p.Need != 0 {
-		return false
-	}
-	if p.kept == 0 {
-		p.keptSince = now
-	}
-	for ; p.kept < len(list); p.kept++ {
-		if e := list[p.kept]; e.Groups[0] == p.Group || e.Exact() || e.IsStep() {
-			return false
-		}
-	}
-	return now.Sub(p.keptSince) < entryWait && (now.Sub(p.since) < settledWait || m.settled[list[0].Position] == nil && !m.settlesAny(p.Unsettled))
 }
 
 func (m *recent) settlesAny(positions []entry.Position) bool {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -61,41 +60,5 @@ func TestFollowersGetTheSettlementsThatTheyLack(t *testing.T) {
 	}
 	if m.wrote(m.unwritten()); len(m.settled) > 0 {
 		t.Errorf("%d settlements outlast their batches in memory", len(m.settled))
-	}
-}
-
-func TestAPatientPollWaitsOnlyWithEntriesThatItsHostCannotRunYet(t *testing.T) {
-	led := &entry.Entry{Place: entry.Place{Position: 2, Groups: []entry.Group{0, 1}}, Previous: 1}
-	exact := &entry.Entry{Place: entry.Place{Position: 2, Groups: []entry.Group{1, 0}}}
-	patient := protocol.FollowRequest{Patient: true}
-	for _, c := range []struct {
-		what    string
-		request protocol.FollowRequest
-		next    entry.Batch
-		after   time.Duration
-		want    int // entries; 0 if it waits
-	}{
-		{"not patient", protocol.FollowRequest{}, entry.Batch{}, 0, 1},
-		{"with a need", protocol.FollowRequest{Patient: true, Need: 1}, entry.Batch{}, 0, 1},
-		{"not settled", patient, entry.Batch{}, settledWait, 0},
-		{"never settled", patient, entry.Batch{}, entryWait, 1},
-		{"settled, but another may come", patient, entry.Batch{Settled: []entry.Settlement{{Position: 1}}}, 0, 0},
-		{"settled", patient, entry.Batch{Settled: []entry.Settlement{{Position: 1}}}, settledWait, 1},
-		{"then one that it leads", patient, entry.Batch{Entries: []*entry.Entry{led}}, 0, 2},
-		{"then an exact one", patient, entry.Batch{Entries: []*entry.Entry{exact}}, 0, 2},
-	} {
-		m := newRecent()
-		m.restart(protocol.Head{}, nil)
-		claims := entry.Claims{{Writer: 1}}
-		m.append(&entry.Batch{Seq: 1, Last: 1, Entries: []*entry.Entry{{Place: entry.Place{Position: 1, Groups: []entry.Group{1, 0}}, Attempt: entry.Attempt{Claims: claims}}}})
-		p := &poll{FollowRequest: &c.request, since: m.grewAt}
-		if !m.decide(p, p.since) {
-			c.next.Seq, c.next.Last = 2, entry.Position(1+len(c.next.Entries))
-			m.append(&c.next)
-			m.decide(p, p.since.Add(c.after))
-		}
-		if got := cmp.Or(p.answer, &protocol.FollowReply{}); len(got.Entries) != c.want || p.failure != nil {
-			t.Errorf("%s: %d entries, not %d: %v", c.what, len(got.Entries), c.want, p.failure)
-		}
 	}
 }

@@ -2600,8 +2600,8 @@ func (z *FollowReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -2615,7 +2615,6 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Uncompared {
 		o = msgp.AppendUint64(o, uint64(z.Uncompared[za0002]))
 	}
-	o = msgp.AppendBool(o, z.Patient)
 	return
 }
 
@@ -2627,8 +2626,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -2716,18 +2715,13 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Uncompared[za0002] = entry.Position(zb0009)
 		}
 	}
-	z.Patient, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Patient")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size))
 	return
 }
 

@@ -55,8 +55,6 @@ type FollowRequest struct {
 	Unsettled []entry.Position
 	// Uncompared are others whose settlements it wants only to compare with its results. They never cause a reply.
 	Uncompared []entry.Position
-	// Patient lets the relay keep back, for a moment, entries that the host could not run before they are settled.
-	Patient bool
 }
 
 // A FollowReply holds all the group's entries after the request's After, up to Watermark.
