@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// syncEvery bounds what a whole group must run again after a crash.
-	syncEvery = 5 * time.Second
-	// A store in which only the position has moved is synced in fewer rounds.
-	idleSyncRounds = 12
+	// A host considers a sync in each round. These bound what a whole group must run again after a crash, from the log.
+	// A sync writes a table, and every so many tables bring a compaction, which cost much the same however few results they hold.
+	syncRound       = 5 * time.Second
+	syncResults     = 10_000
+	quietSyncRounds = 6  // with fewer results than that
+	idleSyncRounds  = 12 // if only the position has moved
 
 	prunesPerRetention = 8
 	holdAfterUse       = 5 * time.Second
@@ -27,18 +29,30 @@ const (
 )
 
 func (r *replica) sync(ctx context.Context) error {
-	every := min(syncEvery, max(r.env.Cluster.Retention()/4, storeEvery))
+	every := min(syncRound, max(r.env.Cluster.Retention()/4/quietSyncRounds, storeEvery))
 	synced := r.store.Count()
+	seen := synced
 	// Hosts that start together would otherwise all sync together.
-	for round, pause := 0, rand.N(every); wait.For(ctx, pause); round, pause = round+1, every {
-		if count := r.store.Count(); count != synced || round%idleSyncRounds == 0 {
+	for round, pause := rand.N(idleSyncRounds), rand.N(every); wait.For(ctx, pause); round, pause = round+1, every {
+		count := r.store.Count()
+		if isSyncDue(round, count-synced, count-seen) || r.store.IsSurveying() {
 			if err := r.store.Sync(); err != nil {
 				return err
 			}
 			synced = count
 		}
+		seen = count
 	}
 	return ctx.Err()
+}
+
+// isSyncDue takes how many results the store has got since its last sync, and since the last round.
+func isSyncDue(round int, unsynced, recent uint64) bool {
+	if unsynced == 0 {
+		return round%idleSyncRounds == 0
+	}
+	hasBecomeIdle := recent == 0 // a sync lets it give back its memory
+	return unsynced >= syncResults || hasBecomeIdle || round%quietSyncRounds == 0
 }
 
 // A milestone is a position that the log had reached by some time.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,32 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
+
+func TestWhatACrashCanLoseIsBoundedInTimeAndInResults(t *testing.T) {
+	for _, c := range []struct {
+		what     string
+		perRound []uint64 // results
+		want     []int    // the rounds with a sync, counted from 1
+	}{
+		{"idle", make([]uint64, 13), []int{12}},
+		{"quiet", slices.Repeat([]uint64{500}, 13), []int{6, 12}},
+		{"fairly busy", slices.Repeat([]uint64{syncResults / 2}, 5), []int{2, 4}},
+		{"busy", slices.Repeat([]uint64{syncResults}, 3), []int{1, 2, 3}},
+		{"the load stops", []uint64{500, 500, 0, 0, 0, 0, 0}, []int{3}},
+	} {
+		var got []int
+		var unsynced uint64
+		for i, recent := range c.perRound {
+			unsynced += recent
+			if isSyncDue(i+1, unsynced, recent) {
+				got, unsynced = append(got, i+1), 0
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: syncs in rounds %v, not %v", c.what, got, c.want)
+		}
+	}
+}
 
 func TestAJumpOfTheLogsTimeAgesNothingThatAHostStartsWith(t *testing.T) {
 	s, err := store.Open(vfs.NewMem(), "state", store.Options{})

@@ -65,6 +65,13 @@ func (f *filter) add(hash uint64) {
 	f.room--
 }
 
+// IsSurveying reports whether the filter has yet to learn the keys that the store was opened with. Each Sync takes that a step further.
+func (s *Store) IsSurveying() bool {
+	s.buffer.mu.RLock()
+	defer s.buffer.mu.RUnlock()
+	return !s.buffer.filter.surveyed && !s.buffer.filter.full
+}
+
 // survey adds some more of the database's keys to the filter. Keys that are
 // written meanwhile are added by Apply. The caller holds s.writing, or is Open.
 func (s *Store) survey() error {
