@@ -12,6 +12,7 @@ A host's page ended only when it was full of events, nothing bounded how many se
 
 A debt alone would not do, since the cost is known only afterwards: all 1,000 would have begun. So a client also has only eight requests open at each source.
 They are counted by source, so that a group that is down does not hold up the client's reads of the others.
+Each begins with a deposit of what the last one cost, or all that wait would begin together whenever the debt had been paid.
 
 Single runs on a busy machine, with 200 tx/s from another client, whose p99 was 7 ms without an attack:
 
@@ -23,6 +24,7 @@ Single runs on a busy machine, with 200 tx/s from another client, whose p99 was 
 | Old blocks of 200 transactions | 31 ms | 17 ms |
 | The receipt or the transaction of one that emitted 1.4 MB | 4.3 s | 29 to 40 ms |
 | Sending such transactions again: plainly; and waiting for the receipt | 1.7 s; 5.2 s | 64 ms; 9 ms |
+| A transaction that read 7,500 slots: by its hash; by its position in the console | 2.6 s; 1.4 s | 24 ms; 19 ms |
 | `eth_feeHistory` of 1,024 blocks and 100 percentiles | 2.0 s | 29 ms, and 286 in another run |
 | Traces of blocks of 400 transactions | 374 ms | 47 ms |
 | The console's timelines | 56 ms | 14 ms |

@@ -34,11 +34,15 @@ type Chain struct {
 	loading    singleflight.Group
 	rebuilding *share.Turns
 	work       *share.Work
+	lookups    *share.Work // an account of their own, so that no receipt waits for its client's searches
 }
 
 // New returns the chain of a network. It charges each costly read to the client that its context names.
 func New(n *peers.Network, work *share.Work) *Chain {
-	return &Chain{network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), rebuilding: share.NewTurns(rebuiltAtOnce), work: work}
+	return &Chain{
+		network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks),
+		rebuilding: share.NewTurns(rebuiltAtOnce), work: work, lookups: share.NewWork(lookupsAtOnce),
+	}
 }
 
 // A Head is the end of the log, as a quorum confirmed it.
@@ -133,7 +137,9 @@ func (c *Chain) Attempts(ctx context.Context, hash common.Hash) ([]*entry.Entry,
 	if err != nil {
 		return nil, err
 	}
-	return c.network.Find(ctx, head.Seq, hash)
+	return c.network.FindVia(head.Seq, hash, func(old bool, ask peers.Lookup) (*protocol.EntriesReply, error) {
+		return LookUp(ctx, c.lookups, old, ask)
+	})
 }
 
 // Transaction returns a transaction's last attempt, with its outcome unless that is void.

@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -23,6 +24,10 @@ const (
 	// entryCost and byteCost are the same for listing one entry of a block, and for one signed byte or byte of an outcome.
 	entryCost = 10 * time.Microsecond
 	byteCost  = 2 * time.Nanosecond
+	// claimCost is the same for one claim of an entry that is looked up. An entry may have thousands.
+	claimCost = 500 * time.Nanosecond
+	// lookupsAtOnce allows a client thousands of receipts a second.
+	lookupsAtOnce = 64
 	// An entry that can use no more than smallOutcomeGas can emit no more than 64 KiB. Its outcome counts as an ordinary call.
 	smallOutcomeGas = 512 << 10
 	// groupsPerCore lets a client have more of the hosts' time in a large network, where one read may ask hundreds of groups.
@@ -126,4 +131,26 @@ func mostGas(e *entry.Entry) uint64 {
 		return tx.Gas
 	}
 	return limits.TxGas
+}
+
+// LookUp asks a source for entries at the client's turn, and charges it for their size.
+func LookUp(ctx context.Context, work *share.Work, source any, ask peers.Lookup) (*protocol.EntriesReply, error) {
+	end, err := work.Begin(ctx, identity.Of(ctx), source)
+	if err != nil {
+		return nil, err
+	}
+	// As with a search, the work goes on if the client leaves.
+	return rpc.Wait(ctx, func(done func(*protocol.EntriesReply, error)) {
+		go func() {
+			asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+			defer cancel()
+			found, err := ask(asking)
+			var cost time.Duration
+			for i := 0; err == nil && i < len(found.Entries); i++ {
+				cost += time.Duration(len(found.Entries[i].Claims))*claimCost + time.Duration(len(found.Entries[i].Raw))*byteCost
+			}
+			end(cost)
+			done(found, err)
+		}()
+	})
 }

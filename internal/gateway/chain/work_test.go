@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"weft.dev/weft/internal/gateway/identity"
@@ -46,7 +47,7 @@ func TestCostlyReadsAreChargedToTheirClient(t *testing.T) {
 	serving.Wait()
 	network := nodes.Dial("gateway-0")
 	network.NotePruned(10)
-	c, head := New(network, share.NewWork()), Head{protocol.Head{Block: 1000, Position: 20}}
+	c, head := New(network, share.NewWork(1)), Head{protocol.Head{Block: 1000, Position: 20}}
 
 	searches := map[string]func(context.Context) error{
 		"recent events": func(ctx context.Context) error {
@@ -82,4 +83,26 @@ func TestCostlyReadsAreChargedToTheirClient(t *testing.T) {
 			cancel()
 		}
 	}
+}
+
+func TestALookupIsChargedForItsClaimsEvenIfItsClientHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		work, client := share.NewWork(1), identity.With(t.Context(), "greedy")
+		large := &protocol.EntriesReply{Entries: []*entry.Entry{{Attempt: entry.Attempt{Claims: make(entry.Claims, 20_000)}}}}
+		var asked atomic.Int64
+		ask := func(context.Context) (*protocol.EntriesReply, error) {
+			asked.Add(1)
+			time.Sleep(2 * time.Millisecond)
+			return large, nil
+		}
+		for range 1000 {
+			ctx, leave := context.WithTimeout(client, time.Millisecond)
+			_, _ = LookUp(ctx, work, false, ask) // it always times out
+			leave()
+		}
+		time.Sleep(time.Second)
+		if n := asked.Load(); n < 90 || n > 120 {
+			t.Errorf("%d lookups of 10 ms each were made in a second", n)
+		}
+	})
 }

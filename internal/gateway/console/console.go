@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
@@ -80,7 +81,10 @@ func (c console) position(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	request := &protocol.EntriesRequest{Positions: []entry.Position{entry.Position(position)}}
-	found, _, err := peers.AskLog(ctx, c.network, protocol.Entries, request, peers.Patience)
+	found, err := chain.LookUp(ctx, c.work, c, func(ctx context.Context) (*protocol.EntriesReply, error) {
+		found, _, err := peers.AskLog(ctx, c.network, protocol.Entries, request, peers.Patience)
+		return found, err
+	})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return

@@ -155,7 +155,7 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 			return nil
 		})
 	}
-	server := httptest.NewServer(console.New(c.Dial(certs.Operator), share.NewWork()))
+	server := httptest.NewServer(console.New(c.Dial(certs.Operator), share.NewWork(1)))
 	defer server.Close()
 
 	b.do(chromedp.Navigate(server.URL))

@@ -52,6 +52,9 @@ type backend struct {
 	largeReceipts *share.Turns
 }
 
+// costlyAtOnce bounds one client's costly requests at each source: see share.Work.
+const costlyAtOnce = 8
+
 // largeAtOnce bounds the replies of many megabytes that are being put together.
 const largeAtOnce = 8
 
@@ -78,7 +81,7 @@ type (
 
 // New returns the methods, for a jsonrpc.Server.
 func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry, metrics promauto.Factory) (jsonrpc.API, error) {
-	limits, work := file.Limits.WithDefaults(), share.NewWork()
+	limits, work := file.Limits.WithDefaults(), share.NewWork(costlyAtOnce)
 	b := &backend{
 		chainID:  file.ChainID,
 		limits:   limits,

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// requestsAtOnce is how many requests a client may have open at one source. It bounds what the client can
-	// spend before the cost is known, and how many of its requests another client's can find ahead of it.
-	requestsAtOnce = 8
 	// workBurst is how much time a client may owe, and still begin a request.
 	workBurst = 100 * time.Millisecond
 	// rememberedDebts bounds the table of debts. A forgotten client starts afresh.
@@ -27,11 +24,12 @@ const (
 //
 // It is safe for concurrent use.
 type Work struct {
-	began time.Time // is time zero for debts
+	began  time.Time // is time zero for debts
+	atOnce int
 
 	mu    sync.Mutex
 	debts lru.BasicLRU[string, *fair.Debt]
-	open  map[route]*caller
+	open  map[route]*requests
 }
 
 // A route is one client's way to one source.
@@ -40,9 +38,18 @@ type route struct {
 	source any
 }
 
-// NewWork returns one in which nobody owes anything.
-func NewWork() *Work {
-	return &Work{began: time.Now(), debts: lru.NewBasicLRU[string, *fair.Debt](rememberedDebts), open: map[route]*caller{}}
+// requests are those on one route that are open, or wait to be.
+type requests struct {
+	turns *semaphore.Weighted
+	count int
+	// lastCost is charged for each as it begins, until its own is known. Otherwise all would begin as soon as a debt was paid.
+	lastCost time.Duration
+}
+
+// NewWork returns one in which a client may have so many requests open at each source. That bounds what
+// it can spend before any cost is known, and how many of its requests another client's can find ahead of it.
+func NewWork(atOnce int) *Work {
+	return &Work{began: time.Now(), atOnce: atOnce, debts: lru.NewBasicLRU[string, *fair.Debt](rememberedDebts), open: map[route]*requests{}}
 }
 
 // Begin waits until a client may make a request of a source, which is any comparable value that names who does the work.
@@ -54,23 +61,47 @@ func (w *Work) Begin(ctx context.Context, client string, source any) (end func(c
 		return func(time.Duration) {}, nil
 	}
 	r := route{client, source}
-	turns := w.join(r)
-	if err := turns.Acquire(ctx, 1); err != nil {
+	open := w.join(r)
+	if err := open.turns.Acquire(ctx, 1); err != nil {
 		w.leave(r)
 		return nil, err
 	}
-	end = func(cost time.Duration) {
-		w.Charge(client, cost)
+	release := func() {
 		w.leave(r)
-		turns.Release(1)
+		open.turns.Release(1)
 	}
-	for owed := w.owed(client); owed > workBurst; owed = w.owed(client) {
-		if !wait.For(ctx, owed-workBurst) {
-			end(0)
+	for {
+		deposit, excess := w.tryDeposit(client, open)
+		if excess <= 0 {
+			return func(cost time.Duration) {
+				w.settle(client, open, deposit, cost)
+				release()
+			}, nil
+		}
+		if !wait.For(ctx, excess) {
+			release()
 			return nil, ctx.Err()
 		}
 	}
-	return end, nil
+}
+
+// tryDeposit charges for a request that begins, unless the client owes too much. Then it says by how much.
+func (w *Work) tryDeposit(client string, open *requests) (deposit, excess time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	debt, now := w.debtOf(client), time.Since(w.began)
+	if excess := debt.Owed(now) - workBurst; excess > 0 {
+		return 0, excess
+	}
+	debt.Add(now, open.lastCost)
+	return open.lastCost, 0
+}
+
+func (w *Work) settle(client string, open *requests, deposit, cost time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.debtOf(client).Add(time.Since(w.began), cost-deposit)
+	open.lastCost = cost
 }
 
 // Pay waits until a client may have something done whose cost is known in advance, and charges that.
@@ -89,32 +120,26 @@ func (w *Work) Charge(client string, cost time.Duration) {
 	w.debtOf(client).Add(time.Since(w.began), cost)
 }
 
-func (w *Work) join(r route) *caller {
+func (w *Work) join(r route) *requests {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	c := w.open[r]
-	if c == nil {
-		c = &caller{Weighted: semaphore.NewWeighted(requestsAtOnce)}
-		w.open[r] = c
+	open := w.open[r]
+	if open == nil {
+		open = &requests{turns: semaphore.NewWeighted(int64(w.atOnce))}
+		w.open[r] = open
 	}
-	c.calls++
-	return c
+	open.count++
+	return open
 }
 
 func (w *Work) leave(r route) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	c := w.open[r]
-	c.calls--
-	if c.calls == 0 {
+	open := w.open[r]
+	open.count--
+	if open.count == 0 {
 		delete(w.open, r)
 	}
-}
-
-func (w *Work) owed(client string) time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.debtOf(client).Owed(time.Since(w.began))
 }
 
 func (w *Work) debtOf(client string) *fair.Debt {

@@ -2,14 +2,17 @@ package share
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
+const requestsAtOnce = 8
+
 func TestAClientGetsOneCoreOfWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, began := NewWork(), time.Now()
+		w, began := NewWork(requestsAtOnce), time.Now()
 		for range 100 {
 			end, _ := w.Begin(t.Context(), "greedy", 0)
 			end(50 * time.Millisecond)
@@ -36,7 +39,7 @@ func TestAClientGetsOneCoreOfWork(t *testing.T) {
 
 func TestOpenRequestsHoldUpOnlyTheirClientAtTheirSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := NewWork()
+		w := NewWork(requestsAtOnce)
 		begins := func(client string, source int) bool {
 			ctx, leave := context.WithTimeout(t.Context(), time.Second)
 			defer leave() // which must not end the turn: the source is still at work
@@ -59,12 +62,34 @@ func TestOpenRequestsHoldUpOnlyTheirClientAtTheirSource(t *testing.T) {
 
 func TestALargeReplyIsChargedEvenIfItHasNoRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := &Budget{Pool: NewPool(1000), Work: NewWork(), Client: "greedy", Bytes: 1000}
+		budget := &Budget{Pool: NewPool(1000), Work: NewWork(requestsAtOnce), Client: "greedy", Bytes: 1000}
 		if Reserve(WithReply(t.Context(), &Reply{Budget: budget}), 1<<20) == nil {
 			t.Fatal("the reply had room")
 		}
-		if owed := budget.Work.owed("greedy"); owed != ReplyByteCost<<20 {
+		if owed := budget.Work.debtOf("greedy").Owed(0); owed != ReplyByteCost<<20 {
 			t.Errorf("its client owes %v", owed)
+		}
+	})
+}
+
+func TestWaitingRequestsDoNotAllBeginOnceADebtIsPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWork(requestsAtOnce)
+		first, _ := w.Begin(t.Context(), "greedy", 0)
+		second, _ := w.Begin(t.Context(), "greedy", 0)
+		defer second(0)
+		first(time.Second)
+		var begun atomic.Int64
+		for range 5 {
+			go func() {
+				if _, err := w.Begin(t.Context(), "greedy", 0); err == nil {
+					begun.Add(1)
+				}
+			}()
+		}
+		time.Sleep(2 * time.Second)
+		if begun.Load() != 2 {
+			t.Errorf("%d requests of a second each began within 2 s", begun.Load())
 		}
 	})
 }

@@ -50,9 +50,23 @@ func (n *Network) NotePruned(p entry.Position) {
 // Find returns a transaction's attempts in the log up to a batch, oldest first; of an old one, perhaps only the last few.
 // It returns none only if there are none since the genesis. If it can't search all of that, it fails.
 func (n *Network) Find(ctx context.Context, seq uint64, hash common.Hash) ([]*entry.Entry, error) {
-	found, err := Ask(ctx, n.Relays(), protocol.Find, &protocol.FindRequest{Seq: seq, Hash: hash}, Patience)
+	return n.FindVia(seq, hash, func(_ bool, ask Lookup) (*protocol.EntriesReply, error) { return ask(ctx) })
+}
+
+// A Lookup is one request for entries.
+type Lookup func(context.Context) (*protocol.EntriesReply, error)
+
+// FindVia is Find for a caller that accounts for each request. via must make the request, which goes to history if it is old.
+func (n *Network) FindVia(seq uint64, hash common.Hash, via func(old bool, ask Lookup) (*protocol.EntriesReply, error)) ([]*entry.Entry, error) {
+	found, err := via(false, func(ctx context.Context) (*protocol.EntriesReply, error) {
+		return Ask(ctx, n.Relays(), protocol.Find, &protocol.FindRequest{Seq: seq, Hash: hash}, Patience)
+	})
 	if err == nil && len(found.Entries) == 0 && found.PrunedThrough > 0 {
-		if found, err = AskHistory(ctx, n, protocol.Find, &protocol.FindRequest{Hash: hash, Through: found.PrunedThrough}); err == nil && len(found.Entries) > 0 {
+		request := &protocol.FindRequest{Hash: hash, Through: found.PrunedThrough}
+		found, err = via(true, func(ctx context.Context) (*protocol.EntriesReply, error) {
+			return AskHistory(ctx, n, protocol.Find, request)
+		})
+		if err == nil && len(found.Entries) > 0 {
 			n.NotePruned(found.Entries[len(found.Entries)-1].Position)
 		}
 	}
