@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -76,7 +75,7 @@ type loads struct {
 
 // Load has the next page of a contract fetched, as far as the client's share allows.
 func (f *Fetcher) Load(client string, address common.Address) {
-	f.queueLoad(xxhash.Sum64String(client), address, 0)
+	f.queueLoad(fair.ClientID(client), address, 0)
 }
 
 func (f *Fetcher) queueLoad(client uint64, address common.Address, depth int) {

@@ -252,10 +252,11 @@ func (f *Finisher) blameVoid(a *Attempt, o *entry.Outcome) {
 			last = c
 		}
 	}
+	if !isFirst {
+		return
+	}
 	for _, address := range slices.Compact(structures) {
-		if isFirst {
-			f.blame(entry.Key{Address: address, Kind: entry.Code})
-		}
+		f.blame(entry.Key{Address: address, Kind: entry.Code})
 	}
 }
 

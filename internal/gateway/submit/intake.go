@@ -3,8 +3,6 @@ package submit
 import (
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/loop"
 )
@@ -28,7 +26,7 @@ type intake struct {
 }
 
 func (in *intake) add(client string, event func()) {
-	item, id := &fair.Item[func()]{Value: event}, xxhash.Sum64String(client)
+	item, id := &fair.Item[func()]{Value: event}, fair.ClientID(client)
 	in.mu.Lock()
 	in.added++
 	in.queue.Push(item, id, 0, in.added, 1)

@@ -45,12 +45,13 @@ func TestAResendElsewhereWaitsOnlyForItsOriginal(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// Each sender has ten nonces waiting at one gateway when its next come to another.
+// Each sender has ten nonces waiting at one gateway when its next come to another, where its client has a backlog.
 func TestNoncesFarAheadOfASenderThatStandsStillAreOfferedOnce(t *testing.T) {
 	const senders, each = 50, 10
 	n := startPools(t, setup{gateways: 2})
 	n.down[1] = true
-	var all []*submission
+	all := []*submission{n.gateways[1].take(n.newAccount().into(1, 0))}
+	n.pass(1100 * ms)
 	for range senders {
 		a := n.newAccount()
 		for nonce := range uint64(each) {

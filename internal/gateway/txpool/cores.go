@@ -242,7 +242,7 @@ func (w *Worker) Do(t *Task) {
 	}
 	if t.checks {
 		t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID)
-		t.runs = t.runs && t.invalid == nil && w.mayBeNext(t.tx)
+		t.runs = t.runs && t.invalid == nil && w.mayGoSoon(t.tx)
 	}
 	if t.runs {
 		w.reads = w.reads[:0]
@@ -251,10 +251,10 @@ func (w *Worker) Do(t *Task) {
 	}
 }
 
-// mayBeNext reports false if a transaction's run would probably be thrown away, since its nonce is used or has to wait.
-func (w *Worker) mayBeNext(tx *evm.Tx) bool {
+// mayGoSoon reports false if a transaction's run would probably be thrown away, since its nonce is used or has to wait.
+func (w *Worker) mayGoSoon(tx *evm.Tx) bool {
 	next := w.cache.NextNonce(tx.From)
-	return next == 0 || next == tx.Nonce
+	return next == 0 || next == tx.Nonce || next+1 == tx.Nonce
 }
 
 // Read makes a worker a predict.Source.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -77,7 +75,7 @@ func (p *Pool) makeRoom(j *job, name string) bool {
 	r := &p.room
 	c := r.clients[name]
 	if c == nil {
-		c = &client{name: name, id: xxhash.Sum64String(name)}
+		c = &client{name: name, id: fair.ClientID(name)}
 	}
 	if !r.all.admits(c.footprint.all) {
 		return false

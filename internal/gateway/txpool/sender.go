@@ -16,9 +16,9 @@ import (
 const (
 	// Nonces that pass through the log one after another, from any gateways, take up to nonceEvery each. A sender that is faster goes to the lane.
 	nonceEvery = 30 * time.Millisecond
-	// A sender's reach begins at firstReach, and grows by two with each nonce that the log takes. It halves in
-	// each reachHalves, which outlasts a nonce's way through a busy lane and the log, and back.
-	firstReach  = 3
+	// A sender's reach begins at firstReach, unless its client has a backlog, and grows by two with each nonce
+	// that the log takes. It halves in each reachHalves, which outlasts a nonce's way through a busy lane and the log, and back.
+	firstReach  = 64
 	reachHalves = 200 * time.Millisecond
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
@@ -76,7 +76,10 @@ func (p *Pool) hasTooManyRivals(j *job) bool {
 func (p *Pool) joinSender(j *job) {
 	s, tag := p.findSender(j.tx.From)
 	if s == nil {
-		s = &sender{address: j.tx.From, tag: tag, next: p.cache.NextNonce(j.tx.From), reach: firstReach, movedAt: p.clock.Now()}
+		s = &sender{address: j.tx.From, tag: tag, next: p.cache.NextNonce(j.tx.From), movedAt: p.clock.Now()}
+		if j.client.footprint.staying == 0 {
+			s.reach = firstReach
+		}
 		s.known, p.senders.byTag[tag] = s.next > 0, s
 	}
 	wasFast := s.fast
@@ -146,7 +149,7 @@ func (p *Pool) isTooEarly(j *job) bool {
 	}
 	ahead := j.tx.Nonce - s.next
 	here := uint64(len(s.jobs.Between(s.next, j.tx.Nonce)))
-	return j.nature.heavy || !s.isChained(j) || ahead >= min(here+uint64(p.reach(s))+1, protocol.MaxPending)
+	return j.nature.heavy || !j.isForLane() || ahead >= min(here+uint64(p.reach(s))+1, protocol.MaxPending)
 }
 
 func (p *Pool) reach(s *sender) float64 {

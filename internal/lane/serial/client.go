@@ -38,7 +38,6 @@ const (
 type clients struct {
 	byName map[string]*client
 	kept   step.FIFO[*client]
-	lastID uint64
 }
 
 // A client is a team, or else an IP address.
@@ -55,8 +54,7 @@ type client struct {
 func (all *clients) join(name string) *client {
 	c := all.byName[name]
 	if c == nil {
-		all.lastID++
-		c = &client{name: name, id: all.lastID, guessWindow: firstGuessWindow}
+		c = &client{name: name, id: fair.ClientID(name), guessWindow: firstGuessWindow}
 		all.byName[name] = c
 		all.kept.Push(c)
 	}

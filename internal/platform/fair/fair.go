@@ -8,7 +8,14 @@
 // All clients have the same weight. A client's virtual time grows in two places: in Pop, by an item's estimated cost, and in Charge.
 package fair
 
-import "container/heap"
+import (
+	"container/heap"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ClientID returns what stands for a client in a Queue.
+func ClientID(name string) uint64 { return xxhash.Sum64String(name) }
 
 // A Queue's zero value is empty. It is not safe for concurrent use.
 type Queue[T any] struct {
