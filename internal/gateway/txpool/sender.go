@@ -16,10 +16,11 @@ import (
 const (
 	// Nonces that pass through the log one after another, from any gateways, take up to nonceEvery each. A sender that is faster goes to the lane.
 	nonceEvery = 30 * time.Millisecond
-	// A sender's reach begins at firstReach, unless its client has a backlog, and grows by two with each nonce
-	// that the log takes. It halves in each reachHalves, which outlasts a nonce's way through a busy lane and the log, and back.
+	// A sender's reach begins at firstReach, unless its client has a backlog, and grows with each nonce that the log takes.
+	// It halves in reachHalves times the wait for an overdue answer, which outlasts a nonce's way through the lane and the log, and
+	// back. It should be no wider than that: the further ahead of its turn a job is run, the fewer of its keys are found.
 	firstReach  = 64
-	reachHalves = 200 * time.Millisecond
+	reachHalves = 3
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
 
@@ -153,7 +154,7 @@ func (p *Pool) isTooEarly(j *job) bool {
 }
 
 func (p *Pool) reach(s *sender) float64 {
-	return s.reach * math.Exp2(float64(s.movedAt-p.clock.Now())/float64(reachHalves))
+	return s.reach * math.Exp2(float64(s.movedAt-p.clock.Now())/float64(reachHalves*p.log.Overdue()))
 }
 
 func (p *Pool) awaitNonce(j *job) {
@@ -211,7 +212,7 @@ func (p *Pool) advanceSender(s *sender, next uint64) {
 func (p *Pool) stopSender(s *sender, next uint64) {
 	old := s.next
 	if next > old && s.known {
-		s.reach, s.movedAt = p.reach(s)+2*float64(next-old), p.clock.Now()
+		s.reach, s.movedAt = p.reach(s)+float64(next-old), p.clock.Now()
 	}
 	s.known, s.next = true, next
 	s.changes++

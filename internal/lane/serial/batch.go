@@ -49,7 +49,10 @@ type member struct {
 	ahead  prediction // without a run, if it has not been run ahead
 }
 
-type set struct{ first, last, size int }
+type set struct {
+	first, last int
+	cost        time.Duration // as far as is known
+}
 
 // A mark says which member of a batch was the first to write a cell, or to have a sender.
 type mark struct {
@@ -88,6 +91,9 @@ func (l *Lane) workOnBatch() time.Duration {
 			l.repair()
 			took := l.predict(j, ahead)
 			spent, isLong = spent+took, isLong || took > fair.SlowRun || spent > batchFor
+		}
+		if m.job.stage == early && ahead != nil { // the nonce before it has stepped aside, and it might be next to do so
+			l.fetchMissing(m.job, ahead.cells)
 		}
 		m.job, m.ahead.Run = nil, nil
 	}
@@ -140,7 +146,7 @@ func (b *batch) root(i int) int {
 	return i
 }
 
-// divide lists the sets, the largest first.
+// divide lists the sets, the longest first.
 func (b *batch) divide() {
 	for i := range b.members {
 		for _, c := range b.members[i].job.cells {
@@ -154,13 +160,13 @@ func (b *batch) divide() {
 		root := b.root(i)
 		at := slices.IndexFunc(b.sets, func(s set) bool { return s.first == root })
 		if at < 0 {
-			b.sets = append(b.sets, set{i, i, 1})
+			b.sets = append(b.sets, set{i, i, b.members[i].job.cost})
 			continue
 		}
 		s := &b.sets[at]
-		b.members[s.last].next, s.last, s.size = i, i, s.size+1
+		b.members[s.last].next, s.last, s.cost = i, i, s.cost+b.members[i].job.cost
 	}
-	slices.SortStableFunc(b.sets, func(x, y set) int { return cmp.Compare(y.size, x.size) })
+	slices.SortStableFunc(b.sets, func(x, y set) int { return cmp.Compare(y.cost, x.cost) })
 }
 
 func (l *Lane) runAhead(env evm.Env) {

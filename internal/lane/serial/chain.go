@@ -17,10 +17,12 @@ import (
 	"weft.dev/weft/internal/platform/step"
 )
 
-// Runs aim at the block that begins a little ahead. The lead grows with each block that is missed, and slowly shrinks.
+// Runs aim at the block that begins a little ahead. The lead grows with each block that is missed. With each other it shrinks
+// by its share of leadShrinks, since the wait that it causes goes with its square.
 const (
-	leastLead = 4 * time.Millisecond
-	mostLead  = 60 * time.Millisecond
+	leastLead   = 4 * time.Millisecond
+	mostLead    = 60 * time.Millisecond
+	leadShrinks = 400 * time.Millisecond
 )
 
 // So many attempts leave their memory to later ones, unless they had very many keys.
@@ -387,7 +389,7 @@ func (l *Lane) sendReady() time.Duration {
 
 func (c *chain) wasEarly(a *attempt) {
 	if block := a.run.Env.Block; block != c.adjusted {
-		c.adjusted, c.lead = block, max(c.lead-c.lead/64, leastLead)
+		c.adjusted, c.lead = block, max(c.lead-c.lead*c.lead/leadShrinks, leastLead)
 	}
 }
 
