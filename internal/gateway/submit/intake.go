@@ -2,13 +2,20 @@ package submit
 
 import (
 	"sync"
+	"time"
 
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/loop"
 )
 
-// arrivalsPerStep takes the loop about a millisecond.
-const arrivalsPerStep = 512
+const (
+	// eachArrival is about how long the loop takes for one.
+	eachArrival = 2 * time.Microsecond
+	// While arrivals wait, they get as much of the loop's time as all else has had since their last turn, within these bounds.
+	// A fixed number in each step would fall behind when steps are long, until every request was taken after its client had left.
+	shortestTurn = time.Millisecond
+	longestTurn  = 16 * time.Millisecond
+)
 
 // An intake holds the events that clients cause, until the loop takes them. Clients take turns, and each
 // one's events keep their order. So a burst delays neither another client's requests nor other nodes' replies.
@@ -22,7 +29,9 @@ type intake struct {
 	added    int64
 	isPosted bool // the loop is about to serve it. That is so whenever the queue is not empty
 
-	taken []func() // spare memory, for the loop alone
+	// For the loop alone:
+	leftAt time.Duration // when it last left some waiting, or 0
+	taken  []func()      // spare memory
 }
 
 func (in *intake) add(client string, event func()) {
@@ -41,12 +50,17 @@ func (in *intake) add(client string, event func()) {
 func (in *intake) post() { in.loop.Post(in.serve) }
 
 func (in *intake) serve() {
+	turn := shortestTurn
+	if in.leftAt != 0 {
+		turn = min(max(loop.Now()-in.leftAt, shortestTurn), longestTurn)
+	}
 	in.mu.Lock()
 	events := in.taken[:0]
-	for len(events) < arrivalsPerStep && in.queue.Ready() {
+	for len(events) < int(turn/eachArrival) && in.queue.Ready() {
 		events = append(events, in.queue.Pop())
 	}
-	if in.isPosted = in.queue.Ready(); in.isPosted {
+	hasMore := in.queue.Ready()
+	if in.isPosted = hasMore; hasMore {
 		in.loop.Later(in.post)
 	}
 	in.mu.Unlock()
@@ -55,5 +69,8 @@ func (in *intake) serve() {
 		event()
 	}
 	clear(events)
-	in.taken = events
+	in.taken, in.leftAt = events, 0
+	if hasMore {
+		in.leftAt = loop.Now()
+	}
 }

@@ -33,7 +33,7 @@ func TestClientsTakeTurnsAtTheIntake(t *testing.T) {
 	if at := slices.Index(served, -1); at > 1 {
 		t.Errorf("another client's request came after %d of the burst", at)
 	}
-	if slices.Contains(served[arrivalsPerStep+1:], -1) {
+	if slices.Contains(served[shortestTurn/eachArrival+1:], -1) {
 		t.Error("a reply waited for more than one step")
 	}
 	if served = slices.DeleteFunc(served, func(n int) bool { return n < 0 }); len(served) != burst || !slices.IsSorted(served) {

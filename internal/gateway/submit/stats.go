@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	keptTimelines = 1 << 16
+	keptTimelines = 1 << 15 // at least
 
 	// Waits are counted in buckets from a quarter of a millisecond to about four
 	// minutes, each 19% wider than the one before.
@@ -32,14 +32,8 @@ type stats struct {
 	steps [2][len(stepNames)]prometheus.Observer // of those that it submitted itself, and of the lane's
 	total prometheus.Observer
 
-	// Only the loop uses these.
-	timelines []keptTimeline // a ring
-	finished  int
-}
-
-type keptTimeline struct {
-	hash common.Hash
-	txpool.Timeline
+	// Only the loop uses these. When the newer is full, it replaces the older.
+	timelines, olderTimelines map[common.Hash]txpool.Timeline
 }
 
 func newStats(p *Pipeline) *stats {
@@ -48,6 +42,7 @@ func newStats(p *Pipeline) *stats {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 	}, []string{"step", "route"})
 	s := &stats{pipeline: p, total: steps.WithLabelValues("total", "any")}
+	s.timelines, s.olderTimelines = map[common.Hash]txpool.Timeline{}, map[common.Hash]txpool.Timeline{}
 	for i, name := range stepNames {
 		s.steps[0][i], s.steps[1][i] = steps.WithLabelValues(name, "direct"), steps.WithLabelValues(name, "lane")
 	}
@@ -68,11 +63,11 @@ func (s *stats) answered(wait time.Duration) {
 }
 
 func (s *stats) ended(hash common.Hash, t *txpool.Timeline) {
-	if len(s.timelines) < keptTimelines {
-		s.timelines = append(s.timelines, keptTimeline{})
+	if len(s.timelines) >= keptTimelines {
+		clear(s.olderTimelines)
+		s.timelines, s.olderTimelines = s.olderTimelines, s.timelines
 	}
-	s.timelines[s.finished%keptTimelines] = keptTimeline{hash, *t}
-	s.finished++
+	s.timelines[hash] = *t
 	observers := &s.steps[0]
 	if t.InLane {
 		observers = &s.steps[1]
@@ -84,8 +79,8 @@ func (s *stats) ended(hash common.Hash, t *txpool.Timeline) {
 
 func (s *stats) timeline(hash common.Hash) (t txpool.Timeline, found bool) {
 	s.pipeline.world.Await(func() {
-		for i := 0; i < len(s.timelines) && !found; i++ {
-			t, found = s.timelines[i].Timeline, s.timelines[i].hash == hash
+		if t, found = s.timelines[hash]; !found {
+			t, found = s.olderTimelines[hash]
 		}
 	})
 	return t, found
