@@ -19,6 +19,8 @@ const (
 	// With fewer than leastBatch jobs in the queue, waking other cores would take longer than it saves.
 	leastBatch = 8
 	mostBatch  = 96
+	// A sender's jobs are all in one set. So while others wait, a batch has no more than mostOfSender of them.
+	mostOfSender = 12
 	// A core begins no further run of a batch after aheadFor.
 	aheadFor = 2 * time.Millisecond
 	// After batchFor, jobs that have not been run go back to the queue. Nothing is sent meanwhile, so attempts would miss their block.
@@ -121,7 +123,9 @@ func (l *Lane) fillBatch() {
 				b.meet(&c.mark, i)
 			}
 		}
-		if next := j.sender.at(j.Tx.Nonce + 1); next != nil && next.stage == early && j.sender.unfinished < j.sender.window {
+		s := j.sender
+		hasItsShare := j.Tx.Nonce-b.members[s.mark.member].job.Tx.Nonce >= mostOfSender-1 && l.queue.Ready()
+		if next := s.at(j.Tx.Nonce + 1); next != nil && next.stage == early && s.unfinished < s.window && !hasItsShare {
 			l.enqueue(next)
 		}
 	}
