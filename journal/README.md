@@ -38,6 +38,7 @@ are still of use, but not as a guide to the code.
 - [Several cores within one lane](running-ahead.md)
 - [A gateway's attempt never waits for another node's](independent-attempts.md)
 - [Who runs an entry for its receipt](runs-after-ordering.md)
+- [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
 - [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.
 - [Contracts that hold a structure](structures.md), and a guess that a gateway had spoiled.
 

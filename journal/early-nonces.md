@@ -30,7 +30,7 @@ A gateway remembered the lowest nonce that had waited, woke only that, and forgo
 | The edge is never lost | 5,161; 4,337 | |
 | And a run is not wasted, and the window grows with the square of the progress | 6,066; 5,687 | 3,967; 5,871 |
 
-The last is kept. No scripted test shows the lost edge: one sender's backlog at two gateways drains in time with it too.
+The last was kept, until [the rule below](#one-rule). No scripted test shows the lost edge: one sender's backlog at two gateways drains in time with it too.
 
 ## What comes late is a flow of its own
 
@@ -39,10 +39,23 @@ are not written, and so are no longer hot. Its backlog came back under the names
 
 Transactions that have waited for a group already had a flow of their own for the gateway's cores. Now it counts for credit too, and those that have waited over a second for a nonce have another.
 
-## What is left
+## One rule
 
-**A large backlog still feeds itself.** With a million transactions waiting at six gateways, the lane returned 10,000 offers a second, and the rate fell to a sixth: see [the results](../docs/results.md#overload).
-We did not trace that run, and the wider window may have made it worse. Each gateway guesses whether another is about to send the missing nonce. The lane knows, so it should probably ask for a sender's next nonces, as it grants credit.
+With a million transactions waiting, that window and its exceptions [sent offers round and round](overload.md). We had meant to have the lane ask for each sender's next nonces. But it would have to be told of every one that waits,
+and told again after a failover, and a nonce that it knows of may still be seconds from its turn.
+
+Now a job may skip as many nonces that its gateway lacks as the log has lately taken of that sender's. Those that the gateway has do not count, so one gateway needs no window at all.
+
+| Tried | Result |
+|---|---|
+| A new sender may skip 3 | Market makers' bursts took two round trips: 12% of `order-books` waited over 50 ms, and two thirds of that for a nonce |
+| **64, but none if its client has a backlog** | About 1%. A backlog wastes one offer for each transaction of its first second, at most |
+| Twice the progress, halving in 200 ms | `busy-sender` carried 8,900 tx/s with 2 ms and with 10, where it had carried 5,700. But 0.6 s of a bundler's chain lay in the lane, and hid its own keys |
+| **The progress, halving in three waits for an overdue answer** | Half as many lay there |
+
+A transaction that is run again only to see whether it still needs a group which is down no longer lets its later nonces go.
+
+## What is left
 
 A backlog goes at the speed of the gateways and the lane, which can be more than one group's hosts can run. Nothing slows it until those are 1.2 s behind, and their witnesses come late. Then the group counts as down for a moment, and the drain stops and starts.
 We saw that once, on machines that lost a third of their CPU. A window of run time for each group, returned when its hosts have caught up, would be the cure. It is not built.

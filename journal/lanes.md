@@ -40,6 +40,8 @@ Hosts do not, since a machine may run dozens of them.
 
 ## Credit
 
+This was the first rule. [It has been replaced.](overload.md#credit)
+
 A flow is one client's transactions on one set of hot contracts. It may have as many on their way to the lane as the lane predicts in twice the time that they take to get there, plus 4 ms.
 Both figures are measured: the lane reports its rate, and the gateway times the way. The rest wait at their gateway as bytes, with no run, witness or timer, and are prepared when their turn comes.
 So waiting for credit does not make a transaction dearer. After a pause of 10 s at 25,000 tx/s, the network carried 41,000 to 50,000 a second on the best machines, and 20,000 to 32,000 on others.
