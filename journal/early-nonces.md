@@ -53,7 +53,8 @@ Now a job may skip as many nonces that its gateway lacks as the log has lately t
 | Twice the progress, halving in 200 ms | `busy-sender` carried 8,900 tx/s with 2 ms and with 10, where it had carried 5,700. But 0.6 s of a bundler's chain lay in the lane, and hid its own keys |
 | **The progress, halving in three waits for an overdue answer** | Half as many lay there |
 
-A transaction that is run again only to see whether it still needs a group which is down no longer lets its later nonces go.
+Counting the gateway's own nonces as certain was a mistake at first. Two of 10,000 simulated seeds never ended: the first nonce waited for a core, and those after it took every core, lay in the lane, were returned, and went again.
+So once the lane has returned a sender's nonce as early, none goes ahead until the log has taken another. A reviewer found that such jobs could also take all their client's bytes, so that bound is back.
 
 ## What is left
 

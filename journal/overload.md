@@ -40,10 +40,11 @@ That machine was short of CPU, so the last two do not differ by more than its no
 | The lane's rate times the gateway's way, shrunk in proportion to the wait | The lane's queue stayed at 3,000 to 5,400, and the others' worst second had 377 ms |
 | **A window that each job moves, by its own wait in the lane** | 100 to 600 after the first second, and 221 ms |
 
-The second is FAST TCP's rule, with a slow start. It needs neither the lane's rate nor an estimate of the way, so both are gone. Two tries failed:
+The second is FAST TCP's rule, with a slow start. It needs neither the lane's rate nor an estimate of the way, so both are gone. Three tries failed:
 
 - A job's own wait is not enough. The queue is by age, so old jobs pass, and report no wait while young ones lie there. A burst of equal age opened the window to 3,800. The lane now reports the work that the job has passed, if that is more.
   It counts only the same gateway's, or a gateway that is behind could never catch up.
+- Nor may the whole wait count. A reviewer showed that one client's holds then closed another's window, and left it 50 tx/s of 1,000. It now counts only as far as the job's own client has work in the queue.
 - We counted the wait behind a sender's earlier nonces too. Two gateways then shrank each other's windows, and `busy-sender` fell from 8,500 tx/s to 800.
 
 ## What is left

@@ -64,7 +64,7 @@ func (l *Lane) export() {
 	counter := func(name, help string, count func(counts) uint64) {
 		total(name, help, func() float64 { return float64(count(l.counts())) })
 	}
-	counter("offers", "Transactions that gateways have sent.", func(c counts) uint64 { return c.Taken })
+	counter("offers", "Transactions that gateways have sent.", func(c counts) uint64 { return c.Offers })
 	counter("returned", "Transactions sent back to their gateways.", func(c counts) uint64 { return c.Returned })
 	counter("evm_runs", "Runs of the EVM, before and after ordering.", func(c counts) uint64 { return c.Runs + c.RunsAhead + c.finisher.Runs })
 	counter("runs_ahead", "Predictions that were made in batches, on several cores.", func(c counts) uint64 { return c.RunsAhead })

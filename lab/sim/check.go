@@ -87,10 +87,7 @@ func (w *world) checkTimeOuts() {
 		timeOuts := p.lane.finisher.Counts.TimeOuts
 		if p.gateway != nil {
 			counts := p.gateway.pool.Counts()
-			timeOuts += counts.TimeOuts + counts.Finisher.TimeOuts
-			if w.mispredictions == 0 { // those are faults, and can keep a lane at one offer for seconds. Its Check finds any that it drops
-				timeOuts += counts.Overdue
-			}
+			timeOuts += counts.TimeOuts + counts.Reoffered + counts.Finisher.TimeOuts
 		}
 		if timeOuts > 0 {
 			failf("%v has had %d time-outs, without a fault or a heavy run", p, timeOuts)

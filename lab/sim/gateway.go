@@ -73,7 +73,7 @@ func (g *gateway) addMarks() {
 	marks["pool offers a transaction"] += int(c.Offers)
 	marks["pool adopts an orphan"] += int(c.Adopted)
 	marks["pool loads a page"] += int(c.Pages)
-	marks["pool times out"] += int(c.TimeOuts + c.Overdue)
+	marks["pool times out"] += int(c.TimeOuts + c.Reoffered)
 	g.w.addFinisherMarks(c.Finisher)
 }
 

@@ -39,7 +39,8 @@ func (l *List[T]) Add(nonce uint64, item T) {
 // Remove takes out an item that was added with this nonce. That is quickest for the first.
 func (l *List[T]) Remove(nonce uint64, item T) {
 	i := l.index(nonce)
-	if i += slices.Index(l.items[i:], item); i == 0 {
+	i += slices.Index(l.items[i:], item)
+	if i == 0 {
 		clear(l.items[:1])
 		l.items, l.nonces = l.items[1:], l.nonces[1:]
 	} else {

@@ -144,7 +144,7 @@ func (s *stats) export(f promauto.Factory) {
 	counter("settled_inputs", "Ordered entries that took an input from another node's settlement.", nil, func(c *counts) uint64 { return c.Finisher.Looked })
 	counter("host_outcomes", "Ordered entries whose outcome a host was asked for.", nil, func(c *counts) uint64 { return c.Finisher.FromHosts })
 	counter("time_outs", "Waits for an update, a settlement or the lane that were given up. Without faults there should be none.", nil,
-		func(c *counts) uint64 { return c.TimeOuts + c.Overdue + c.Finisher.TimeOuts })
+		func(c *counts) uint64 { return c.TimeOuts + c.Reoffered + c.Finisher.TimeOuts })
 	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
 	counter("offers", "Transactions sent to the lane.", nil, func(c *counts) uint64 { return c.Offers })
 	counter("returned", "Transactions that the lane has sent back.", nil, func(c *counts) uint64 { return c.Returned })

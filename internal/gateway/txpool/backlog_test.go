@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // These tests are of what could make a backlog feed itself: resends, early nonces, and work that is done twice.
@@ -103,10 +107,56 @@ func TestALaneThatWakesDoesNotSubmitWhatOthersHaveRun(t *testing.T) {
 	n.pass(promptly)
 	n.lane.freeAt = n.now
 	n.pass(time.Second)
-	if n.lane.Counts.Taken < uint64(len(all))/2 {
-		t.Fatalf("it had only %d offers", n.lane.Counts.Taken)
+	if n.lane.Counts.Offers < uint64(len(all))/2 {
+		t.Fatalf("it had only %d offers", n.lane.Counts.Offers)
 	}
 	atMost(n, "attempts that were turned down", n.lane.Counts.TurnedDown, 10)
 	n.lane.holdAnswers[updates] = false
 	n.isLeftEmpty()
+}
+
+func TestNoncesBehindAGapLeaveTheirClientItsCores(t *testing.T) {
+	book := addressIn(0, "book")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{book: {Code: tally(500)}}})
+	n.perGas = 0
+	g, a := n.gateways[0], n.newAccount()
+	g.take(a.call(0, book, nil)).runs(promptly)
+	for nonce := range uint64(200) {
+		g.take(a.call(2+nonce, book, nil))
+	}
+	n.pass(130 * ms)
+	if g.Status().InState["lane"] == 0 {
+		t.Fatal("none went ahead")
+	}
+	atMost(n, "the longest wait", longestOf([]*submission{g.take(a.call(1, book, nil)), g.take(n.newAccount().into(0, 0))}), promptly)
+}
+
+func TestOneClientsLateNoncesDoNotDelayAnothersRefusal(t *testing.T) {
+	n := start(t, setup{})
+	g := n.gateways[0]
+	gap := g.takeFrom("victim", n.newAccount().into(0, 5))
+	for range 2 {
+		a := n.newAccount()
+		g.takeFrom("other", a.into(0, 1))
+		n.pass(1200 * ms)
+		g.takeFrom("other", a.into(0, 0))
+		n.pass(2 * time.Second)
+	}
+	gap.isRefused(promptly, "nonce too high")
+}
+
+// The wait in the lane's queue is long then, but a smaller window would not shorten it.
+func TestOneClientsHoldsDoNotCloseAnothersWindow(t *testing.T) {
+	n, nft, walker := startWalker(t, 64)
+	n.heat(entry.Key{Address: nft})
+	stop := n.stream(ms, nft, nil)
+	for range 200 {
+		n.burst("flood", 1, walker, nil)
+		n.pass(10 * ms)
+	}
+	if n.lane.Counts.Holds < 20 {
+		t.Fatalf("the lane held only %d times", n.lane.Counts.Holds)
+	}
+	_, longest := stop()
+	atMost(n, "a mint's wait", longest, 4*promptly)
 }

@@ -86,7 +86,8 @@ func (p *Pool) startFast() {
 			continue
 		}
 		t := p.newTask(j)
-		if t.within = batchFor + mostOverrun; len(tasks) > 0 {
+		t.within = batchFor + mostOverrun
+		if len(tasks) > 0 {
 			t.before = tasks[len(tasks)-1]
 		}
 		tasks, cost = append(tasks, t), cost+max(j.nature.cost, j.client.cost)

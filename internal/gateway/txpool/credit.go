@@ -34,7 +34,9 @@ func (j *job) flowKey() flowKey {
 func (f *flow) hasCredit() bool { return f.used < int(f.window) }
 
 // adjust takes how long a job has waited in the lane's queue, out of the trip for which it held credit.
-// Each job of a window does so, so in one trip the window can double, or go half of the way to the right size.
+//
+// After hardly any wait the window grows by one, and so doubles in a trip. Otherwise it
+// moves in proportion to the distance from queueTarget, and goes half of the way to the right size in a trip.
 func (f *flow) adjust(waited, trip time.Duration) {
 	switch {
 	case waited < queueTarget && f.used < int(f.window)/2: // it does not use what it has

@@ -77,7 +77,7 @@ func (p *Pool) releaseParked() time.Duration {
 			return p.clock.Now()
 		default:
 			j := dequeue(g.queue)
-			j.nature.needsGroup, j.nature.onTrial = !g.isRetry, g.isRetry
+			j.nature.needsGroup = !g.isRetry
 			p.wake(j)
 		}
 	}

@@ -91,7 +91,6 @@ type nature struct {
 	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group      entry.Group   // the last that it waited for
 	needsGroup bool          // and that is not in doubt
-	onTrial    bool          // it is being run again only to see whether it still does
 	setbacks   int           // voids, and runs in the lane that went over the budget
 	exact      bool          // the sequencers take only an exact attempt
 	insists    bool          // see protocol.Offered
@@ -126,16 +125,13 @@ func (r jobRef) job() *job {
 	return r.j
 }
 
-// isHeldUp reports whether the job's later nonces have to wait.
-func (j *job) isHeldUp() bool { return j.state.isWaiting() || j.nature.onTrial }
-
 // setState ends whatever wait the job was in, and has it give up what its next state does not hold.
 func (p *Pool) setState(j *job, next state) {
 	if j.queue != nil {
 		j.queue.Remove(&j.place)
 		j.queue = nil
 	}
-	wasHeldUp := j.isHeldUp()
+	wasWaiting := j.state.isWaiting()
 	p.count(j, -1)
 	j.state = next
 	j.epoch++
@@ -157,10 +153,7 @@ func (p *Pool) setState(j *job, next state) {
 	if j.isOverdue && next <= queued {
 		p.room.overdue.Push(j.ref())
 	}
-	if next >= atLane {
-		j.nature.onTrial = false
-	}
-	if wasHeldUp && !j.isHeldUp() {
+	if wasWaiting && !next.isWaiting() {
 		p.wakeSuccessors(j)
 	}
 }
@@ -176,7 +169,7 @@ func (p *Pool) enqueue(j *job, next state, q *fair.Queue[*job], flow uint64) {
 	p.setState(j, next)
 	j.queue = q
 	rank := int64(j.serial)
-	if j.nature.isCopy { // its original has had its turn
+	if j.nature.isCopy { // it goes first, since it needs only its signature checked to be answered
 		rank -= math.MaxInt64
 	}
 	q.Push(&j.place, j.client.id, flow, rank, int64(j.nature.cost))
@@ -252,7 +245,8 @@ func (p *Pool) find(hash common.Hash) *job {
 func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 	j := &job{tx: tx, serial: p.nextSerial(), state: checking, timeline: Timeline{Arrived: p.clock.Now()}}
 	key := protocol.TransactionKey(tx.Hash)
-	if j.tag = p.cache.Tag(&key); p.jobs[j.tag] != nil || !p.makeRoom(j, clientName) {
+	j.tag = p.cache.Tag(&key)
+	if p.jobs[j.tag] != nil || !p.makeRoom(j, clientName) {
 		return nil
 	}
 	j.place.Value, j.nature.cost = j, fair.UsualCost
@@ -272,8 +266,8 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		j.charge(outcome)
 		j.charge = nil
 	}
-	if p.age(j) > backlogAge { // other gateways may still have a backlog, even if it was the last here
-		p.room.troubledAt = p.clock.Now()
+	if p.age(j) > backlogAge {
+		j.client.lateUntil = p.clock.Now() + gapPatience
 	}
 	p.noteAttempt(j)
 	p.end(j, nil)

@@ -171,7 +171,7 @@ func (p *Pool) watchLane() {
 	for l.sent.Len() > 0 && (l.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
 		if j := l.offers[l.sent.Pop().ticket]; j != nil {
 			if j.offer.Next >= j.tx.Nonce { // or else the lane may have been right to keep it, for the nonces before it
-				p.counts.Overdue++
+				p.counts.Reoffered++
 			}
 			p.recall(j)
 		}
@@ -250,6 +250,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.restFor(j, longestRest)
 		p.watchSender(j.sender)
 	case protocol.NonceEarly:
+		j.sender.isStuck = true
 		p.tryAgain(j) // the nonce may have come since
 		p.probe(j.sender)
 	case protocol.OverBudget:

@@ -81,7 +81,7 @@ type Counts struct {
 	Offers     uint64
 	Returned   uint64 // by the lane
 	TimeOuts   uint64 // waits for an update that were given up
-	Overdue    uint64 // offers that were made again for want of a report
+	Reoffered  uint64 // for want of a report
 	Adopted    uint64
 	Pages      uint64 // of a contract's state, fetched in bulk
 	Finisher   finish.Counts
@@ -216,14 +216,14 @@ type Status struct {
 	InState map[string]int // transactions, by what they wait for
 	Waiting []protocol.GroupCount
 	Jobs    int
-	Backlog int // of those, how many have waited for over a second
-	Bytes   int
+	Backlog int           // of those, how many have waited for over a second
+	Bytes   int           // of the transactions, without their runs and offers
 	Lane    protocol.Lane // as the sequencers name it
 }
 
 // Status describes the pool.
 func (p *Pool) Status() Status {
-	s := Status{InState: map[string]int{}, Jobs: len(p.jobs), Backlog: p.room.backlog, Bytes: p.room.all.total + p.room.active.total, Lane: p.log.Lane}
+	s := Status{InState: map[string]int{}, Jobs: len(p.jobs), Backlog: p.room.backlog, Bytes: p.room.all.total, Lane: p.log.Lane}
 	for state, n := range p.inState {
 		s.InState[stateNames[state]] += n
 	}

@@ -111,7 +111,7 @@ func TestWhatWasOfferedWithoutAReportIsNeverRefused(t *testing.T) {
 	n := startHot(t, setup{gateways: 2})
 	g, tx := n.gateways[0], n.newAccount().call(2, hot, nil)
 	first := g.take(tx)
-	n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Taken > 0 })
+	n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Offers > 0 })
 	n.lane.paused = true
 	n.pass(time.Second)
 	second := g.take(tx)
@@ -143,7 +143,7 @@ func TestWhatALaneMayHaveSubmittedIsNeverRefused(t *testing.T) {
 			g := n.gateways[0]
 			n.lane.repeats = repeats
 			s := g.take(n.newAccount().call(0, proxy, nil))
-			n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Taken > 0 })
+			n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Offers > 0 })
 			g.quota = &protocol.Refusal{Message: "over the quota"}
 			if !repeats {
 				s.isRefused(promptly, "quota")
@@ -213,8 +213,8 @@ func TestALaneThatCannotBeReachedIsPassedAndNothingRunsTwice(t *testing.T) {
 	s.runs(2*time.Second - n.now)
 	g.holdQuestions[offers] = false
 	n.pass(promptly)
-	if n.isLeftEmpty(); n.lane.Counts.Taken == 0 || len(s.attempts()) != 1 {
-		t.Errorf("the lane got %d offers, and there were %d attempts", n.lane.Counts.Taken, len(s.attempts()))
+	if n.isLeftEmpty(); n.lane.Counts.Offers == 0 || len(s.attempts()) != 1 {
+		t.Errorf("the lane got %d offers, and there were %d attempts", n.lane.Counts.Offers, len(s.attempts()))
 	}
 }
 

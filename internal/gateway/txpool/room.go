@@ -61,6 +61,9 @@ type client struct {
 	footprint footprint
 	cost      time.Duration // of its recent runs
 
+	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
+	lateUntil time.Duration
+
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes
 }

@@ -17,10 +17,10 @@ const (
 	// Nonces that pass through the log one after another, from any gateways, take up to nonceEvery each. A sender that is faster goes to the lane.
 	nonceEvery = 30 * time.Millisecond
 	// A sender's reach begins at firstReach, unless its client has a backlog, and grows with each nonce that the log takes.
-	// It halves in reachHalves times the wait for an overdue answer, which outlasts a nonce's way through the lane and the log, and
-	// back. It should be no wider than that: the further ahead of its turn a job is run, the fewer of its keys are found.
-	firstReach  = 64
-	reachHalves = 3
+	// Its half-life is reachLife times the log's Overdue, which outlasts a nonce's way through the lane and the log, and back.
+	// It should be no wider than that: the further ahead of its turn a job is run, the fewer of its keys are found.
+	firstReach = 64
+	reachLife  = 3
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
 
@@ -49,9 +49,10 @@ type sender struct {
 
 	fast     bool    // two of its nonces have come closer together than nonceEvery each
 	reach    float64 // as of movedAt. See isTooEarly
+	isStuck  bool    // the lane has waited in vain for one of its nonces, and next has not grown since
 	earliest uint64  // no job that waits for its nonce has one between next and this
 
-	movedAt   time.Duration // when next last grew, or its first job came
+	movedAt   time.Duration // when its first job came, or next last grew once it was known
 	isWaiting bool          // it is in senders.waiting
 	isProbed  bool          // a question about it is open
 	probers   []jobRef      // wait for the answer
@@ -121,10 +122,10 @@ func (s *sender) isNext(j *job) bool {
 	return j.tx.Nonce == s.first().tx.Nonce
 }
 
-// holdsUp reports whether the job follows one that is held up.
+// holdsUp reports whether the job follows one that waits.
 func (s *sender) holdsUp(j *job) bool {
 	before := s.jobs.Last(s.next, j.tx.Nonce)
-	return len(before) > 0 && !slices.ContainsFunc(before, func(other *job) bool { return !other.isHeldUp() })
+	return len(before) > 0 && !slices.ContainsFunc(before, func(other *job) bool { return !other.state.isWaiting() })
 }
 
 // isChained reports whether the job should follow its sender's earlier ones in the lane, where a link costs no round trip.
@@ -140,6 +141,7 @@ func (s *sender) isChained(j *job) bool {
 //
 // It may go ahead to the lane if the nonces before it will soon be there too. Of those that this gateway does not have, only
 // the sender's pace tells. So it may skip as many as the sender's reach: a window that opens as they move, and closes when they stop.
+// Such jobs leave a part of their client's active bytes free, or they could keep the very nonces that they wait for from a core.
 func (p *Pool) isTooEarly(j *job) bool {
 	s := j.sender
 	switch {
@@ -148,13 +150,15 @@ func (p *Pool) isTooEarly(j *job) bool {
 	case !s.known: // it is about to be
 		return !s.fast || j.nature.heavy
 	}
-	ahead := j.tx.Nonce - s.next
-	here := uint64(len(s.jobs.Between(s.next, j.tx.Nonce)))
-	return j.nature.heavy || !j.isForLane() || ahead >= min(here+uint64(p.reach(s))+1, protocol.MaxPending)
+	if s.isStuck || j.nature.heavy || !j.isForLane() || j.tx.Nonce-s.next >= protocol.MaxPending {
+		return true
+	}
+	missing := int(j.tx.Nonce-s.next) - len(s.jobs.Between(s.next, j.tx.Nonce))
+	return missing > int(p.reach(s)) || !p.room.active.admits(2*j.client.footprint.active)
 }
 
 func (p *Pool) reach(s *sender) float64 {
-	return s.reach * math.Exp2(float64(s.movedAt-p.clock.Now())/float64(reachHalves*p.log.Overdue()))
+	return s.reach * math.Exp2(float64(s.movedAt-p.clock.Now())/float64(reachLife*p.log.Overdue()))
 }
 
 func (p *Pool) awaitNonce(j *job) {
@@ -214,7 +218,7 @@ func (p *Pool) stopSender(s *sender, next uint64) {
 	if next > old && s.known {
 		s.reach, s.movedAt = p.reach(s)+float64(next-old), p.clock.Now()
 	}
-	s.known, s.next = true, next
+	s.known, s.next, s.isStuck = true, next, s.isStuck && next <= old
 	s.changes++
 	for _, j := range s.jobs.Between(min(old, next), max(next, s.free)) {
 		if (j.state.isWaiting() || j.state == queued) && s.hasPassed(j) { // to say so takes no core
@@ -269,10 +273,13 @@ func (p *Pool) awaitProbe(j *job) {
 // refuseAfterGap refuses the jobs that have waited for too long for a nonce that is not here.
 func (p *Pool) refuseAfterGap(s *sender) {
 	patience, now := gapPatience, p.clock.Now()
-	if now-p.room.troubledAt < gapPatience || p.fetcher.Suspects() {
+	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 {
+		return
+	}
+	if now-p.room.troubledAt < gapPatience || now < s.first().client.lateUntil || p.fetcher.Suspects() {
 		patience = longGapPatience
 	}
-	if now-s.movedAt < patience || len(s.jobs.At(s.next)) > 0 {
+	if now-s.movedAt < patience {
 		return
 	}
 	for _, j := range s.jobs.From(s.next) {

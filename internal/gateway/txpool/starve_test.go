@@ -283,7 +283,7 @@ func TestTheKeysOfOfferedTransactionsAreCountedOrDropped(t *testing.T) {
 			t.Errorf("%d transactions take %d bytes, and count as %d", status.Jobs, grown, status.Bytes)
 		}
 	}
-	if n.lane.Counts.Taken == 0 {
+	if n.lane.Counts.Offers == 0 {
 		t.Error("none was offered")
 	}
 }

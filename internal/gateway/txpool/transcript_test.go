@@ -128,7 +128,7 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) {
 		return
 	case "lane":
 		c := n.lane.Counts
-		fmt.Fprintf(&s.out, "offers: %d, runs: %d, steps aside: %d, attempts on a guess: %d, run again: %d, void: %d\n", c.Taken, c.Runs, c.StepsAside, c.Guesses, c.Reruns, c.Voids)
+		fmt.Fprintf(&s.out, "offers: %d, runs: %d, steps aside: %d, attempts on a guess: %d, run again: %d, void: %d\n", c.Offers, c.Runs, c.StepsAside, c.Guesses, c.Reruns, c.Voids)
 		return
 	default:
 		t.Fatalf("there is no command %q", d.Cmd)

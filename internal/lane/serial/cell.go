@@ -54,7 +54,7 @@ func newCell(k *entry.Key, tag uint64, known cache.Known, guesser *predict.Runne
 
 // findCells looks up those of an offer's keys.
 func (t *table) findCells(o *Offer) {
-	o.turns, o.cells = t.turns.Load(), make([]*cell, len(o.Keys))
+	o.generation, o.cells = t.generation.Load(), make([]*cell, len(o.Keys))
 	for i := range o.Keys {
 		o.cells[i] = t.cellOf(&o.Keys[i].Key, nil)
 	}
@@ -63,7 +63,7 @@ func (t *table) findCells(o *Offer) {
 
 // renewCells looks them up again if they may have been dropped.
 func (t *table) renewCells(o *Offer) {
-	if o.turns != t.turns.Load() {
+	if o.generation != t.generation.Load() {
 		t.findCells(o)
 	}
 }
@@ -118,9 +118,8 @@ func (l *Lane) setBase(c *cell, value common.Hash, asOf entry.Position) {
 // sweepCells drops those that have not been used lately.
 func (l *Lane) sweepCells() {
 	now := l.clock.Now()
-	young, old := l.table.count()
-	l.table.inUse.Store(young+old > 0)
-	if now-l.turnedAt < cellLife && young < mostYoungCells {
+	young := l.table.noteUse()
+	if now-l.rotatedAt < cellLife && young < mostYoungCells {
 		return
 	}
 	for a := range l.chain.all() {
@@ -131,8 +130,8 @@ func (l *Lane) sweepCells() {
 	for _, s := range l.senders.byTag {
 		l.table.keep(s.cell)
 	}
-	l.table.turn()
-	l.turnedAt = now
+	l.table.rotate()
+	l.rotatedAt = now
 }
 
 // An Update is one of the sequencers', of a key that the lane has.

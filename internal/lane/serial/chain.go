@@ -155,7 +155,7 @@ func (l *Lane) predict(j *job, ahead *prediction) time.Duration {
 	}
 	took := p.Cost(l.world.Lap(gas))
 	cost += took
-	l.usualCost += (cost - l.usualCost) / 128
+	j.client.cost += (cost - j.client.cost) / 32
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
 	j.cost = cost
 	return took

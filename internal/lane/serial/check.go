@@ -45,7 +45,7 @@ func (l *Lane) Check() error {
 	if kept != counted {
 		return fmt.Errorf("the lane's totals are %+v, but its jobs come to %+v", kept, counted)
 	}
-	if c := &l.Counts; c.Taken != c.Finished+c.Returned+c.Repeated+uint64(l.jobs) {
+	if c := &l.Counts; c.Offers != c.Finished+c.Returned+c.Repeated+uint64(l.jobs) {
 		return fmt.Errorf("the lane has %d jobs, so it has dropped one without a report: %+v", l.jobs, *c)
 	}
 	return l.checkCells(attempts)

@@ -45,6 +45,8 @@ type client struct {
 	name   string
 	id     uint64
 	jobs   int
+	queued int           // of those
+	cost   time.Duration // of its runs, on average
 	leftAt time.Duration
 
 	guessWindow, guessing int
@@ -54,7 +56,7 @@ type client struct {
 func (all *clients) join(name string) *client {
 	c := all.byName[name]
 	if c == nil {
-		c = &client{name: name, id: fair.ClientID(name), guessWindow: firstGuessWindow}
+		c = &client{name: name, id: fair.ClientID(name), cost: fair.UsualCost, guessWindow: firstGuessWindow}
 		all.byName[name] = c
 		all.kept.Push(c)
 	}

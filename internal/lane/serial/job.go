@@ -15,11 +15,10 @@ import (
 // An Offer is a gateway's transaction, decoded.
 type Offer struct {
 	protocol.Offered
-	Tx *evm.Tx
-	// These are the cells of its keys, as found after so many turns of the table, until it has been run. Its sender's tells the nonce.
-	cells      []*cell
+	Tx         *evm.Tx
+	cells      []*cell // one for each of its Keys, until it has been run
 	senderCell *cell
-	turns      uint32
+	generation uint32 // the table's, when those were looked up
 	// claims is memory for its first attempt. To get that takes a tenth of the time of a swap.
 	claims entry.Claims
 	inputs []common.Hash
@@ -84,14 +83,14 @@ type job struct {
 func (l *Lane) Take(gatewayName string, offers []*Offer) {
 	g, now := l.gateway(gatewayName), l.clock.Now()
 	for _, offer := range offers {
-		l.Counts.Taken++
+		l.Counts.Offers++
 		s := l.senderOf(offer)
 		if twin := s.at(offer.Tx.Nonce); twin != nil {
 			l.takeTwin(twin, g, offer)
 			continue
 		}
 		j := &job{Offer: offer, gateway: g, client: l.clients.join(offer.Client), sender: s, credited: true, offeredAt: now}
-		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, l.usualCost, j
+		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, j.client.cost, j
 		l.jobs++
 		s.add(j, now)
 		l.advanceSender(s, offer.Next)
@@ -123,6 +122,7 @@ func (l *Lane) admit(j *job) {
 func (l *Lane) enqueue(j *job) {
 	j.stage, j.queuedAt = queued, l.clock.Now()
 	j.gateway.queued++
+	j.client.queued++
 	l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
 }
 
@@ -130,6 +130,7 @@ func (l *Lane) dequeue() *job {
 	j := l.queue.Pop()
 	j.stage = atHand
 	j.gateway.queued--
+	j.client.queued--
 	return j
 }
 

@@ -59,7 +59,7 @@ type Config struct {
 
 // Counts are totals since the lane began.
 type Counts struct {
-	Taken, Finished, Returned, Repeated uint64 // offers. The last are of jobs that it had already
+	Offers, Finished, Returned, Repeated uint64 // Repeated ones are of jobs that it had already
 
 	Runs             uint64 // on the loop
 	RunsAhead, Stood uint64 // in batches, and those of them that were of use
@@ -83,19 +83,18 @@ type Lane struct {
 	log     *predict.Log
 	fetcher *fetch.Fetcher
 
-	queue     fair.Queue[*job] // of the jobs whose turn it is with their senders
-	senders   senders
-	clients   clients
-	jobs      int
-	hold      hold
-	gateways  []*gateway
-	usualCost time.Duration // of a job's run
+	queue    fair.Queue[*job] // of the jobs whose turn it is with their senders
+	senders  senders
+	clients  clients
+	jobs     int
+	hold     hold
+	gateways []*gateway
 
 	table table
 	chain chain
 	batch batch
 
-	sweptAt, turnedAt time.Duration
+	sweptAt, rotatedAt time.Duration
 }
 
 // New returns a lane with nothing to do.
@@ -103,7 +102,7 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock)}
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
 	l.fetcher.OnWitness = l.witnessArrived
-	l.senders.byTag, l.clients.byName, l.usualCost = map[uint64]*sender{}, map[string]*client{}, fair.UsualCost
+	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
 	l.table.cache = config.Cache
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
 	return l
@@ -188,14 +187,16 @@ type Status struct {
 	Lane                         protocol.Lane // as the sequencers name it
 	Queued, SetAside, Unfinished int           // transactions
 	QueuedFor                    time.Duration // the work that those in the queue amount to
-	Keys                         int           // in its map. Some count twice
+	Keys                         int           // that it has used since its table last rotated
 }
 
 // Status describes the lane.
 func (l *Lane) Status() Status {
-	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished, QueuedFor: time.Duration(l.queue.Len()) * l.usualCost}
-	young, old := l.table.count()
-	s.Keys = young + old
+	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished}
+	s.Keys, _ = l.table.count()
+	for _, c := range l.clients.byName {
+		s.QueuedFor += time.Duration(c.queued) * c.cost
+	}
 	s.SetAside = l.jobs - s.Queued - s.Unfinished
 	return s
 }

@@ -34,12 +34,22 @@ func (l *Lane) returnCredit(j *job) {
 		return
 	}
 	taken := protocol.Taken{Ticket: j.Ticket}
-	if j.stage == atHand { // an old job passes those that wait, so its own wait may say little
-		passed := time.Duration(min(l.queue.LenOf(j.client.id, j.Flow), j.gateway.queued)) * j.cost
-		taken.WaitMicros = micros(max(l.clock.Now()-j.queuedAt, passed, time.Microsecond))
+	if j.stage == atHand {
+		taken.WaitMicros = micros(l.waitOf(j))
 	}
 	report := l.reportTo(j.gateway, creditWithin)
 	j.credited, report.Taken = false, append(report.Taken, taken)
+}
+
+// waitOf returns how much too soon a job that has left the queue was sent, by which its gateway sizes its flow's window.
+//
+// That is its time in the queue, but no more than its client's work there: the rest was for other clients, and a smaller window
+// would only give them more. And it is no less than its gateway's work in its flow: the queue is by age, so an old job does not wait for that.
+func (l *Lane) waitOf(j *job) time.Duration {
+	c := j.client
+	ofClient := time.Duration(c.queued) * c.cost
+	ofGateway := time.Duration(min(l.queue.LenOf(c.id, j.Flow), j.gateway.queued)) * c.cost
+	return max(min(l.clock.Now()-j.queuedAt, ofClient), ofGateway, time.Microsecond)
 }
 
 func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }

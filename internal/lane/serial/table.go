@@ -14,12 +14,12 @@ const tableShards = 64
 // A table finds the cell of a key, or makes one. It is safe for concurrent use, so other cores do that for the loop: most keys
 // are new, and to look them up takes as long as a swap. Of a cell that it has returned, only the key and the tag are for them to read.
 //
-// It has two generations. A cell that is looked up joins the young one, and turn drops the old one.
+// It has two generations. A cell that is looked up joins the young one, and rotate drops the old one.
 type table struct {
-	cache  *cache.Cache
-	shards [tableShards]tableShard
-	turns  atomic.Uint32
-	inUse  atomic.Bool // it may have cells
+	cache      *cache.Cache
+	shards     [tableShards]tableShard
+	generation atomic.Uint32
+	inUse      atomic.Bool // it may have cells
 }
 
 type tableShard struct {
@@ -52,7 +52,7 @@ func (t *table) cellOf(k *entry.Key, guesser *predict.Runner) *cell {
 		return c
 	}
 	if c = s.old[tag]; c == nil || c.key != *k {
-		if !t.inUse.Load() {
+		if !t.inUse.Load() { // a store would make the cores share a line of memory
 			t.inUse.Store(true)
 		}
 		c = newCell(k, tag, t.cache.Look(k, tag), guesser)
@@ -71,22 +71,22 @@ func (t *table) find(tag uint64) *cell {
 	return s.old[tag]
 }
 
-// keep has a cell outlast the next turn.
+// keep has a cell outlast the next rotation.
 func (t *table) keep(c *cell) {
 	s := t.lock(c.tag)
 	defer s.Unlock()
 	s.add(c)
 }
 
-// turn drops the cells that have been neither looked up nor kept since the last turn.
-func (t *table) turn() {
+// rotate drops the cells that have been neither looked up nor kept since the last rotation.
+func (t *table) rotate() {
 	for i := range uint64(tableShards) {
 		s := t.lock(i)
 		clear(s.old)
 		s.young, s.old = s.old, s.young
 		s.Unlock()
 	}
-	t.turns.Add(1)
+	t.generation.Add(1)
 }
 
 // count returns the number of cells in each generation. Some are in both.
@@ -97,4 +97,17 @@ func (t *table) count() (young, old int) {
 		s.Unlock()
 	}
 	return young, old
+}
+
+// noteUse brings inUse up to date, and returns the number of young cells.
+func (t *table) noteUse() int {
+	young, old := t.count()
+	if young+old == 0 {
+		t.inUse.Store(false)
+		young, old = t.count() // another goroutine may just have added one
+	}
+	if young+old > 0 {
+		t.inUse.Store(true)
+	}
+	return young
 }

@@ -39,7 +39,7 @@ type Offered struct {
 
 	Next     uint64         // the sender's first nonce without an attempt, as far as the gateway knows
 	Replaces entry.Position // its void attempt, if any
-	Insists  bool           // it was returned as NonceTaken, but the leader has said that the nonce is free
+	Insists  bool           // its nonce seemed to be taken, but the leader has said that it is free
 	Exact    bool           // the sequencer takes only an exact attempt
 	Heavy    bool           // its run needs more than the usual budget of gas
 	Verifies bool           // its run checks signatures or proofs
@@ -54,8 +54,9 @@ type ReportRequest struct {
 
 // Taken says that an offer is not in the lane's queue, and so holds no credit any more.
 type Taken struct {
-	Ticket     uint64
-	WaitMicros uint32 // in its flow's queue, or as long as its gateway's others there will take; 0 if it has been set aside without that
+	Ticket uint64
+	// WaitMicros is how much later it could have been sent. It is 0 if the offer has only been set aside.
+	WaitMicros uint32
 }
 
 // Finished has the final outcome of an offer, as far as its receipt needs it.
