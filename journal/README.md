@@ -76,6 +76,7 @@ are still of use, but not as a guide to the code.
 - [The baseline](baseline.md): the first complete version's figures. †
 - The first core's results, on [one machine](first-core-results.md) and on [separate machines](first-core-scale.md). †
 - The second core's [first results](second-core-results.md) and [its last](second-core-last-results.md). †
+- [The first results of gateways and lanes](lanes-first-results.md)
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
 - [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)

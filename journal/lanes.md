@@ -15,7 +15,7 @@ fed itself. On one busy machine with `--rtt 2ms`, it carried 8,605 of 16,000.
 | A serial loop in a role of its own | 13,230 of 16,000 on its first day, on that same busy machine. At 400 groups, 35,792 of 36,000 |
 
 We chose the last, and deleted the locks, the overlay, the leases and their balancing. The scheduler is kept in the history, at `3e7bb84`, and
-[the results](../docs/results.md) compare the two on each protocol.
+[the results](lanes-first-results.md) compare the two on each protocol.
 
 A lane runs each transaction once more than a gateway would have. That is its price: `hot-pool` takes 3.3 runs outside the hosts.
 
@@ -50,4 +50,4 @@ Waiting for a nonce [still can](early-nonces.md#what-is-left).
 ## What is not built
 
 There is one lane. The protocol has no planner, and no set of keys moves. On a quiet machine its loop is 60% busy at 25,000 tx/s of `hot-pool`. On one that loses a quarter of its time, or on `market` with 60,000 contracts, that loop is the limit.
-There it takes up to 100 µs a transaction. In one profile the EVM was about a quarter of that, and much of the rest looked like misses of the processor's cache, in its maps of cells and witnesses. Finding an offer's cells on other cores is the next step.
+There it takes up to 100 µs a transaction. In one profile the EVM was about a quarter of that, and much of the rest looked like misses of the processor's cache, in its maps of cells and witnesses. [That is now done on other cores](running-ahead.md#looking-keys-up-elsewhere).
