@@ -22,8 +22,8 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// timelineCost is charged for each gateway that is asked for a timeline. It searches in the loop that
-// all its transactions pass through, so the price is several times what that takes.
+// timelineCost is charged for each gateway that is asked for a timeline. It looks that up in the loop that
+// all its transactions pass through, so the price is far above what that takes.
 const timelineCost = 4 * time.Millisecond
 
 type console struct {

@@ -72,14 +72,14 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 func (p *Pool) checkTotals() error {
 	type totals struct {
 		inState                                       [ended]int
-		footprint, clientsWeight                      footprint
+		footprint, clientsFootprint                   footprint
 		backlog, offers, credits, ownWrites, ofSender int
 	}
 	var counted totals
 	for _, j := range p.jobs {
 		counted.inState[j.state]++
 		counted.footprint.add(j.footprint)
-		counted.clientsWeight.add(j.footprint)
+		counted.clientsFootprint.add(j.footprint)
 		if j.footprint.staying > 0 {
 			counted.backlog++
 		}
@@ -100,7 +100,7 @@ func (p *Pool) checkTotals() error {
 	r := &p.room
 	kept := totals{inState: p.inState, footprint: footprint{r.all.total, r.staying.total, r.active.total}, backlog: r.backlog, offers: len(p.lane.offers)}
 	for _, c := range r.clients {
-		kept.clientsWeight.add(c.footprint)
+		kept.clientsFootprint.add(c.footprint)
 		if c.isPaused && c.footprint.active == 0 {
 			return fmt.Errorf("client %q gets no core, and has nothing under way that would change that", c.name)
 		}

@@ -81,21 +81,18 @@ func (l *Lane) workOnBatch() time.Duration {
 	spent, isLong := l.world.Lap(0), false
 	for i := range b.members {
 		m := &b.members[i]
-		ahead := &m.ahead
-		if ahead.Run == nil {
-			ahead = nil
-		}
+		hasRun := m.ahead.Run != nil
 		switch j := m.job; {
-		case isLong && ahead == nil: // others may be due first, by now
+		case isLong && !hasRun: // others may be due first, by now
 			l.admit(j)
 		case l.takeTurn(j):
 			l.returnCredit(j)
 			l.repair()
-			took := l.predict(j, ahead)
+			took := l.predict(j, m.ahead)
 			spent, isLong = spent+took, isLong || took > fair.SlowRun || spent > batchFor
 		}
-		if m.job.stage == early && ahead != nil { // the nonce before it has stepped aside, and it might be next to do so
-			l.fetchMissing(m.job, ahead.cells)
+		if m.job.stage == early && hasRun { // the nonce before it has stepped aside, and it might be next to do so
+			l.fetchMissing(m.job, m.ahead.cells)
 		}
 		m.job, m.ahead.Run = nil, nil
 	}

@@ -117,23 +117,21 @@ func (c *chain) aimAt(now time.Duration) time.Duration {
 }
 
 // predict appends the attempt of a job whose witnesses have been absorbed, if it can, and returns the time that this took.
-// It runs the job, unless a run that was made ahead still stands.
-func (l *Lane) predict(j *job, ahead *prediction) time.Duration {
+// It runs the job, unless p has a run that was made ahead, and that still stands.
+func (l *Lane) predict(j *job, p prediction) time.Duration {
 	c := &l.chain
 	if l.hold.job == j {
 		l.aimHeld(j)
 	}
 	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
-	var p prediction
 	var gas uint64 // that the loop has run
 	var cost time.Duration
-	if ahead != nil {
+	if p.Run != nil {
 		l.Counts.RunsAhead++
-		cost = ahead.Cost(ahead.took)
+		cost = p.Cost(p.took)
 	}
-	if ahead != nil && ahead.stands() {
+	if p.Run != nil && p.stands() {
 		l.Counts.Stood++
-		p = *ahead
 	} else {
 		p = l.run(a)
 		gas = p.Gas

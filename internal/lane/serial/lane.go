@@ -149,7 +149,7 @@ func (l *Lane) work() bool {
 			break
 		}
 		l.absorb(j.Offer)
-		spent += max(l.predict(j, nil), time.Microsecond)
+		spent += max(l.predict(j, prediction{}), time.Microsecond)
 	}
 	return spent > 0
 }
