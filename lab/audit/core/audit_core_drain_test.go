@@ -1,0 +1,53 @@
+//go:build slow
+
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
+)
+
+// Forty-five calls come at once from one client, to fifteen contracts, and then nothing more. No node fails. Each hashes for 15M gas, which takes
+// longer than a block, and then stores block.number. The control stores a constant. All must end.
+//
+// See TestAuditABurstOfLongRunsThatReadTheBlockDrains in gateway/txpool. This one needs a machine on which the run takes over 100 ms.
+func TestAuditABurstOfLongRunsThatReadTheBlockEnds(t *testing.T) {
+	known.Bug(t, 61)
+	for name, op := range map[string]vm.OpCode{"control": vm.CHAINID, "block.number": vm.NUMBER} {
+		t.Run(name, func(t *testing.T) {
+			const calls, contracts = 45, 15
+			p := program.New().Push(2400)
+			_, hash := p.Jumpdest()
+			p.Push(32<<10).Op(vm.PUSH0, vm.KECCAK256, vm.PUSH0, vm.MSTORE).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(hash).Op(vm.JUMPI)
+			genesis := map[common.Address]cluster.Account{}
+			code := p.Op(op, vm.CALLER, vm.SSTORE).Bytes()
+			for i := range contracts {
+				genesis[coreAddressIn(0, i)] = cluster.Account{Code: code}
+			}
+			n := coreStart(t, cluster.Shape{Replicas: 1}, genesis, false)
+			s, began := n.dial(0, 1), time.Now()
+			answers := make(chan error, calls)
+			for i := range calls {
+				go func() { answers <- s.send(coreCall(coreAddressIn(0, i%contracts), nil), 5*time.Minute) }()
+			}
+			for left := calls; left > 0; left-- {
+				select {
+				case err := <-answers:
+					if err != nil {
+						t.Fatal(err)
+					}
+				case <-time.After(100 * time.Second):
+					t.Fatalf("no transaction has ended for 100 s, and %d of %d are left: %s", left, calls, n.metrics("gateway-0", "weft_gateway_waiting", "weft_gateway_evm_runs", "weft_gateway_late"))
+				}
+			}
+			t.Logf("all have ended after %v", time.Since(began).Round(time.Second))
+		})
+	}
+}
