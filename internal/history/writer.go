@@ -30,6 +30,7 @@ type writer struct {
 	replayer
 	comparer *comparer
 	log      *slog.Logger
+	logName  uint64 // of the log that it follows
 
 	draft  *segment.Builder
 	last   uint64                // the last block in any of its drafts
@@ -50,9 +51,10 @@ func (h *historian) write(ctx context.Context) error {
 // newWriter returns one for the blocks after a sealed one, or after the genesis.
 func (h *historian) newWriter(after uint64) *writer {
 	env := h.env
+	roster, _ := env.Roster()
 	w := &writer{
 		replayer: replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
-		comparer: h.comparer, log: env.Log,
+		comparer: h.comparer, log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
 	}
@@ -158,6 +160,7 @@ func (w *writer) store(ctx context.Context) error {
 				continue
 			}
 			ref, data := full.Finish()
+			ref.Log = w.logName
 			putting, cancel := context.WithTimeout(ctx, putTimeout)
 			err := w.catalog.Put(putting, ref, data)
 			if cancel(); err != nil {

@@ -186,8 +186,12 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 
 func (c *Catalog) list(ctx context.Context, directory, after string) (refs []segment.Ref, err error) {
 	listed, err := c.store.List(ctx, directory, after)
+	var ends Ends
+	if err == nil && len(listed) > 0 {
+		ends, err = ReadEnds(ctx, c.store)
+	}
 	for _, object := range listed {
-		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok {
+		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok && ends.Keeps(r) {
 			refs = append(refs, r)
 		}
 	}

@@ -301,6 +301,20 @@ func (e *PartError) Error() string { return e.Err.Error() }
 
 // Merge writes one index with the postings of a few files.
 func Merge(ctx context.Context, out io.Writer, parts []*File) error {
+	return merge(ctx, out, parts, func(Posting) bool { return true })
+}
+
+// Cut writes an index with those of a file's postings that lie in the blocks up to one, which ends at a position.
+func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last entry.Position) error {
+	return merge(ctx, out, []*File{f}, func(p Posting) bool {
+		if p.Term.leadsToBlocks() {
+			return p.Value <= lastBlock
+		}
+		return p.Value <= uint64(last)
+	})
+}
+
+func merge(ctx context.Context, out io.Writer, parts []*File, keep func(Posting) bool) error {
 	w, count := &fileWriter{out: out}, uint64(0)
 	scanners := make([]*scanner, len(parts)) // nil once at its end
 	advance := func(i int) {
@@ -316,7 +330,7 @@ func Merge(ctx context.Context, out io.Writer, parts []*File) error {
 		scanners[i], count = &scanner{source: f.source, pages: f.footer.Index}, count+f.footer.Postings
 		advance(i)
 	}
-	w.index(count, func() (least Posting, ok bool) {
+	next := func() (least Posting, ok bool) {
 		from := -1
 		for i, s := range scanners {
 			if s != nil && (from < 0 || s.Compare(least) < 0) {
@@ -327,6 +341,12 @@ func Merge(ctx context.Context, out io.Writer, parts []*File) error {
 			advance(from)
 		}
 		return least, from >= 0
+	}
+	w.index(count, func() (p Posting, ok bool) {
+		for p, ok = next(); ok && !keep(p); {
+			p, ok = next()
+		}
+		return p, ok
 	})
 	return w.close()
 }

@@ -106,12 +106,14 @@ type Ref struct {
 	// Level is 0 for a segment, and for a merged index one more than that of its parts.
 	Level int
 	// ID keeps two writers of the same blocks from writing the same object. A segment's is the xxHash64 of its bytes.
-	ID    uint64
+	ID uint64
+	// Log is the name of the log that its last block was read from. After a recovery, two logs have blocks of the same numbers.
+	Log   uint64
 	Bytes int64
 }
 
 // Names sort by their last block, so that what is new comes at the end of a listing.
-const nameFormat = "%012d-%012d-%d-%d-%d-%016x"
+const nameFormat = "%012d-%012d-%d-%d-%d-%016x-%016x"
 
 // Name returns the object's.
 func (r Ref) Name() string {
@@ -119,14 +121,14 @@ func (r Ref) Name() string {
 	if r.Level > 0 {
 		directory = Indexes
 	}
-	return directory + "/" + fmt.Sprintf(nameFormat, r.LastBlock, r.FirstBlock, r.First, r.Last, r.Level, r.ID)
+	return directory + "/" + fmt.Sprintf(nameFormat, r.LastBlock, r.FirstBlock, r.First, r.Last, r.Level, r.ID, r.Log)
 }
 
 // ParseRef inverts Name.
 func ParseRef(name string, bytes int64) (r Ref, ok bool) {
 	r.Bytes = bytes
 	for _, directory := range []string{Segments, Indexes} {
-		if _, err := fmt.Sscanf(name, directory+"/"+nameFormat, &r.LastBlock, &r.FirstBlock, &r.First, &r.Last, &r.Level, &r.ID); err == nil {
+		if _, err := fmt.Sscanf(name, directory+"/"+nameFormat, &r.LastBlock, &r.FirstBlock, &r.First, &r.Last, &r.Level, &r.ID, &r.Log); err == nil {
 			return r, r.Name() == name
 		}
 	}
@@ -152,6 +154,11 @@ func (p Posting) Compare(other Posting) int {
 }
 
 func term(kind int, hash uint64) Term { return Term(uint64(kind)<<48 | hash>>16) }
+
+// leadsToBlocks reports whether the term's values are numbers of blocks. The others' are positions.
+func (t Term) leadsToBlocks() bool {
+	return t>>48 == InBlock(common.Hash{})>>48 || t>>48 == Code(common.Hash{})>>48
+}
 
 // Transaction leads to the positions of a transaction's attempts.
 func Transaction(hash common.Hash) Term { return term(0, binary.BigEndian.Uint64(hash[:])) }
