@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/gofrs/flock"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 )
@@ -47,7 +49,14 @@ func TestTheSwapExample(t *testing.T) {
 	}
 }
 
-var install = sync.OnceValues(func() ([]byte, error) { return exec.Command("npm", "install", "--no-save").CombinedOutput() })
+var install = sync.OnceValues(func() ([]byte, error) {
+	lock := flock.New("package.json", flock.SetFlag(os.O_RDONLY)) // the slow tests are processes of their own
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Unlock()
+	return exec.Command("npm", "install", "--no-save").CombinedOutput()
+})
 
 func needClients(t *testing.T) {
 	if _, err := exec.LookPath("npm"); err != nil || testing.Short() {

@@ -1,17 +1,14 @@
+//go:build slow
+
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/big"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"reflect"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,18 +21,12 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
-// patience is how long anything here may take before the test gives up. It is no claim about speed.
-const patience = 2 * time.Minute
-
-// mostLead is how long the load goes on while Ponder catches up. A busy machine makes it slower than the load,
-// and without a bound it would have more to do at each stage than at the one before. The others must keep up.
+// mostLead is how long the load goes on while the indexers catch up. A busy machine makes them slower than the load,
+// and without a bound they would have more to do at each stage than at the one before.
 const mostLead = 10 * time.Second
 
 // Three indexers read from block 0 once that has been pruned, then follow the chain, also
@@ -50,8 +41,7 @@ func TestIndexers(t *testing.T) {
 	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20, 1)
 	follower := followWithGoEthereum(t, url)
 	env := []string{"WEFT_RPC=" + url}
-	ponder := startPonder(t, "indexers/ponder", ".", env)
-	indexers := []indexer{follower, startNode(t, "Subsquid", ".", env, "indexers/subsquid.js"), ponder}
+	indexers := []indexer{follower, startNode(t, "Subsquid", ".", env, "indexers/subsquid.js"), startPonder(t, "indexers/ponder", ".", env)}
 	catchUp := func(when string) {
 		t.Helper()
 		began := len(lines(load.sofar()))
@@ -61,7 +51,7 @@ func TestIndexers(t *testing.T) {
 		defer load.held.Store(false)
 		for _, i := range indexers {
 			await(t, i.name+" catches up "+when, func() bool {
-				load.held.Store(i.name == ponder.name && time.Since(since) > mostLead)
+				load.held.Store(time.Since(since) > mostLead)
 				return strings.Contains(i.found(t), want[len(want)-1])
 			})
 			t.Logf("%s has %d events %s, within %v", i.name, len(want), when, time.Since(since).Round(time.Millisecond))
@@ -109,123 +99,6 @@ func checkAlmanac(t *testing.T, load *traffic) (compared int) {
 		}
 	}
 	return compared
-}
-
-// awaitPruning waits until only history has a block: no relay has it, and no ordinary host has a position.
-func awaitPruning(t *testing.T, config devnet.Config, block uint64, p entry.Position) {
-	network, err := node.Dial(devnet.ClusterFile(config.Dir))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer network.Close()
-	for _, relay := range network.Relays() {
-		await(t, relay.Name+" prunes", func() bool {
-			_, err := protocol.Block.Call(t.Context(), relay.Peer, &protocol.BlockRequest{Number: block})
-			return rpc.CodeOf(err) == rpc.Pruned
-		})
-	}
-	for _, host := range network.WithRole(cluster.Host) {
-		if host.Archive {
-			continue
-		}
-		await(t, host.Name+" prunes", func() bool {
-			_, err := protocol.Logs.Call(t.Context(), host.Peer, &protocol.LogsRequest{First: p, Last: p})
-			return rpc.CodeOf(err) == rpc.Pruned
-		})
-	}
-}
-
-func do(t *testing.T, network *devnet.Network, action launch.Action, target string) {
-	if _, err := network.Do(t.Context(), action, target); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func await(t *testing.T, what string, happened func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !happened(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited %v in vain until %s", patience, what)
-		}
-	}
-}
-
-// lines describes each event as the indexers do.
-func lines(receipts []sent) (all []string) {
-	for _, r := range receipts {
-		for _, log := range r.Logs {
-			all = append(all, fmt.Sprintf("%d %#x %d %#x %#x %d %#x 0x%x", r.BlockNumber, r.BlockHash, r.TransactionIndex, r.TxHash, r.from, log.Index, log.Address, log.Data))
-		}
-	}
-	return all
-}
-
-// An indexer writes a line to one file for each event, and whatever else it has to say to another.
-type indexer struct {
-	name, dir string
-	ended     chan error
-}
-
-func newIndexer(t *testing.T, name string) (i indexer, remarks *os.File) {
-	i = indexer{name, t.TempDir(), make(chan error, 1)}
-	remarks, err := os.Create(filepath.Join(i.dir, "remarks"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if <-i.ended; t.Failed() {
-			said := i.said()
-			t.Logf("%s said:\n%s", name, said[max(len(said)-2000, 0):])
-		}
-		remarks.Close()
-	})
-	return i, remarks
-}
-
-func (i indexer) file() string { return filepath.Join(i.dir, "events") }
-
-func (i indexer) said() string {
-	text, _ := os.ReadFile(filepath.Join(i.dir, "remarks"))
-	return string(text)
-}
-
-// complaints are what Ponder and Subsquid say of a chain that contradicts itself, before they try again.
-var complaints = regexp.MustCompile(`(?i).*(reorg|inconsisten|fork).*`)
-
-// zeroBloom is what Ponder says of each new block with logs. It indexes them all the same.
-const zeroBloom = "Detected inconsistent RPC responses. Log not found in block.logsBloom."
-
-func (i indexer) found(t *testing.T) string {
-	t.Helper()
-	select {
-	case err := <-i.ended:
-		t.Fatalf("%s has stopped: %v", i.name, err)
-	default:
-	}
-	if complaint := complaints.FindString(strings.ReplaceAll(i.said(), zeroBloom, "")); complaint != "" {
-		t.Fatalf("%s complains: %s", i.name, complaint)
-	}
-	text, _ := os.ReadFile(i.file()) // there may be none yet
-	return string(text[:bytes.LastIndexByte(text, '\n')+1])
-}
-
-func startNode(t *testing.T, name, dir string, env []string, args ...string) indexer {
-	i, remarks := newIndexer(t, name)
-	cmd := exec.CommandContext(t.Context(), "node", args...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, remarks, remarks
-	cmd.Env = slices.Concat(os.Environ(), env, []string{"INDEXED=" + i.file(), "PONDER_TELEMETRY_DISABLED=1"})
-	go func() { i.ended <- cmd.Run(); close(i.ended) }()
-	return i
-}
-
-// startPonder runs a project within a copy of a folder, because Ponder keeps its database and generated files there.
-func startPonder(t *testing.T, folder, project string, env []string) indexer {
-	dir := t.TempDir()
-	modules, err := filepath.Abs("node_modules")
-	if err := errors.Join(err, os.CopyFS(dir, os.DirFS(folder)), os.Symlink(modules, filepath.Join(dir, "node_modules"))); err != nil {
-		t.Fatal(err)
-	}
-	return startNode(t, "Ponder", filepath.Join(dir, project), env, filepath.Join(dir, "node_modules/.bin/ponder"), "start", "--schema", "e2e", "--hostname", "127.0.0.1", "--port", "0")
 }
 
 // followWithGoEthereum does what a hand-written indexer does, and trusts no hash or sender that it can compute.

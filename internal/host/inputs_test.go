@@ -33,11 +33,27 @@ func TestGroupsThatCannotHearEachOtherStillCountEveryEntry(t *testing.T) {
 	r.Run(100)
 	partGroups(r)
 	r.Run(100)
-	for _, lead := range []string{first, "host-1-0"} {
-		expectMore(r, lead, "settled", 5)    // entries that the other group led
-		expectMore(r, lead, "recomputed", 1) // the other group's writes, for entries that this one led
+	leads, replicas := []string{first, "host-1-0"}, []string{second, third, "host-1-1", "host-1-2"}
+	for _, lead := range leads {
+		expectMore(r, lead, "settled", 5) // entries that the other group led
 	}
 	r.Run(200)
+
+	// A host needs the other group's writes only if neither a settlement nor a replica's result comes first.
+	for _, lead := range leads {
+		r.Censor(lead).Settlements.Store(true)
+	}
+	partGroups(r) // the leads have restarted
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	for _, lead := range leads {
+		expectMore(r, lead, "recomputed", 1)
+	}
+	r.Run(200)
+	for _, name := range replicas {
+		r.StartHost(name)
+	}
 	r.Check() // each group has counted every entry once, those that the other led too
 }
 

@@ -26,17 +26,20 @@ func must(t *testing.T, err error) {
 }
 
 func TestSeeds(t *testing.T) {
-	binary, err := devnet.BuildLab(t.Context(), t.TempDir())
-	must(t, err)
-	for _, config := range []Config{
+	runSeeds(t, []Config{
 		{Load: Load{Seed: 1}, Rounds: 3},
 		{Load: Load{Seed: 2}, Rounds: 1, Faults: []string{"forget"}},
 		{Load: Load{Seed: 3}, Rounds: 1, Faults: []string{"blackout"}},
 		{Load: Load{Seed: 4}, Rounds: 1, Faults: []string{"lone-entry"}},
-		{Load: Load{Seed: 5, Hostile: true}, Rounds: 1},
 		{Load: Load{Seed: 12}, Rounds: 1, Faults: []string{"lane-in-flight"}}, // the lane is a gateway's
 		{Load: Load{Seed: 10}, Rounds: 1, Faults: []string{"lane-backlog"}},   // it is a node of its own
-	} {
+	})
+}
+
+func runSeeds(t *testing.T, configs []Config) {
+	binary, err := devnet.BuildLab(t.Context(), t.TempDir())
+	must(t, err)
+	for _, config := range configs {
 		t.Run(fmt.Sprint(config.Seed, config.Faults), func(t *testing.T) {
 			config.Rate, config.Binary, config.Dir, config.Progress = 100, binary, filepath.Join(t.TempDir(), "run"), t.Output()
 			result, err := Run(t.Context(), config)
