@@ -95,7 +95,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if _, err = s.lookup(headKey, h.decode); err == nil {
 		err = s.survey()
 	}
-	if err != nil {
+	if err := cmp.Or(s.Err(), err); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.head.Store(h)

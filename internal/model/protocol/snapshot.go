@@ -12,6 +12,8 @@ var (
 	ReadSnapshot = rpc.Define[ChunkRequest, Chunk](121, "ReadSnapshot", sequencer, relay, host, operator)
 	// DropSnapshot frees a snapshot's disk early.
 	DropSnapshot = rpc.Define[SnapshotID, None](122, "DropSnapshot", sequencer, relay, host, operator)
+	// DoubtSnapshot says that a copy of the node's snapshot was damaged. The fault may be the caller's, so the node checks its own files.
+	DoubtSnapshot = rpc.Define[None, None](123, "DoubtSnapshot", sequencer, relay, host, operator)
 )
 
 // A SnapshotID is random, so that it never names two different snapshots.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +28,7 @@ import (
 func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
 	slow := &brake{FS: disk}
 	o := &pebble.Options{
-		FS:                 blobGuard{slow, damaged},
+		FS:                 &blobGuard{FS: slow, damaged: damaged},
 		Logger:             logger{log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The network's log is the write-ahead log.
@@ -59,9 +60,15 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 }
 
 // Open opens a database, or makes one. It does not touch one whose format this binary does not know.
+// A blob file that is missing is reported as damage before Open returns, and the rest can be read.
 func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, error) {
 	if err := format.Claim(options.FS, dir, f); err != nil {
 		return nil, err
+	}
+	if guard, ok := options.FS.(*blobGuard); ok {
+		if err := guard.findMissing(dir); err != nil {
+			return nil, err
+		}
 	}
 	return pebble.Open(dir, options)
 }
@@ -98,44 +105,49 @@ func IsDamage(err error) bool {
 	return err != nil && !errors.Is(err, compat.ErrUnknown) && (!system || errors.Is(err, fs.ErrNotExist))
 }
 
-// CheckTables verifies every block of a closed database's tables. Reading all keys does
-// not: it skips filters, and whatever is deleted but not yet compacted away.
-func CheckTables(disk vfs.FS, dir string) error {
-	names, err := disk.List(dir)
-	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, ".sst") {
-			err = checkTable(disk, disk.PathJoin(dir, name))
-		}
-	}
-	return err
-}
-
-func checkTable(disk vfs.FS, path string) error {
-	file, err := disk.Open(path)
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := new(pebble.Options)
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(table.ValidateBlockChecksums(), table.Close())
-}
-
 // A blobGuard finds a missing blob file or a damaged footer before Pebble does,
 // because version 2.1 panics on those instead of reporting them.
 type blobGuard struct {
 	vfs.FS
 	damaged func(error)
+	dir     string
+	missing []string // in dir
 }
 
-func (g blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+// findMissing looks for the blob files that a closed database should have. Pebble checks only its tables on opening.
+func (g *blobGuard) findMissing(dir string) error {
+	db, err := openToRead(g.FS, dir)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	live := liveFiles(db)
+	present, err := g.FS.List(dir)
+	if err := errors.Join(err, db.Close()); err != nil {
+		return err
+	}
+	slices.Sort(present)
+	g.dir, g.missing = dir, slices.DeleteFunc(live, func(name string) bool {
+		_, found := slices.BinarySearch(present, name)
+		return found
+	})
+	if len(g.missing) > 0 {
+		g.damaged(fmt.Errorf("%s is missing: %w", g.PathJoin(dir, g.missing[0]), errBlob))
+	}
+	return nil
+}
+
+// List includes the missing files. Pebble would panic on one that it has not seen listed, without trying to Open it.
+func (g *blobGuard) List(dir string) ([]string, error) {
+	names, err := g.FS.List(dir)
+	if err == nil && dir == g.dir {
+		names = append(names, g.missing...)
+	}
+	return names, err
+}
+
+func (g *blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(name, ".blob") {
 		if err := g.readFooter(name); pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 			g.damaged(err)
@@ -145,7 +157,7 @@ func (g blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	return g.FS.Open(name, options...)
 }
 
-func (g blobGuard) readFooter(name string) error {
+func (g *blobGuard) readFooter(name string) error {
 	file, err := g.FS.Open(name)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ type Env struct {
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state
 	state      atomic.Pointer[string]
+	conditions atomic.Pointer[[]func() string]
 	mu         sync.Mutex
 	progress   float64
 	describers []func(*protocol.HealthReply)
@@ -95,7 +97,19 @@ func (e *Env) SetBroken(why string) {
 	}
 }
 
-// NotReady returns the reason given last, or nothing if the node is ready.
+// ReadyUnless adds a condition to the node's readiness, from now on. The function says why it does not hold, or nothing.
+// It is called whenever somebody asks, so its answer is never stale, and it must not wait for a disk or another node.
+func (e *Env) ReadyUnless(why func() string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	all := []func() string{why}
+	if earlier := e.conditions.Load(); earlier != nil {
+		all = slices.Concat(*earlier, all)
+	}
+	e.conditions.Store(&all)
+}
+
+// NotReady returns the reason given last, or that of a condition, or nothing if the node is ready.
 func (e *Env) NotReady() string {
 	if e.draining.Load() {
 		return "stopping, once it has finished what it has taken"
@@ -103,8 +117,17 @@ func (e *Env) NotReady() string {
 	if err := e.trouble.Load(); err != nil {
 		return (*err).Error()
 	}
-	if why := e.state.Load(); why != nil {
+	if why := e.state.Load(); why == nil {
+		return "starting"
+	} else if *why != "" {
 		return *why
 	}
-	return "starting"
+	if conditions := e.conditions.Load(); conditions != nil {
+		for _, unless := range *conditions {
+			if why := unless(); why != "" {
+				return why
+			}
+		}
+	}
+	return ""
 }

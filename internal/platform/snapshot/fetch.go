@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -29,7 +30,9 @@ const (
 	streams    = 12
 
 	takeTimeout = 20 * time.Second
-	retryPause  = 100 * time.Millisecond
+	// A source that takes longer for one chunk is left, even if it answers pings: its disk may hang.
+	chunkTimeout = 10 * time.Second
+	retryPause   = 100 * time.Millisecond
 	// A lost source is awaited for as long as copying its part again would take, at this rate.
 	assumedBytesPerSecond = 50 << 20
 
@@ -45,9 +48,13 @@ type Progress struct {
 	Source      string
 	Done, Total int64         // bytes
 	Left        time.Duration // at the rate so far
+	Checking    bool          // all has arrived, and is being read through
 }
 
 func (p Progress) String() string {
+	if p.Checking {
+		return fmt.Sprintf("checking the %d MiB that it has copied from %s", p.Total>>20, p.Source)
+	}
 	return fmt.Sprintf("copying from %s: %d of %d MiB, about %v left", p.Source, p.Done>>20, p.Total>>20, p.Left.Round(time.Second))
 }
 
@@ -63,6 +70,8 @@ type sourceError struct{ error }
 // Fetch copies the snapshot of the first willing source to dir, which must not
 // exist. It needs only env's FS. progress, if any, is called often, by one
 // goroutine at a time. Whatever the error, calling again goes on where it stopped.
+//
+// dir appears only once the copy has passed database.Verify. If one fails, its source is told, and the next is tried.
 func Fetch(ctx context.Context, env *node.Env, sources []*peers.Member, dir string, progress func(Progress)) error {
 	defer env.SetProgress(0)
 	r := &receiver{fs: env.FS, dir: dir + partSuffix, report: func(p Progress) {
@@ -85,6 +94,7 @@ func Fetch(ctx context.Context, env *node.Env, sources []*peers.Member, dir stri
 		if final, err := attempt(sources[i], &unfinished); final {
 			return err
 		}
+		sources = slices.Concat(sources[:i], sources[i+1:], sources[i:i+1]) // it has just failed
 	}
 	for _, source := range sources {
 		if final, err := attempt(source, nil); final {
@@ -124,6 +134,12 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 		}
 	}
 	if err := r.copyFiles(ctx, peer, p); err != nil {
+		if failure, ok := errors.AsType[sourceError](err); ok && rpc.CodeOf(failure.error) == rpc.Failed && ctx.Err() == nil {
+			doubt(ctx, peer, p) // it can't read its own file
+		}
+		return err
+	}
+	if err := r.check(ctx, peer, p); err != nil {
 		return err
 	}
 	// Without its plan the folder is whole. A crash before the rename only wastes it.
@@ -137,6 +153,29 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 	defer cancel()
 	_, _ = protocol.DropSnapshot.Call(ctx, peer, &protocol.SnapshotID{ID: p.ID}) // else its lease ends
 	return SyncFolder(r.fs, r.fs.PathDir(dir))
+}
+
+// check reads the copy through. The chunks' sums cover only the transfer: the source makes them from whatever its disk returns.
+func (r *receiver) check(ctx context.Context, peer *rpc.Peer, p *plan) error {
+	r.progress.Checking = true
+	r.report(r.progress)
+	err := database.Verify(ctx, r.fs, r.dir)
+	if !errors.Is(err, database.ErrDamaged) {
+		return err
+	}
+	doubt(ctx, peer, p)
+	if err := r.fs.RemoveAll(r.dir); err != nil {
+		return err
+	}
+	return sourceError{fmt.Errorf("the copy from %s: %w", p.Source, err)}
+}
+
+// doubt gives up a snapshot, and has its source check its files. If that is not heard, the source's own scrub will get there.
+func doubt(ctx context.Context, peer *rpc.Peer, p *plan) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, _ = protocol.DoubtSnapshot.Call(ctx, peer, &protocol.None{})
+	_, _ = protocol.DropSnapshot.Call(ctx, peer, &protocol.SnapshotID{ID: p.ID})
 }
 
 func (r *receiver) path(name string) string { return r.fs.PathJoin(r.dir, name) }
@@ -216,8 +255,13 @@ func (r *receiver) readChunk(ctx context.Context, peer *rpc.Peer, request *proto
 	r.mu.Lock()
 	patience := 2*time.Second + time.Duration(r.progress.Done/assumedBytesPerSecond)*time.Second
 	r.mu.Unlock()
-	for deadline := time.Now().Add(min(patience, lease/4)); ; {
-		chunk, err := protocol.ReadSnapshot.Call(ctx, peer, request)
+	patience = min(patience, lease/4)
+	for deadline := time.Now().Add(patience); ; {
+		call, cancel := context.WithTimeout(ctx, max(chunkTimeout, patience))
+		chunk, err := protocol.ReadSnapshot.Call(call, peer, request)
+		if cancel(); errors.Is(err, context.DeadlineExceeded) {
+			return nil, rpc.Errorf(rpc.NotReady, "%s gives no chunk of %s: %v", peer.Name, request.Name, err)
+		}
 		if err == nil && (len(chunk.Data) != request.Bytes || xxhash.Sum64(chunk.Data) != chunk.Sum) {
 			err = rpc.Errorf(rpc.NotReady, "a chunk of %s from %s is damaged", request.Name, peer.Name)
 		}

@@ -3,7 +3,7 @@
 // The source freezes a checkpoint, which costs only hard links, and the receiver
 // pulls its files in checksummed chunks over a connection of its own. Both keep
 // their place on disk, so the copy resumes if either dies. The receiver's folder
-// appears whole and durable, or not at all.
+// appears whole, durable and read through, or not at all.
 package snapshot
 
 import (
@@ -58,6 +58,15 @@ func Serve(ctx context.Context, env *node.Env, checkpoint func(dir string) error
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.readAt = nil
+}
+
+// OnDoubt names what the node does when a copy of one of its snapshots has proved damaged. check must not block.
+func OnDoubt(env *node.Env, check func()) {
+	protocol.DoubtSnapshot.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.None, error) {
+		env.Log.Warn("a copy of this node's snapshot was damaged, so it checks its own files")
+		check()
+		return &protocol.None{}, nil
+	})
 }
 
 // Offered reports whether the node has a snapshot that someone may be copying.

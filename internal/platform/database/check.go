@@ -1,0 +1,184 @@
+package database
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+)
+
+// checksAtOnce is how many files Verify reads side by side.
+const checksAtOnce = 4
+
+// ErrDamaged means that a file is missing, can't be read, or is not what was written.
+var ErrDamaged = errors.New("a file is damaged")
+
+// Verify reads a closed database through: its catalog, and every block of every file that this names. Reading all keys
+// would not do, since that skips filters, and whatever is deleted but not yet compacted away. It changes nothing.
+// The error is ErrDamaged unless the fault lies with the machine, or the context has ended.
+func Verify(ctx context.Context, disk vfs.FS, dir string) error {
+	if _, err := checkCatalog(disk, dir); err != nil {
+		return asDamage("the catalog", err)
+	}
+	db, err := openToRead(disk, dir)
+	if err != nil {
+		return asDamage("the catalog", err)
+	}
+	names := liveFiles(db)
+	if err := db.Close(); err != nil {
+		return err
+	}
+	checks, checking := errgroup.WithContext(ctx)
+	checks.SetLimit(checksAtOnce)
+	for _, name := range names {
+		checks.Go(func() error {
+			return asDamage(name, checkFile(disk, disk.PathJoin(dir, name), func(int) error { return checking.Err() }))
+		})
+	}
+	if err := checks.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// asDamage marks the failure of a check, unless it is a trouble of the machine that passes. A bad sector does not pass.
+func asDamage(what string, err error) error {
+	if IsDamage(err) || errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, what, err)
+	}
+	return err
+}
+
+// openToRead opens a database in such a way that nothing is read in the background, and nothing is written.
+func openToRead(disk vfs.FS, dir string) (*pebble.DB, error) {
+	options := Options(disk, slog.New(slog.DiscardHandler), func(error) {})
+	options.ReadOnly, options.DisableTableStats = true, true
+	return pebble.Open(dir, options)
+}
+
+// liveFiles names the tables and blob files that make up a database now. They are finished, and never change.
+func liveFiles(db *pebble.DB) (names []string) {
+	version := db.DebugCurrentVersion() // nothing else tells the blob files
+	for level := range version.Levels {
+		for table := range version.Levels[level].All() {
+			names = append(names, table.TableBacking.DiskFileNum.String()+".sst")
+		}
+	}
+	for file := range version.BlobFiles.All() {
+		names = append(names, file.Physical.FileNum.String()+".blob")
+	}
+	return names
+}
+
+// checkCatalog reads the newest manifest. Pebble takes damage in one for its end, and silently goes back to an older state.
+// If it fails, it says which record of which file.
+func checkCatalog(disk vfs.FS, dir string) (place string, _ error) {
+	names, err := disk.List(dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST-") })
+	if err != nil || len(names) == 0 {
+		return "", err
+	}
+	name := slices.MaxFunc(names, func(a, b string) int { return strings.Compare(fmt.Sprintf("%32s", a), fmt.Sprintf("%32s", b)) })
+	file, err := disk.Open(disk.PathJoin(dir, name))
+	if err != nil {
+		return name, err
+	}
+	defer file.Close()
+	for records, n := record.NewReader(file, 0), 0; ; n++ {
+		r, err := records.Next()
+		if err == io.EOF {
+			return "", nil
+		} else if err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+		if err != nil {
+			return fmt.Sprintf("record %d of %s", n, name), err
+		}
+	}
+}
+
+// CheckTables verifies every block of a closed database's tables.
+func CheckTables(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".sst") {
+			err = checkFile(disk, disk.PathJoin(dir, name), func(int) error { return nil })
+		}
+	}
+	return err
+}
+
+// A pacedFile asks before each read, and fails it if that does.
+type pacedFile struct {
+	vfs.File
+	pace func(bytes int) error
+}
+
+func (f pacedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.pace(len(p)); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// checkFile verifies every block of a table or a blob file.
+func checkFile(disk vfs.FS, path string, pace func(bytes int) error) error {
+	file, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(pacedFile{file, pace})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if strings.HasSuffix(path, ".blob") {
+		return errors.Join(checkBlobs(readable), readable.Close())
+	}
+	options := new(pebble.Options)
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+func checkBlobs(readable objstorage.Readable) error {
+	ctx := context.Background()
+	file, err := blob.NewFileReader(ctx, readable, blob.FileReaderOptions{})
+	if err != nil {
+		return err
+	}
+	index, err := file.ReadIndexBlock(ctx, block.NoReadEnv, nil)
+	if err != nil {
+		return err
+	}
+	defer index.Release()
+	// Pebble does not export its decoder. After a header of 4 bytes, the second column has where each block begins, and where the last ends.
+	var columns colblk.BlockDecoder
+	columns.Init(index.BlockData(), 4)
+	offsets := colblk.DecodeColumn(&columns, 1, columns.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
+	for i := range columns.Rows() {
+		handle := block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen}
+		values, err := file.ReadValueBlock(ctx, block.NoReadEnv, nil, handle)
+		if err != nil {
+			return err
+		}
+		values.Release()
+	}
+	return nil
+}
