@@ -46,6 +46,9 @@ func (h *historian) serve() {
 		if err != nil {
 			return nil, err
 		}
+		if request.Part == protocol.StatePart { // for a host, whose input the relays have pruned
+			return h.statePart(ctx, r)
+		}
 		h.metrics.receipts.Inc()
 		return r.Receipt(), nil
 	})
@@ -110,6 +113,15 @@ func (h *historian) record(ctx context.Context, p entry.Position) (*segment.Reco
 		h.env.FollowRules(r.Entry.Rules)
 	}
 	return r, err
+}
+
+// statePart runs an entry again, since a record does not keep what it wrote.
+func (h *historian) statePart(ctx context.Context, r *segment.Record) (*entry.Outcome, error) {
+	outcome, err := NewRunner(h.env.Cluster.ChainID, h.library).Run(ctx, r.Work())
+	if err != nil {
+		return nil, err
+	}
+	return protocol.StatePart.Of(outcome), nil
 }
 
 func (h *historian) entries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -31,10 +32,13 @@ func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 	return r.applyFromAny(ctx, slices.DeleteFunc(ahead, hasPruned))
 }
 
-// applyHistory brings the store to the end of history, as far as history allows. It fails only if the store does.
+// historyStint is how long an ordinary host replays history before it looks again for a quicker way: a replica, or the log.
+const historyStint = 3 * time.Second
+
+// applyHistory brings the store towards the end of history, as far as history allows. It fails only if the store does.
 func (r *replica) applyHistory(ctx context.Context) error {
 	defer r.life.showProgress(0, 0, 0)
-	for {
+	for began := time.Now(); r.env.Self.Archive || time.Since(began) < historyStint; {
 		request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
 		page, err := peers.AskHistory(ctx, r.env.Network, protocol.Replay, request)
 		if r.historyLacks = err; err != nil {
@@ -50,6 +54,11 @@ func (r *replica) applyHistory(ctx context.Context) error {
 			return nil
 		}
 		r.life.showProgress(0, page.Stored-page.Through, 0)
-		r.env.SetNotReady(fmt.Sprintf("building its archive from history: at position %d of %d", page.Through, page.Stored))
+		doing := "taking its results"
+		if r.env.Self.Archive {
+			doing = "building its archive"
+		}
+		r.env.SetNotReady(fmt.Sprintf("%s from history: at position %d of %d", doing, page.Through, page.Stored))
 	}
+	return nil
 }

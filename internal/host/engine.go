@@ -55,6 +55,8 @@ type engine struct {
 	follower    follower
 	fetcher     fetcher
 	settlements settlements
+	readiness   readiness
+	overdue     sync.Map // has the groups that are passed over
 	pages       pageBudget
 	searching   sync.Mutex // for events
 	longRuns    longRuns
@@ -82,11 +84,12 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	stored, _ := s.Position()
 	e := &engine{
 		host: h, store: s,
-		code:     lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
-		follower: follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
-		longRuns: make(longRuns, longRunsAtOnce),
-		unstored: make(signal, 1), storeNow: make(signal, 1),
-		fetcher:  fetcher{wake: make(signal, 1), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
+		code:      lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
+		follower:  follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
+		readiness: readiness{changed: make(signal, 1)},
+		longRuns:  make(longRuns, longRunsAtOnce),
+		unstored:  make(signal, 1), storeNow: make(signal, 1),
+		fetcher:  fetcher{wake: make(signal, 1), old: make(chan struct{}, oldAtOnce), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: schedule.Watchers{},
 	}
@@ -104,6 +107,7 @@ func (e *engine) run() error {
 	e.loops.Go(e.fetchEntries)
 	e.loops.Go(e.storeResults)
 	e.loops.Go(e.forget)
+	e.loops.Go(e.showReadiness)
 	defer e.dismissWatchers(func(entry.Position, time.Time) bool { return true })
 	return e.loops.Wait()
 }

@@ -1,6 +1,9 @@
 package host
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -10,15 +13,21 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
-const fetchAtOnce = 64
+const (
+	fetchAtOnce  = 64
+	fetchTimeout = 5 * time.Second
+	// oldAtOnce bounds the look-ups of what the relays have pruned.
+	oldAtOnce = 4
+)
 
 // A fetcher gets other groups' entries for recomputation. It has one request open at
 // most: when the whole network is slow, every host wants many, and the relays must survive that.
 type fetcher struct {
 	wake signal
+	old  chan struct{} // has an element for each look-up of a pruned entry
 
 	mu      sync.Mutex
 	wanted  map[entry.Position]*want
@@ -77,27 +86,116 @@ func (e *engine) fetchEntries() error {
 		case <-e.ctx.Done():
 			return e.ctx.Err()
 		}
-		f.mu.Lock()
-		positions := slices.Sorted(maps.Keys(f.wanted))
-		f.mu.Unlock()
-		for some := range slices.Chunk(positions, fetchAtOnce) {
-			if e.askRelays(some) == nil {
-				continue
-			}
-			for _, p := range some { // one that cannot be had must not keep the others
-				if err := e.askRelays([]entry.Position{p}); err != nil && e.ctx.Err() == nil {
-					e.env.Log.Warn("an input can be neither asked for nor recomputed", "position", p, "err", err)
-					time.AfterFunc(maxWait, f.wake.raise)
-					wait.For(e.ctx, peers.Patience)
-				}
-			}
+		for some := range slices.Chunk(e.stillWanted(), fetchAtOnce) {
+			e.fetchEach(some)
 		}
 	}
 }
 
+// stillWanted returns the positions to fetch, and forgets those that nobody waits for any more.
+func (e *engine) stillWanted() []entry.Position {
+	f := &e.fetcher
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.wanted, func(p entry.Position, w *want) bool {
+		return len(e.watchers[p]) == 0 && !slices.ContainsFunc(w.needs, e.graph.Lacks)
+	})
+	return slices.Sorted(maps.Keys(f.wanted))
+}
+
+// fetchEach does not let a position that can't be had keep the others.
+func (e *engine) fetchEach(positions []entry.Position) {
+	f := &e.fetcher
+	switch err := e.askRelays(positions); {
+	case err == nil, e.ctx.Err() != nil:
+	case errors.Is(err, context.DeadlineExceeded): // the next round has the present list of relays
+		f.wake.raise()
+	case len(positions) > 1:
+		e.fetchEach(positions[:len(positions)/2])
+		e.fetchEach(positions[len(positions)/2:])
+	case rpc.CodeOf(err) == rpc.Pruned:
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if w := f.wanted[positions[0]]; w != nil {
+			delete(f.wanted, positions[0])
+			go e.pruned(positions[0], w.needs, err)
+		}
+	default:
+		e.env.Log.Warn("no relay gives an entry that is to be recomputed", "position", positions[0], "err", err)
+		time.AfterFunc(maxWait, f.wake.raise)
+	}
+}
+
+// pruned does without an entry that the relays no longer have. Callers who want its outcome are told so, and
+// turn to history. Tasks that need it get their settlements, or else its outcome from history. Failing that, a
+// recomputation ends. One of the group's own entries tries every way again, and the host is not ready meanwhile.
+func (e *engine) pruned(p entry.Position, needs []schedule.Need, why error) {
+	e.refuse(p, why)
+	lacking := func() bool { return slices.ContainsFunc(needs, e.lacking) }
+	if !lacking() || !send(e.ctx, e.fetcher.old, struct{}{}) {
+		return
+	}
+	defer func() { <-e.fetcher.old }()
+	if e.settleBlocked(p); !lacking() {
+		return
+	}
+	outcome, err := peers.AskHistory(e.ctx, e.env.Network, protocol.Await, &protocol.AwaitRequest{Position: p, Part: protocol.StatePart})
+	if err == nil {
+		e.change(func() { e.graph.Learn(outcome) })
+	}
+	if !lacking() || e.ctx.Err() != nil {
+		return
+	}
+	e.mu.Lock()
+	dropped, stuck := e.graph.Abandon(p)
+	e.mu.Unlock()
+	for _, later := range dropped {
+		e.refuse(later, rpc.Errorf(rpc.NotReady, "position %d can't be recomputed: %v", later, why))
+	}
+	if stuck != 0 {
+		e.stuckAt(stuck, fmt.Errorf("%v; %v", why, err))
+		time.AfterFunc(maxWait, func() { e.ask(needs[0].Lead, needs) })
+	}
+}
+
+// settleBlocked looks up the settlements of the tasks that wait for a position. A relay spares no entry whose
+// output a settlement states, and a host that was paused may have a task from before its settlement.
+func (e *engine) settleBlocked(p entry.Position) {
+	request := new(protocol.SettlementsRequest)
+	e.mu.Lock()
+	blocked := e.graph.Blocked(p)
+	e.mu.Unlock()
+	for _, t := range blocked[:min(len(blocked), maxUnsettled)] {
+		request.Positions = append(request.Positions, t.Entry.Position)
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, maxWait)
+	defer cancel()
+	if reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Settlements, request, maxWait/4); err == nil {
+		e.change(func() {
+			for i := range reply.Settled {
+				e.graph.Settle(&reply.Settled[i])
+			}
+		})
+	}
+}
+
+// refuse answers the callers who have asked for a position to be recomputed.
+func (e *engine) refuse(p entry.Position, err error) {
+	e.mu.Lock()
+	refused := e.watchers.Refused(p)
+	e.mu.Unlock()
+	for _, w := range refused {
+		w.Refuse(err)
+	}
+}
+
 func (e *engine) askRelays(positions []entry.Position) error {
+	ctx, cancel := context.WithTimeout(e.ctx, fetchTimeout)
+	defer cancel()
 	request := &protocol.EntriesRequest{Positions: positions, Sources: true}
-	reply, err := peers.Ask(e.ctx, e.env.Network.Relays(), protocol.Entries, request, 4*peers.Patience)
+	reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Entries, request, 4*peers.Patience)
 	if err != nil {
 		return err
 	}

@@ -85,18 +85,18 @@ func (e *engine) current() bool {
 
 // followLog keeps one request for the group's next entries open at a relay.
 func (e *engine) followLog() error {
-	for streak, got, ready, rest := 0, 0, false, time.Duration(0); ; {
+	for streak, got, current, rest := 0, 0, false, time.Duration(0); ; {
 		request, patience := e.followRequest(), idlePatience
 		if streak >= busyReplies {
 			patience = busyPatience
 		}
 		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries)
-		was := ready
-		if ready = e.current(); !ready {
-			e.env.SetNotReady("catching up with the log")
+		was := current
+		if current = e.current(); current != was {
+			e.readiness.changed.raise()
+		}
+		if !current {
 			request.Need, patience = request.After, 4*busyPatience // answered at once
-		} else if !was {
-			e.env.SetReady()
 		}
 		ctx, cancel := context.WithCancel(e.ctx)
 		sent, done := time.Now(), make(chan func() (int, error), 1)

@@ -12,8 +12,12 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// suspectAfter is how long an input may take before its group's health is checked.
-const suspectAfter = 25 * time.Millisecond
+const (
+	// suspectAfter is how long an input may take before its group's health is checked.
+	suspectAfter = 25 * time.Millisecond
+	// askAgainAfter is when a group that is passed over is asked anew, by the present list of its hosts.
+	askAgainAfter = 10 * time.Second
+)
 
 // askLead gets the inputs of a task that cannot wait for its settlement. If they
 // are not to be had, the task looks for them itself: nothing depends on the lead but speed.
@@ -57,9 +61,9 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 }
 
 // awaitGroup asks a group for an outcome. It calls then once:
-// with nil if they do not have it, or as soon as the group is suspected.
+// with nil if they do not have it, as soon as the group is suspected, or once the answer is overdue.
 func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
-	if e.env.Network.KnownSuspected(g) {
+	if e.doesWithout(g) {
 		then(nil)
 		return
 	}
@@ -73,7 +77,11 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 		}
 	}
 	overdue := time.AfterFunc(suspectAfter, func() {
-		for !e.env.Network.GroupSuspected(g) {
+		for began := time.Now(); !e.env.Network.GroupSuspected(g) && !e.doesWithout(g); {
+			if time.Since(began) >= peers.OutcomeOverdue && ctx.Err() == nil {
+				e.passOver(g, request)
+				break
+			}
 			select {
 			case <-ctx.Done():
 				return
@@ -88,6 +96,29 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 	})
 }
 
+// doesWithout reports whether a group is not worth asking now.
+func (e *engine) doesWithout(g entry.Group) bool {
+	_, overdue := e.overdue.Load(g)
+	return overdue || e.env.Network.KnownSuspected(g)
+}
+
+// passOver has the engine do without a group until it has answered a request that is overdue. So a group
+// is judged by its work, not by its pings, and a chain of its entries waits for it once, not at every link.
+func (e *engine) passOver(g entry.Group, request *protocol.AwaitRequest) {
+	if _, known := e.overdue.LoadOrStore(g, true); known {
+		return
+	}
+	go func() {
+		defer e.overdue.Delete(g)
+		for answered := false; !answered && e.ctx.Err() == nil; {
+			ctx, cancel := context.WithTimeout(e.ctx, askAgainAfter)
+			_, _ = peers.Ask(ctx, e.env.Network.Hosts(g), protocol.Await, request, maxWait) // "pruned" is an answer too
+			answered = ctx.Err() == nil
+			cancel()
+		}
+	}()
+}
+
 func (e *engine) lacking(need schedule.Need) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -98,7 +129,7 @@ func (e *engine) lacking(need schedule.Need) bool {
 // or if the other participants do not answer either.
 func (e *engine) rescue(need schedule.Need, en *fetched) {
 	others := slices.DeleteFunc(slices.Clone(en.Groups), func(g entry.Group) bool {
-		return g == need.Group || g == e.env.Self.Group || e.env.Network.KnownSuspected(g)
+		return g == need.Group || g == e.env.Self.Group || e.doesWithout(g)
 	})
 	if len(others) > 0 && en.note == nil && !en.Exact() {
 		ctx, cancel := context.WithTimeout(e.ctx, 2*suspectAfter)

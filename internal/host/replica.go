@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +24,10 @@ import (
 const watchEvery = time.Second
 
 var (
-	errCopied   = errors.New("a peer's store has been copied")
-	errBehind   = errors.New("a peer is seconds ahead")
-	errDisputed = errors.New("its state differs from another replica's, and no majority says which is right")
+	errCopied      = errors.New("a peer's store has been copied")
+	errBehind      = errors.New("a peer is seconds ahead")
+	errHistoryEnds = errors.New("it ends there too")
+	errDisputed    = errors.New("its state differs from another replica's, and no majority says which is right")
 )
 
 // A replica is a host with one open store. It takes the quickest way to the
@@ -39,7 +41,7 @@ type replica struct {
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 
-	historyLacks error // why an archive host's last replay of history failed
+	historyLacks error // why the last replay of history failed
 }
 
 // run returns errCopied, the store's failure or the context's.
@@ -77,9 +79,13 @@ func (r *replica) advance(ctx context.Context) error {
 			return err
 		}
 		r.copied = false
-		if r.stranded.Load() && !r.findLog(ctx) {
-			wait.For(ctx, watchEvery)
-			continue
+		if r.stranded.Load() {
+			if err := r.findLog(ctx); err != nil {
+				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
+					return err
+				}
+				continue
+			}
 		}
 		r.stranded.Store(false)
 		err := r.followUntilBehind(ctx)
@@ -94,20 +100,35 @@ func (r *replica) advance(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// findLog reports whether a relay has the entries that follow the store's. If they are pruned, it tells the operator.
-func (r *replica) findLog(ctx context.Context) bool {
+// findLog fails unless a relay has the entries that follow the store's.
+func (r *replica) findLog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
 	defer cancel()
 	p := r.position()
 	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
 	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
-	if rpc.CodeOf(err) == rpc.Pruned && r.historyLacks != nil {
-		r.env.SetBroken(fmt.Sprintf("down: its archive ends at position %d, and history does not give what follows: %v", p, r.historyLacks))
-	} else if rpc.CodeOf(err) == rpc.Pruned {
-		r.env.SetBroken(fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
-			"start one that has, or use weft restore", p))
+	return err
+}
+
+// bridge is for a store that neither its replicas nor the log continue. If the log is pruned, it takes the next results from
+// history, which has all that relays have pruned. If it gets no further, it tells the operator, and waits. It fails only if the store does.
+func (r *replica) bridge(ctx context.Context, pruned bool) error {
+	p := r.position()
+	if pruned && !r.env.Self.Archive { // an archive host has just tried that
+		if err := r.applyHistory(ctx); err != nil || r.position() > p {
+			return err
+		}
 	}
-	return err == nil
+	switch {
+	case !pruned:
+	case r.env.Self.Archive && r.historyLacks != nil:
+		r.env.SetBroken(fmt.Sprintf("down: its archive ends at position %d, and history does not give what follows: %v", p, r.historyLacks))
+	default:
+		r.env.SetBroken(fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
+			"start one that has, or use weft restore. History does not give what follows: %v", p, cmp.Or(r.historyLacks, errHistoryEnds)))
+	}
+	wait.For(ctx, watchEvery)
+	return nil
 }
 
 // followUntilBehind runs an engine until it fails or the peers' results are the better way.

@@ -174,6 +174,9 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		reply(answer, nil)
 	}
 	w := schedule.Watcher{Tell: tell}
+	if request.Recompute {
+		w.Refuse = func(err error) { reply(nil, err) }
+	}
 
 	e.mu.Lock()
 	defer e.unlockAndStart()
@@ -182,7 +185,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		tell(nil)
 	case t != nil && t.Outcome != nil:
 		tell(t.Outcome)
-	case t != nil:
+	case t != nil && (t.Depth == 0 || request.Recompute): // the disk knows sooner than a recomputation, which may fail
 		e.watch(p, w)
 		e.graph.Urge(t)
 	case request.Recompute:

@@ -3,6 +3,7 @@ package submit_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math/big"
@@ -128,7 +129,8 @@ func writePastAHungLead(t *testing.T, memory int) bool {
 		return p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()
 	}
 	counter, app := addressIn(0), addressIn(1)
-	for app.Cmp(counter) > 0 { // the group of the first claim leads
+	rank := func(address common.Address) uint64 { return binary.LittleEndian.Uint64(address[12:]) } // as in predict.Run.Order
+	for rank(app) > rank(counter) {                                                                 // the group of the first claim leads
 		counter, app = addressIn(0), addressIn(1)
 	}
 	ctx, c, p := start(t, map[common.Address]cluster.Account{

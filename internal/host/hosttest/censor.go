@@ -72,6 +72,16 @@ func (r *Rig) Censor(name string) *Censor {
 	return c
 }
 
+// RefuseReplays has history give hosts none of their results, as if it had dropped them.
+func (r *Rig) RefuseReplays() {
+	for _, n := range r.File.WithRole(cluster.History) {
+		r.Ready(n.Name) // by then it has its own handler
+		protocol.Replay.Handle(r.envs[n.Name].Server, func(context.Context, *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+			return nil, rpc.Errorf(rpc.Pruned, "not today")
+		})
+	}
+}
+
 // CutOff ends for good a host's calls to a group.
 func (r *Rig) CutOff(name string, g entry.Group) {
 	for _, m := range r.envs[name].Network.Hosts(g) {

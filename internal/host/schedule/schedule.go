@@ -6,13 +6,14 @@
 // A Graph does no I/O. Its caller adds the group's entries in log order, and
 // after each call takes Ready, Needs and Urged. It runs each ready task, on any core,
 // and calls Finish. It meets each need with Learn or, if nobody answers, with
-// Recompute. Now and then it stores Prefix and calls Stored and Forget.
+// Recompute, and calls Abandon if it can do neither. Now and then it stores Prefix and calls Stored and Forget.
 //
 // Only one host has to Start an entry and collect its inputs: the one in the lead
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
 package schedule
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -284,6 +285,42 @@ func (g *Graph) Needs() []Need {
 func (g *Graph) Lacks(need Need) bool {
 	s := g.slots[need.Position]
 	return s != nil && s.task == nil && s.awaits(need.Group)
+}
+
+// Blocked returns the tasks that wait for a position, directly or through others, in log order.
+func (g *Graph) Blocked(p entry.Position) []*Task {
+	var tasks []*Task
+	seen := map[*Task]bool{}
+	add := func(s *slot) {
+		for _, w := range s.waiters {
+			if !seen[w.task] {
+				tasks, seen[w.task] = append(tasks, w.task), true
+			}
+		}
+	}
+	if s := g.slots[p]; s != nil {
+		add(s)
+	}
+	for i := 0; i < len(tasks); i++ {
+		add(tasks[i].slot)
+	}
+	slices.SortFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.Entry.Position, b.Entry.Position) })
+	return tasks
+}
+
+// Abandon drops the recomputations that wait for a position whose outcome is not to be had, and returns theirs.
+// The group's own entries can't be given up. If any of those waits for it, Abandon drops nothing, and returns the first as stuck.
+func (g *Graph) Abandon(p entry.Position) (dropped []entry.Position, stuck entry.Position) {
+	blocked := g.Blocked(p)
+	if i := slices.IndexFunc(blocked, func(t *Task) bool { return t.Depth == 0 }); i >= 0 {
+		return nil, blocked[i].Entry.Position
+	}
+	for _, t := range blocked {
+		if g.withdraw(t); t.slot.task == t {
+			t.slot.task, dropped = nil, append(dropped, t.Entry.Position)
+		}
+	}
+	return dropped, 0
 }
 
 // Task returns this host's run of a position, or nil if it has none in memory.

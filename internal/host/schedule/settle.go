@@ -91,7 +91,7 @@ func (g *Graph) Settle(note *entry.Settlement) bool {
 		case own == nil:
 		case own.Outcome != nil:
 			waiter{t, i}.take(own.Outcome)
-		case patient:
+		case patient && own.Depth == 0: // a recomputation may fail
 			t.missing++
 			own.slot.waiters = append(own.slot.waiters, waiter{t, i})
 		}

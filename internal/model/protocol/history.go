@@ -21,7 +21,7 @@ var (
 	ReadSegment = rpc.Define[ChunkRequest, Chunk](133, "ReadSegment", history, operator)
 	// RunEntries runs some for the node that seals.
 	RunEntries = rpc.Define[RunRequest, RunReply](134, "RunEntries", history)
-	// Replay runs a group's next sealed entries again, for an archive host that builds its store from the genesis.
+	// Replay runs a group's next sealed entries again, for a host whose store ends before the log begins.
 	// The reply's Stored is the end of history.
 	Replay = rpc.Define[ReplayRequest, OutcomesReply](135, "Replay", host)
 )

@@ -67,7 +67,9 @@ func hostsOf(r *hosttest.Rig, g entry.Group) (names []string) {
 }
 
 // loseGroup takes all of a group's disks, lets the retention pass, and starts its hosts again.
+// History refuses to replay for them, so that only the backup can bring the group back.
 func loseGroup(r *hosttest.Rig, g entry.Group) {
+	r.RefuseReplays()
 	for _, name := range hostsOf(r, g) {
 		r.Stop(name)
 		r.SetFS(name, vfs.NewCrashableMem())

@@ -11,8 +11,12 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
+// OutcomeOverdue is how long a group may take over an outcome before the caller looks for it elsewhere too.
+// Hosts whose disks hang still answer pings, and may even give witnesses, so nobody need suspect them.
+const OutcomeOverdue = time.Second
+
 // Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
-// if the lead is suspected the other participants are asked, and if they are, another host recomputes it.
+// if the lead is suspected or overdue the other participants are asked, and if they are, another host recomputes it.
 func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
 	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
 }
@@ -23,7 +27,7 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 		n.sealedOutcome(ctx, place.Position, done)
 		return
 	}
-	s := &search{network: n, place: place, done: done, caller: ctx}
+	s := &search{network: n, place: place, done: done, caller: ctx, began: time.Now()}
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
 	widening := time.AfterFunc(pingTimeout/2, s.widen)
@@ -45,6 +49,7 @@ type search struct {
 	request       protocol.AwaitRequest
 	done          func(*entry.Outcome, error)
 	widened, over atomic.Bool
+	began         time.Time
 }
 
 // flagged is a context whose Err also reports a flag. That is all that Go looks at, and much cheaper than a cancellation.
@@ -80,10 +85,16 @@ func (s *search) askOthers(final bool, suspected []entry.Group) {
 	})
 }
 
-// widen asks more groups as others come to be suspected. Those that are only busy would gain nothing but work.
+// widen asks more groups as others come to be suspected or overdue. To do so sooner would only spread a busy group's work.
 func (s *search) widen() {
 	n, groups := s.network, s.place.Groups
-	alive := func(g entry.Group) bool { return !n.GroupSuspected(g) }
+	alive := func(g entry.Group) bool {
+		overdue := OutcomeOverdue
+		if g != groups[0] { // it was asked only after the lead
+			overdue *= 2
+		}
+		return time.Since(s.began) < overdue && !n.GroupSuspected(g)
+	}
 	switch {
 	case s.ctx.Err() != nil:
 		return

@@ -14,15 +14,16 @@ type key []byte
 
 // The tables of an era.
 const (
-	batches  = 'a' // Seq → number of entries, the batch without them
-	blocks   = 'b' // number → time, first and last position, ancestry
-	entries  = 'e' // position → entry
-	groups   = 'g' // group, the last of some positions → those positions
-	hashes   = 'h' // the start of a hash, position
-	spared   = 'k' // position → an entry that a stopped group needs; only in the oldest era
-	located  = 'l' // the hash of a block or of a system transaction → the block's number, or 0 and a position in it
-	senders  = 's' // sender, nonce, position
-	verdicts = 'v' // position → verdict, gas used, blocks from the era's start to the settlement, its checksums, source, answerer and inputs
+	batches        = 'a' // Seq → number of entries, the batch without them
+	blocks         = 'b' // number → time, first and last position, ancestry
+	entries        = 'e' // position → entry
+	groups         = 'g' // group, the last of some positions → those positions
+	hashes         = 'h' // the start of a hash, position
+	spared         = 'k' // position → an entry that a stopped group needs; only in the oldest era
+	located        = 'l' // the hash of a block or of a system transaction → the block's number, or 0 and a position in it
+	sparedVerdicts = 'n' // as verdicts, for those of the spared entries whose own era is gone
+	senders        = 's' // sender, nonce, position
+	verdicts       = 'v' // position → verdict, gas used, blocks from the era's start to the settlement, its checksums, source, answerer and inputs
 )
 
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.

@@ -229,7 +229,7 @@ func (v *View) verdict(in era, p entry.Position) (entry.Verdict, uint64) {
 	return entry.Verdict(verdict), gasUsed
 }
 
-// Settlement returns an entry's, or nil if it has none or has been spared from pruning.
+// Settlement returns an entry's, or nil if it has none. An entry that is spared from pruning keeps it.
 func (v *View) Settlement(e *entry.Entry) *entry.Settlement {
 	note := v.SettlementAt(e.Position)
 	if note != nil {
@@ -240,11 +240,7 @@ func (v *View) Settlement(e *entry.Entry) *entry.Settlement {
 
 // SettlementAt is Settlement without the sender and the nonce, which only the entry has.
 func (v *View) SettlementAt(p entry.Position) *entry.Settlement {
-	i := v.eraOf(p)
-	if i < 0 || p <= v.Spared {
-		return nil
-	}
-	value, ok := v.get(v.Eras[i].table(verdicts).position(p))
+	value, ok := v.settled(p)
 	if !ok {
 		return nil
 	}
@@ -254,6 +250,14 @@ func (v *View) SettlementAt(p entry.Position) *entry.Settlement {
 		Position: p, Verdict: entry.Verdict(verdict), GasUsed: gasUsed, Inputs: inputs,
 		Receipt: receipt, Writes: writes, Source: entry.NodeID(source), Answerer: entry.NodeID(answerer),
 	}
+}
+
+// settled lends a position's value in the table of verdicts, or the copy of it that was spared.
+func (v *View) settled(p entry.Position) ([]byte, bool) {
+	if i := v.eraOf(p); i >= 0 {
+		return v.get(v.Eras[i].table(verdicts).position(p))
+	}
+	return v.get(v.Eras[0].table(sparedVerdicts).position(p))
 }
 
 // A count sums up a sender's pruned attempts.

@@ -12,16 +12,16 @@ import (
 )
 
 const (
-	// reachBlocks is how far back recomputing an entry's inputs can lead, with
-	// room to spare: the sequencer accepts no witness older than four seconds.
+	// reachBlocks is how far back an entry's writers can be, with room to
+	// spare: the sequencer accepts no witness older than four seconds.
 	reachBlocks = 10 * entry.BlocksPerSecond
 	commitBytes = 4 << 20
 )
 
 // spare copies into the second era what groups would lack without the first:
-// their entries after their durable positions, the attempts that are unsettled,
-// and the entries from which the inputs of those can be recomputed. The next
-// pruning does the same again, so a copy that is no longer needed goes with its era.
+// their entries after their durable positions and the attempts that are unsettled, each with its settlement.
+// That usually states the entry's inputs. Where it does not, the entries from which they can be recomputed are
+// spared in the same way. The next pruning does it all again, so a copy that is no longer needed goes with its era.
 //
 // It returns the new layout, less its eras.
 func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (layout, error) {
@@ -83,10 +83,18 @@ func (v *View) copyClosure(c *closure, heir era) error {
 		if err != nil {
 			return err
 		}
-		if e.Previous != 0 && !c.roots[p] && v.ran(e.Previous) {
-			e.Previous = 0
+		note := v.SettlementAt(p)
+		if note == nil || len(note.Inputs) == 0 {
+			if e.Previous != 0 && !c.roots[p] && v.ran(e.Previous) {
+				e.Previous = 0
+			}
+			c.visit(e)
+		} else if p >= heir.First {
+			continue // it needs no other entry, and its era stays
 		}
-		c.visit(e)
+		if value, ok := v.settled(p); ok && p < heir.First {
+			w.set(w.table(sparedVerdicts).position(p), value)
+		}
 		w.value, _ = e.MarshalMsg(w.value[:0])
 		w.set(w.table(spared).position(p), w.value)
 		if w.batch.Len() > commitBytes {
@@ -96,7 +104,7 @@ func (v *View) copyClosure(c *closure, heir era) error {
 			w.batch.Reset()
 		}
 	}
-	if gone > 0 { // all relays have forgotten what its hosts said, or the retention is very short
+	if gone > 0 { // its hosts will then ask history
 		v.archive.options.Log.Warn("a group might need entries that were pruned earlier", "entries", gone)
 	}
 	return w.batch.Commit(pebble.NoSync)
@@ -104,19 +112,18 @@ func (v *View) copyClosure(c *closure, heir era) error {
 
 // ran reports whether an attempt is known not to be void.
 func (v *View) ran(p entry.Position) bool {
-	i := v.eraOf(p)
-	if i < 0 {
-		return false
-	}
-	verdict, _ := v.verdict(v.Eras[i], p)
-	return verdict == entry.Committed || verdict == entry.Reverted
+	note := v.SettlementAt(p)
+	return note != nil && note.Verdict != entry.Void
 }
 
 // A closure walks from some entries back to all that their inputs come from, newest first.
 //
-// Like recomputation, it stops where a witness or a verdict already tells an input.
+// It ends at an entry whose settlement states its inputs. Such an entry is never changed, because hosts compare
+// that list with their own. Witnesses alone would not end it: those of a busy pool's keys are of different positions.
+//
+// From any other entry it goes on, except where a witness or a verdict already tells an input.
 // A host may walk in another order and not meet that one, so the walk writes the
-// input into the entry. The outcome is the same, and no spared entry names another
+// input into the entry. The outcome is the same, and no spared entry needs another
 // that was not spared.
 type closure struct {
 	roots     map[entry.Position]bool

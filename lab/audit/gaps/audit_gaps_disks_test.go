@@ -30,7 +30,6 @@ import (
 // P5. Group 1's disks hang. Two heavy calls of one of its contracts are saved, and the second also counts on a contract of group 2.
 // Plain calls of that counter never touch group 1, and must go on, as they do when group 1 is paused or dead.
 func TestAuditAGroupWhoseDisksHangHoldsUpNobodyElse(t *testing.T) {
-	known.Bug(t, 37)
 	heavy, counter := gapsAddressIn(1, "heavy"), gapsAddressIn(2, "counter")
 	// It counts in its own slot 0, and burns 3M gas. Given any data, it calls the counter too.
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Push(115_000)

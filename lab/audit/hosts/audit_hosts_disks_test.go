@@ -183,7 +183,6 @@ func hostsReplaceTwoDisks(t *testing.T, flip byte) {
 // One host is down for longer than the retention, and keeps its disk. The other two then lose theirs.
 // docs/promises.md asks only that "one host of each group keep their disks", and history has every entry.
 func TestAuditAGroupOutlivesAllButOneOfItsDisks(t *testing.T) {
-	known.Bug(t, 33)
 	const a, b, c = "host-0-0", "host-0-1", "host-0-2"
 	n := hostsStart(t, "--groups", "1", "--sequencers", "1", "--retention", "3s")
 	counter := n.deploy(hostsCounter)

@@ -13,8 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-
-	"weft.dev/weft/lab/known"
 )
 
 // About 150 transactions a second each add one to a counter in each of six groups. One group is killed under that load,
@@ -23,7 +21,6 @@ import (
 // It takes about three minutes. A retention under about 32 s hides the bug: the live groups' durable positions
 // are then within reach of every pruning, so the relays copy the whole chain from era to era.
 func TestAuditAGroupReturnsAfterTheRetention(t *testing.T) {
-	known.Bug(t, 31)
 	hostsStopAGroup(t, 50*time.Second)
 }
 

@@ -137,7 +137,6 @@ func TestAuditCrashJustAfterReplacingTheSequencer(t *testing.T) {
 // Two hosts of a group are down for longer than the retention, and keep their disks. Then the third loses its disk.
 // docs/promises.md: a failure "may cost time", "as long as a majority of the sequencers and one host of each group keep their disks".
 func TestAuditTwoHostsThatKeptTheirDisksBringTheGroupBack(t *testing.T) {
-	known.Bug(t, 33)
 	n := logStart(t, devnet.Config{Shape: logSmall, Retention: 10 * time.Second})
 	var saved logSaved
 	saved.bump(n, 2)

@@ -1,0 +1,223 @@
+package host
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// A stage is a running engine of group 0, among a relay, a history node and a group 1 that are played by the test.
+// Its entries hold no transaction, so each is void, and passes on the one key's value.
+type stage struct {
+	*engine
+	t *testing.T
+
+	relayed  map[entry.Position]*entry.Entry // the relay has pruned all others
+	ours     []*entry.Entry
+	settled  atomic.Pointer[entry.Settlement] // a look-up finds it, but it comes with no entry
+	sealed   atomic.Bool                      // history has every outcome
+	hung     bool                             // group 1 answers only pings; otherwise it has pruned everything
+	askedFor sync.Map                         // the positions that group 1 was asked for
+}
+
+var (
+	stagedKey   = entry.Key{Address: common.Address{1}}
+	stagedValue = common.Hash{7}
+)
+
+// link returns an entry of a group that takes the key, which is group 1's, from a writer. Without one it has a witness.
+func link(p, writer entry.Position, g entry.Group) *entry.Entry {
+	claim := entry.Claim{Key: stagedKey, Write: true, Group: 1, Writer: writer, Lead: 1}
+	if writer == 0 {
+		claim.Value = stagedValue
+	}
+	return &entry.Entry{Place: entry.Place{Position: p, Groups: []entry.Group{g}}, Attempt: entry.Attempt{Claims: entry.Claims{claim}}}
+}
+
+func (s *stage) start(t *testing.T, log ...*entry.Entry) *stage {
+	t.Parallel()
+	s.t, s.relayed = t, map[entry.Position]*entry.Entry{}
+	for _, e := range log {
+		if s.relayed[e.Position] = e; e.Involves(0) {
+			s.ours = append(s.ours, e)
+		}
+	}
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Groups: 2, Replicas: 1, History: 1})
+	play := func(name string, serve func(*rpc.Server)) {
+		serving := make(chan struct{})
+		c.Start(name, func(ctx context.Context, env *node.Env) error {
+			serve(env.Server)
+			close(serving)
+			<-ctx.Done()
+			return nil
+		})
+		<-serving
+	}
+	play("sequencer-0", s.playRelay)
+	play("history-0", s.playHistory)
+	play("host-1-0", s.playGroup)
+	ctx, cancel := context.WithCancel(t.Context())
+	s.engine = idleEngine(ctx, t, c)
+	var running sync.WaitGroup
+	running.Go(func() { _ = s.run() })
+	t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+	return s
+}
+
+func (s *stage) playRelay(server *rpc.Server) {
+	protocol.Follow.Handle(server, func(_ context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
+		reply := &protocol.FollowReply{Watermark: 100, Last: 100}
+		if request.After == 0 {
+			reply.Entries = s.ours
+		} else {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return reply, nil
+	})
+	protocol.Entries.Handle(server, func(_ context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
+		reply := new(protocol.EntriesReply)
+		for _, p := range request.Positions {
+			if s.relayed[p] == nil {
+				return nil, rpc.Errorf(rpc.Pruned, "position %d has been pruned", p)
+			}
+			reply.Entries = append(reply.Entries, s.relayed[p])
+		}
+		return reply, nil
+	})
+	protocol.Settlements.Handle(server, func(context.Context, *protocol.SettlementsRequest) (*protocol.SettlementsReply, error) {
+		if note := s.settled.Load(); note != nil {
+			return &protocol.SettlementsReply{Settled: []entry.Settlement{*note}}, nil
+		}
+		return new(protocol.SettlementsReply), nil
+	})
+}
+
+func (s *stage) playHistory(server *rpc.Server) {
+	protocol.Await.Handle(server, func(_ context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		if !s.sealed.Load() {
+			return nil, rpc.Errorf(rpc.Pruned, "history has lost it")
+		}
+		return request.Part.Of(&entry.Outcome{Position: request.Position, Verdict: entry.Committed, Changes: []entry.Change{{Key: stagedKey, After: stagedValue}}}), nil
+	})
+}
+
+func (s *stage) playGroup(server *rpc.Server) {
+	protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		if s.askedFor.Store(request.Position, true); s.hung {
+			<-ctx.Done()
+		}
+		return nil, rpc.Errorf(rpc.Pruned, "the host has pruned it")
+	})
+}
+
+func (s *stage) eventually(what string, so func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !so(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("waited in vain until %s; the host says %q", what, s.env.NotReady())
+		}
+	}
+}
+
+func (s *stage) outcome(p entry.Position, recompute bool) (*entry.Outcome, error) {
+	return rpc.Wait(s.t.Context(), func(done func(*entry.Outcome, error)) {
+		s.await(&protocol.AwaitRequest{Position: p, Part: protocol.StatePart, Recompute: recompute}, done)
+	})
+}
+
+// expectRight waits until the host has run an entry, and checks the input.
+func (s *stage) expectRight(p entry.Position, recompute bool) {
+	s.t.Helper()
+	s.eventually("the entry has run", func() bool {
+		s.mu.Lock()
+		defer s.unlockAndStart()
+		t := s.graph.Task(p)
+		if t != nil && t.Outcome != nil && t.Outcome.Find(&stagedKey).Before != stagedValue {
+			s.t.Errorf("the entry ran on a wrong input: %+v", t.Outcome)
+		}
+		if t != nil {
+			s.graph.Urge(t)
+		} else if recompute {
+			go s.outcome(p, true)
+		}
+		return t != nil && t.Outcome != nil || !recompute && s.graph.Passed(p)
+	})
+}
+
+func TestARecomputationThatCannotFinishFails(t *testing.T) {
+	s := new(stage).start(t, link(4, 3, 1), link(5, 4, 1))
+	s.eventually("the caller is told that the position is pruned", func() bool {
+		_, err := s.outcome(3, true)
+		return rpc.CodeOf(err) == rpc.Pruned
+	})
+	s.eventually("the caller is told that an input is", func() bool {
+		_, err := s.outcome(5, true)
+		return err != nil && strings.Contains(err.Error(), "can't be recomputed: ")
+	})
+	s.eventually("nothing is left of it", func() bool {
+		wanted := s.stillWanted()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return len(wanted) == 0 && s.graph.Task(4) == nil && s.graph.Task(5) == nil
+	})
+	s.eventually("the host is ready, since its own entries lack nothing", func() bool { return s.env.NotReady() == "" })
+
+	s.sealed.Store(true)
+	s.expectRight(5, true)
+}
+
+func TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt(t *testing.T) {
+	own := link(5, 4, 0)
+	for name, give := range map[string]func(*stage){
+		"from history": func(s *stage) { s.sealed.Store(true) },
+		"from a settlement that came late": func(s *stage) {
+			s.settled.Store(&entry.Settlement{Position: 5, Verdict: entry.Void, Inputs: own.PackInputs([]common.Hash{stagedValue})})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := new(stage).start(t, link(4, 3, 1), own)
+			s.eventually("the host says what it lacks", func() bool {
+				why := s.env.NotReady()
+				if why == "" {
+					t.Fatal("the host is ready, though it has not run its entry")
+				}
+				return strings.HasPrefix(why, "down: its entry at position 5 lacks an input")
+			})
+			give(s)
+			s.expectRight(5, false)
+			s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
+		})
+	}
+}
+
+func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {
+	const links = 50
+	log := []*entry.Entry{link(1, 0, 1)}
+	for p := entry.Position(2); p < links; p++ {
+		log = append(log, link(p, p-1, 1))
+	}
+	s := (&stage{hung: true}).start(t, append(log, link(links, links-1, 0))...)
+	s.expectRight(links, false)
+	asked := 0
+	for range s.askedFor.Range {
+		asked++
+	}
+	if asked > links/2 { // it is 1, unless a late ping has had the group suspected at first
+		t.Errorf("the host waited for the group at %d of %d links", asked, links)
+	}
+}

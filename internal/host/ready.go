@@ -1,0 +1,67 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// readiness is what an engine has to do, besides hearing the log's end, before the host says that it is ready.
+// To have the entries is not enough: callers need their results.
+type readiness struct {
+	changed signal
+
+	// The engine's lock guards these.
+	stuck entry.Position // an entry for which an input was nowhere to be had
+	why   error
+}
+
+// stuckAt notes that one of the group's entries lacks an input that neither hosts, relays nor history have given.
+func (e *engine) stuckAt(p entry.Position, why error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, executed := e.graph.Prefix(); e.readiness.stuck <= executed || p < e.readiness.stuck {
+		e.readiness.stuck, e.readiness.why = p, why
+		e.readiness.changed.raise()
+		e.env.Log.Warn("an input can be neither asked for nor recomputed", "entry", p, "err", why)
+	}
+}
+
+// showReadiness is the only one to tell the operator whether a running engine is ready.
+func (e *engine) showReadiness() error {
+	var goal entry.Position // the log's end when the engine last came to hear it
+	heard, shown := false, "nothing"
+	for {
+		current := e.current()
+		if current && !heard {
+			goal = entry.Position(e.follower.last.Load())
+		}
+		heard = current
+		e.mu.Lock()
+		_, executed := e.graph.Prefix()
+		stuck, why := e.readiness.stuck, e.readiness.why
+		e.mu.Unlock()
+
+		reason, show := "", func(string) { e.env.SetReady() }
+		if stuck > executed {
+			reason, show = fmt.Sprintf("down: its entry at position %d lacks an input: %v", stuck, why), e.env.SetBroken
+		} else if !current || goal > executed {
+			reason, show = "catching up with the log", e.env.SetNotReady
+		}
+		if reason != shown {
+			show(reason)
+			shown = reason
+		}
+		var again <-chan time.Time
+		if reason != "" {
+			again = time.After(storeEvery / 5)
+		}
+		select {
+		case <-again:
+		case <-e.readiness.changed:
+		case <-e.ctx.Done():
+			return e.ctx.Err()
+		}
+	}
+}

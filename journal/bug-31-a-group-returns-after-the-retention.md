@@ -1,0 +1,25 @@
+# Bug 31: a group that was down for longer than the retention never came back
+
+## How it showed
+All hosts of a group were killed, kept their disks, and started again after the retention. If the group had taken part in a swap on a busy pool,
+they logged "an input can be neither asked for nor recomputed" for ever. Meanwhile every relay kept that pool's whole log.
+
+## Cause
+Relays spared a stopped group's entries, but not their settlements, which state the inputs. Instead they walked back through the writers
+until witnesses gave every input, and assumed that this takes ten seconds at most. With two keys whose witnesses are of different positions it never ends.
+So the walk reached the pruned part of the log, or else the entry that was spared before.
+
+## Fix
+- A spared entry keeps its settlement (`logstore/spare.go`). If that states the inputs, the walk ends there, and the entry is not changed.
+- Some settlements state none: the sequencers' own voids, those from a host's disk, and those of entries that took code from a writer. From those the walk goes on as before, to the next that does.
+- If a host still needs an entry that is pruned, it first looks up the settlements of the tasks that wait, and then asks history for that entry's outcome. See [bug 32](bug-32-a-recomputation-that-cannot-finish.md).
+
+A chain in which *every* settlement lacks its inputs is still followed to its end, and may reach what is pruned. A client can make one, by calling a contract that its previous transaction created.
+History covers that. A network without history does not, and the host then says what it lacks.
+
+## Tests
+`TestAuditAGroupRestartsAfterTheRetention` and `TestAuditADeadGroupDoesNotKeepAPoolsWholeLog`, at the default retention, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
+`TestAuditAGroupReturnsAfterTheRetention`, in `lab/audit/hosts`, has real processes.
+
+## Cost
+The archive has one more table, with a settlement for each spared entry. Far fewer entries are spared. Speed was not measured.

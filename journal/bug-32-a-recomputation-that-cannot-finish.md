@@ -1,0 +1,28 @@
+# Bug 32: a group that came back said that it was ready, and stood still
+
+## How it showed
+In the check of the promises, with `-scenario history -seed 2`: after an outage longer than the retention, all three hosts answered `/readyz` with 200, and stayed at one position for 10 to 38 s.
+
+## Cause
+There were three.
+- Reads at the retention's edge had other groups recompute the absent group's entries. A recomputation that needed a pruned entry stayed in the graph for ever.
+  A returning host that asked for that position was attached to it, and told "not ready" instead of "pruned". It asked for as long as the group answered pings.
+- Relays withheld the settlements of spared entries, so the returning hosts recomputed a busy chain link by link. That is [bug 31](bug-31-a-group-returns-after-the-retention.md).
+- A host was ready as soon as it had *heard* the log's end, whether or not it had run anything.
+
+## Fix
+- `engine.pruned`, in `host/fetch.go`, is the one place for an entry that the relays have pruned. A caller who wants its outcome is told "pruned". Tasks that need it get their settlements, or else its outcome from history.
+  If neither helps, `Graph.Abandon` drops the recomputations that wait for it, and their callers are answered.
+- One of the group's own entries can't be dropped. It tries every way again each second, and the host says `down: its entry at position … lacks an input`.
+- Only a request for a recomputation waits for one. Others get the disk's answer. A task that has its settlement no longer waits for a recomputation either.
+- A host is ready only once it has run the entries up to the end of the log as it first heard it (`host/ready.go`).
+- Each request for entries has a deadline, and an entry that nobody waits for is no longer fetched.
+
+## Tests
+`TestARecomputationThatCannotFinishFails`, `TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt` and `TestHistoryGivesAHostWhatAnEntryWrote`, in `internal/host`.
+
+## Cost
+A host with a backlog is ready later than before, though it answers as soon as before. History nodes answer `Await` with `StatePart` by running the entry, four at a time for each host that asks. Speed was not measured.
+
+## Attempts that failed
+The reviewer who found it tried only the change to `await`. The group still took about 10 s, because of the missing settlements.

@@ -1,0 +1,27 @@
+# Bug 36: a group that answered only pings blocked transactions that did not touch it
+
+## How it showed
+A lead needed an input from such a group, and waited for ever, as did every later transaction on the entry's keys. And a heavy first transaction whose sender's account was in such a group got no receipt.
+The first also made `TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings` fail now and then under the race detector.
+
+## Cause
+A wait for an outcome ended only when the group was suspected, and that took a failed ping or a witness that a gateway had asked for in vain.
+
+## Fix
+Each such wait has a deadline, `peers.OutcomeOverdue`, of one second.
+- A host then asks the other participants, or recomputes (`awaitGroup`). It passes the group over until that has answered the overdue request, so a chain of inputs waits once, not at each link.
+- A gateway or lane asks the other participants after one second, and has another group recompute after two, or after one if there is no other participant (`search.widen`).
+
+The first requests stay open at a gateway, so a group that is only slow still answers.
+
+## Tests
+`TestAuditKnownALeadDoesNotWaitForEverForAnInputOfAHungGroup`, `TestAuditKnownASenderOfAHungGroupGetsItsReceipt` and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
+`TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`.
+
+`writePastAHungLead` chose its addresses by another order than claims have, so it left the lead to chance, and tried up to twenty times. It now uses the claims' order. What it checks has not changed.
+
+## Cost
+A group that is merely more than a second behind now has some of its entries run by other groups as well: those whose outcomes somebody waits for, and that have no settlement. That was not measured.
+
+## Attempts that failed
+To pass the gateway's suspicions on to the lead was considered, and not built: in [bug 37](bug-37-a-group-whose-disks-hang.md) no node has any.

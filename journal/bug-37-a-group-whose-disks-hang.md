@@ -1,0 +1,16 @@
+# Bug 37: a group whose disks hung stopped others, and nobody suspected it
+
+## How it showed
+Reads from one group's disks hung while it loaded a contract's code. Its witnesses still came from memory. Another group waited for one of its outcomes for as long as that lasted, and so did plain calls that touched only that other group.
+
+## Cause
+As in [bug 36](bug-36-a-group-that-answers-only-pings.md), only a suspicion ended a wait for an outcome. This group passed every check that leads to one.
+
+## Fix
+That of bug 36: the wait has a deadline, whatever the group's pings and witnesses say.
+
+## Tests
+`TestAuditAGroupWhoseDisksHangHoldsUpNobodyElse`, in `lab/audit/gaps`, and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
+
+## Cost
+See bug 36.
