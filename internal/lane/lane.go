@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -68,7 +69,8 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 
 	go l.predicting.Run(ctx, l.serial.Flush)
 	go l.finishing.Run(ctx, l.flushFinisher)
-	protocol.Offer.HandleInline(env.Server, func(_ context.Context, request *protocol.OfferRequest, reply func(*protocol.None, error)) {
+	protocol.Offer.HandleInline(env.Server, func(ctx context.Context, request *protocol.OfferRequest, reply func(*protocol.None, error)) {
+		request.Gateway = rpc.CallerName(ctx) // the leader checks that this one is still on the list
 		reply(new(protocol.None), l.Offer(request))
 	})
 	l.export()

@@ -116,6 +116,12 @@ func (in *inbox) waiting() bool {
 	return len(in.submits) > 0
 }
 
+func (in *inbox) isOpen() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.open
+}
+
 func (in *inbox) setOpen(open bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -138,9 +144,23 @@ func (in *inbox) fail(r *round, err error) {
 
 func (s *sequencer) serveClients() {
 	protocol.Submit.HandleInline(s.env.Server, func(_ context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+		if err := s.checkTrust(request.Trust); err != nil {
+			reply(nil, err)
+			return
+		}
+		request.Trust = nil
 		s.submit(request, reply)
 	})
-	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head { return new(m.Head()) })
+	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head {
+		head := m.Head()
+		head.Roster = s.env.Network.Revision()
+		return &head
+	})
+	serveRead(s, protocol.LatestRoster, func(*order.Machine, *protocol.None) *protocol.Roster {
+		roster, _ := s.env.Roster()
+		return &roster
+	})
+	s.serveCursors()
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
 	serveRead(s, protocol.Nonces, s.nonces)
 	protocol.PeekNonces.HandleInline(s.env.Server, s.peekNonces)

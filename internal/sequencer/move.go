@@ -12,6 +12,10 @@ import (
 func (s *sequencer) serveMoves() {
 	serveRead(s, protocol.Moves, (*order.Machine).Moves)
 	protocol.Move.HandleInline(s.env.Server, func(_ context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
+		if !s.inbox.isOpen() { // its list of nodes may be old
+			reply(nil, errNotLeader)
+			return
+		}
 		if !request.Cancel && len(s.env.Network.Hosts(request.To)) == 0 {
 			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return

@@ -57,6 +57,26 @@ func (s *sequencer) promote() {
 	}
 }
 
+// checkTrust turns down a request that may rest on the word of a node that has been removed.
+func (s *sequencer) checkTrust(t *protocol.Trust) error {
+	if t == nil {
+		return nil
+	}
+	// Only a leader that takes calls has applied every change, so only it may judge.
+	if !s.inbox.isOpen() {
+		return errNotLeader
+	}
+	if revision := s.env.Network.Revision(); t.Roster < revision {
+		return rpc.Errorf(rpc.Outdated, "the caller's list of nodes is at revision %d, and the log's at %d", t.Roster, revision)
+	}
+	for _, name := range t.Vouchers {
+		if s.env.Network.Member(name) == nil {
+			return rpc.Errorf(rpc.Invalid, "the request has a transaction from %s, which has been removed", name)
+		}
+	}
+	return nil
+}
+
 func (s *sequencer) serveOperator() {
 	turn := make(chan struct{}, 1)
 	protocol.ChangeNodes.Handle(s.env.Server, inTurn(turn, s.changeNodes))

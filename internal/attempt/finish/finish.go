@@ -53,6 +53,8 @@ type Config struct {
 type Attempt struct {
 	Tx    *evm.Tx
 	Owner any
+	// Voucher is the gateway that has checked the signature, if the attempt is a lane's.
+	Voucher string
 
 	Claims   entry.Claims
 	Inputs   []common.Hash // as predicted, for each claim

@@ -2,6 +2,7 @@ package finish
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/attempt/predict"
@@ -103,6 +104,14 @@ func (f *Finisher) sendRequest() {
 			break
 		}
 		a := f.outbox.Pop()
+		if a.Voucher != "" {
+			if request.Trust == nil {
+				request.Trust = new(protocol.Trust)
+			}
+			if !slices.Contains(request.Trust.Vouchers, a.Voucher) {
+				request.Trust.Vouchers = append(request.Trust.Vouchers, a.Voucher)
+			}
+		}
 		a.After = nil // or it would keep a whole chain in memory
 		request.Submissions, c.attempts = append(request.Submissions, s), append(c.attempts, a)
 	}

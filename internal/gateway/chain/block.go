@@ -39,18 +39,19 @@ type Block struct {
 }
 
 // Span returns a block's bounds, once it is sealed. It asks no host.
+// The open block ends after the head, so the placement and the list of nodes are brought up to its end.
 func (c *Chain) Span(ctx context.Context, head Head, number uint64) (*Span, error) {
 	if number > head.Block {
 		return nil, nil
 	}
 	if block, ok := c.blocks.Get(number); ok {
-		return &block.Span, nil
+		return &block.Span, c.network.Cover(ctx, block.Last)
 	}
 	reply, err := c.describe(ctx, &protocol.BlockRequest{Seq: head.Seq, Number: number})
 	if err != nil {
 		return nil, err
 	}
-	return new(spanOf(reply)), nil
+	return new(spanOf(reply)), c.network.Cover(ctx, reply.Last)
 }
 
 // Block returns a block, once it is sealed, without its transactions' signed bytes.

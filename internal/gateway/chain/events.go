@@ -21,6 +21,9 @@ var ErrTooMany = fmt.Errorf("query returned more than %d results or %d MiB", lim
 
 // Events returns the matching events from first to last, in log order. It asks
 // only the groups that hosted the filter's addresses, or all if it names none.
+//
+// A group that a contract has left answers with no events, and not with an error. So last
+// must be no later than a position that Head or Span has returned, as in EventsAfter.
 func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last entry.Position) ([]protocol.Event, error) {
 	return c.gather(ctx, filter, first, &gathering{last: last, maxBytes: limits.EventBytes, whole: true})
 }
@@ -171,6 +174,7 @@ func (c *Chain) GroupEvents(ctx context.Context, g entry.Group, first, last entr
 }
 
 // GroupsOf returns the groups that hosted the filter's addresses from first to last, or all if it names none.
+// It is right up to a position that Head or Span has returned.
 func (c *Chain) GroupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group {
 	var groups []entry.Group
 	if len(filter.Addresses) == 0 {

@@ -2,6 +2,8 @@ package protocol
 
 import "weft.dev/weft/internal/platform/rpc"
 
+//msgp:tuple CursorRequest FilterCursor CursorChange
+
 // Gateways call these on each other, so that any of them can answer for a filter that a client has installed.
 var (
 	// KeepFilter reads or changes the gateway's copy of one filter.
@@ -10,12 +12,54 @@ var (
 	ListFilters = rpc.Define[ListFiltersRequest, ListFiltersReply](106, "ListFilters", gateway)
 )
 
+// Only the leader answers these. The log decides how far each filter has got, so that gateways can't disagree.
+var (
+	// ReadCursor reads from a state that holds all that was saved before the call.
+	ReadCursor = rpc.Define[CursorRequest, FilterCursor](108, "ReadCursor", gateway).Batched()
+	// ChangeCursor answers once the change is saved, with the cursor after it. Sending it again is safe.
+	ChangeCursor = rpc.Define[CursorChange, FilterCursor](109, "ChangeCursor", gateway).Batched()
+)
+
+// LeaseBlocks is how long a lease on a filter lasts unless it is renewed. Blocks stand still while nobody leads.
+const LeaseBlocks = 50
+
+// A CursorRequest names a filter.
+type CursorRequest struct {
+	ID string
+}
+
+// A FilterCursor says how far a filter has got. It is zero if the log knows no such filter.
+type FilterCursor struct {
+	Found bool
+	// Given is the last position, or the last block, that has been written to the client. It only grows.
+	Given uint64
+	// Lease names the one poll that may give what follows, up to LeaseTo. It is 0 if there is none.
+	Lease, LeaseTo uint64
+	LeasedAt       uint64 // the block in which that was last taken or renewed
+	UsedAt         uint64 // the block of the last change
+	Now            uint64 // the open block; only in replies
+}
+
+// Expired reports whether the lease in a reply may be broken.
+func (c *FilterCursor) Expired() bool { return c.Now >= c.LeasedAt+LeaseBlocks }
+
+// A CursorChange is applied in the order of its fields.
+type CursorChange struct {
+	ID           string
+	Open, Remove bool
+	Given        uint64 // it ends a lease that reaches no further
+	Release      uint64 // a lease whose poll has given nothing, and never will
+	Break        uint64 // a lease to end if it has expired
+	// Lease is taken, or renewed, unless another is held or all up to LeaseTo has been given.
+	Lease, LeaseTo uint64
+}
+
 // An InstalledFilter is what eth_newFilter or eth_newBlockFilter made.
 type InstalledFilter struct {
 	ID     string
 	Client string    // whose share of the room it takes
 	Logs   *LogQuery // nil in a filter for blocks
-	// Cursor is the last position that the client has been told of, or the last block. It only grows.
+	// Cursor is a FilterCursor's Given, as far as the keeper has heard. It is never too far, and it only grows.
 	Cursor uint64
 }
 

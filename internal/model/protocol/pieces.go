@@ -12,7 +12,7 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 	filled := 0
 	pieceFor := func(bytes int) *SubmitRequest {
 		if filled += bytes; pieces == nil || filled > limits.PieceBytes {
-			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway, LaneOnly: r.LaneOnly}), bytes
+			pieces, filled = append(pieces, &SubmitRequest{Gateway: r.Gateway, LaneOnly: r.LaneOnly, Trust: r.Trust}), bytes
 		}
 		return pieces[len(pieces)-1]
 	}

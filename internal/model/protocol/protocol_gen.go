@@ -1687,6 +1687,120 @@ func (z Cursor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CursorChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendString(o, z.ID)
+	o = msgp.AppendBool(o, z.Open)
+	o = msgp.AppendBool(o, z.Remove)
+	o = msgp.AppendUint64(o, z.Given)
+	o = msgp.AppendUint64(o, z.Release)
+	o = msgp.AppendUint64(o, z.Break)
+	o = msgp.AppendUint64(o, z.Lease)
+	o = msgp.AppendUint64(o, z.LeaseTo)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Open, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Open")
+		return
+	}
+	z.Remove, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Remove")
+		return
+	}
+	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given")
+		return
+	}
+	z.Release, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Release")
+		return
+	}
+	z.Break, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Break")
+		return
+	}
+	z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lease")
+		return
+	}
+	z.LeaseTo, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseTo")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CursorChange) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CursorRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendString(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CursorRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CursorRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.ID)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z DigestReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -2199,6 +2313,78 @@ func (z *Filter) Msgsize() (s int) {
 	for za0003 := range z.Topics {
 		s += msgp.ArrayHeaderSize + (len(z.Topics[za0003]) * (32 * (msgp.ByteSize)))
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FilterCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendBool(o, z.Found)
+	o = msgp.AppendUint64(o, z.Given)
+	o = msgp.AppendUint64(o, z.Lease)
+	o = msgp.AppendUint64(o, z.LeaseTo)
+	o = msgp.AppendUint64(o, z.LeasedAt)
+	o = msgp.AppendUint64(o, z.UsedAt)
+	o = msgp.AppendUint64(o, z.Now)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Found, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Found")
+		return
+	}
+	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given")
+		return
+	}
+	z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lease")
+		return
+	}
+	z.LeaseTo, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseTo")
+		return
+	}
+	z.LeasedAt, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeasedAt")
+		return
+	}
+	z.UsedAt, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UsedAt")
+		return
+	}
+	z.Now, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FilterCursor) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2870,8 +3056,8 @@ func (z GroupCount) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
@@ -2886,6 +3072,7 @@ func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Hash)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	o = msgp.AppendUint64(o, uint64(z.RulesFrom))
+	o = msgp.AppendUint64(o, z.Roster)
 	return
 }
 
@@ -2897,8 +3084,8 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2967,13 +3154,18 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.RulesFrom = entry.Position(zb0005)
 	}
+	z.Roster, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Roster")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Head) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -11535,8 +11727,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -11572,6 +11764,15 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Team.Refusal)
 		o = msgp.AppendUint64(o, z.Team.Version)
 	}
+	if z.Cursor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Cursor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+	}
 	return
 }
 
@@ -11583,8 +11784,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -11716,6 +11917,22 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Cursor = nil
+	} else {
+		if z.Cursor == nil {
+			z.Cursor = new(FilterCursor)
+		}
+		bts, err = z.Cursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -11736,14 +11953,19 @@ func (z *SubmitReply) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Team.Refusal) + msgp.Uint64Size
 	}
+	if z.Cursor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cursor.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -11801,6 +12023,26 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Cursor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Cursor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+	}
+	if z.Trust == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Trust.Roster)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Trust.Vouchers)))
+		for za0005 := range z.Trust.Vouchers {
+			o = msgp.AppendString(o, z.Trust.Vouchers[za0005])
+		}
+	}
 	return
 }
 
@@ -11812,8 +12054,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -11946,6 +12188,66 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Cursor = nil
+	} else {
+		if z.Cursor == nil {
+			z.Cursor = new(CursorChange)
+		}
+		bts, err = z.Cursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Trust = nil
+	} else {
+		if z.Trust == nil {
+			z.Trust = new(Trust)
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trust")
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		z.Trust.Roster, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trust", "Roster")
+			return
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trust", "Vouchers")
+			return
+		}
+		if cap(z.Trust.Vouchers) >= int(zb0007) {
+			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0007]
+		} else {
+			z.Trust.Vouchers = make([]string, zb0007)
+		}
+		for za0005 := range z.Trust.Vouchers {
+			z.Trust.Vouchers[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trust", "Vouchers", za0005)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -11982,6 +12284,19 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Usage.Msgsize()
+	}
+	if z.Cursor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cursor.Msgsize()
+	}
+	if z.Trust == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0005 := range z.Trust.Vouchers {
+			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0005])
+		}
 	}
 	return
 }
@@ -13322,6 +13637,67 @@ func (z *TimelineReply) Msgsize() (s int) {
 	s = 1 + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Steps {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Steps[za0001].Name) + 7 + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Trust) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Roster)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vouchers)))
+	for za0001 := range z.Vouchers {
+		o = msgp.AppendString(o, z.Vouchers[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Trust) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Roster, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Roster")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vouchers")
+		return
+	}
+	if cap(z.Vouchers) >= int(zb0002) {
+		z.Vouchers = (z.Vouchers)[:zb0002]
+	} else {
+		z.Vouchers = make([]string, zb0002)
+	}
+	for za0001 := range z.Vouchers {
+		z.Vouchers[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vouchers", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Trust) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Vouchers {
+		s += msgp.StringPrefixSize + len(z.Vouchers[za0001])
 	}
 	return
 }

@@ -12,6 +12,8 @@ var (
 	ChangeNodes = rpc.Define[ChangeRequest, Roster](15, "ChangeNodes", operator)
 	// Upgrade is answered by the leader, once the log follows the rules. A refusal is rpc.Invalid.
 	Upgrade = rpc.Define[UpgradeRequest, Head](16, "Upgrade", operator)
+	// LatestRoster is answered by the leader, with a roster that has every change that was saved before the call.
+	LatestRoster = rpc.Define[None, Roster](107, "LatestRoster", relay, host, gateway, lane, history)
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// It is the only call that is left to a removed node, which finds out by it.
@@ -29,6 +31,9 @@ type Roster struct {
 
 	Quarantines Quarantines
 }
+
+// Revision grows whenever the nodes that may be trusted change.
+func (r *Roster) Revision() uint64 { return r.Version + r.Quarantines.Version }
 
 // A ChangeRequest removes a node, adds some, or does both to give a node other addresses.
 // An empty one only reads the roster.

@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Submission SubmitReply Admission Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Cursor Source Output
+//msgp:tuple SubmitRequest Trust Submission SubmitReply Admission Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Cursor Source Output
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
@@ -46,6 +46,7 @@ type Head struct {
 	Hash       uint64         // of the last batch
 	Rules      compat.Version // in force
 	RulesFrom  entry.Position // the first position under them
+	Roster     uint64         // the Revision of the leader's roster. Only Latest sets it
 }
 
 // A SubmitRequest is applied in the order of its fields. An empty one says that its node lives.
@@ -56,9 +57,21 @@ type SubmitRequest struct {
 	Settled     []entry.Settlement
 	Misleading  []entry.Key // whose writers have spoiled a prediction. They are passed on in updates
 	Submissions []Submission
-	Move        *MoveRequest // comes alone, and not from a gateway
-	Team        *TeamChange  // likewise
-	Usage       *UsageReport // comes alone
+	Move        *MoveRequest  // comes alone, and not from a gateway
+	Team        *TeamChange   // likewise
+	Usage       *UsageReport  // comes alone
+	Cursor      *CursorChange // likewise
+	// Trust is checked by the leader, and does not go in the log. Every gateway and lane sets it.
+	Trust *Trust
+}
+
+// Trust says whom a node has believed in making a request. The log does not check signatures, so a request that
+// rests on the word of a removed node could spend anybody's funds.
+type Trust struct {
+	// Roster is the Revision of the node's roster. If the leader's is newer, the request is rpc.Outdated.
+	Roster uint64
+	// Vouchers are the gateways that have checked the signatures. Unless all are on the list, the request is rpc.Invalid.
+	Vouchers []string
 }
 
 // A Submission asks for a position, on the conditions that its prediction relied on.
@@ -111,6 +124,7 @@ type SubmitReply struct {
 	Admissions []Admission
 	Move       *MoveReply
 	Team       *TeamChanged
+	Cursor     *FilterCursor
 }
 
 // A Status is the sequencer's answer to a submission.

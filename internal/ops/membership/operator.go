@@ -40,20 +40,20 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		return notRevoked(err)
 	}
 	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
-	if late := e.unaware(ctx, roster.OldestOperator); len(late) > 0 {
+	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.OldestOperator >= roster.OldestOperator }); len(late) > 0 {
 		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
 	return nil
 }
 
-// unaware returns the nodes that do not confirm in time that they refuse the certificates before a serial number.
-func (e *Editor) unaware(ctx context.Context, serial uint64) (names []string) {
+// unaware returns the nodes that do not confirm in time that their roster has a change.
+func (e *Editor) unaware(ctx context.Context, has func(*protocol.Roster) bool) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, confirmTime)
 	defer cancel()
 	late := slices.Clone(e.network.Members())
 	for len(late) > 0 && wait.For(ctx, pollInterval) {
 		known := health.AskAll(late, protocol.WatchRoster, &protocol.Roster{Version: math.MaxUint64})
-		late = slices.DeleteFunc(late, func(m *peers.Member) bool { return known[m.Name] != nil && known[m.Name].OldestOperator >= serial })
+		late = slices.DeleteFunc(late, func(m *peers.Member) bool { return known[m.Name] != nil && has(known[m.Name]) })
 	}
 	for _, m := range late {
 		names = append(names, m.Name)

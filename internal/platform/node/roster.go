@@ -17,9 +17,10 @@ import (
 
 const (
 	// A watch with no news is answered after this long, so an idle node costs next to nothing.
-	watchTime     = 5 * time.Second
-	watchPause    = 50 * time.Millisecond
-	firstPatience = 300 * time.Millisecond
+	watchTime       = 5 * time.Second
+	watchPause      = 50 * time.Millisecond
+	crossCheckPause = 200 * time.Millisecond
+	firstPatience   = 300 * time.Millisecond
 )
 
 var (
@@ -95,6 +96,7 @@ func (e *Env) useRoster(r protocol.Roster) {
 	e.Server.OldestOperator.Store(r.OldestOperator)
 	e.Server.Log.Store(r.Log)
 	e.Network.SetLog(r.Log)
+	e.Network.SetRevision(r.Revision())
 	if r.Version > e.Cluster.Version && !slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Name == e.Self.Name && n.Addr == e.Self.Addr }) {
 		k.stop(errRemoved)
 	}
@@ -193,6 +195,31 @@ func (e *Env) watchRoster(ctx context.Context) {
 	}
 }
 
+// crossCheckRoster keeps a second question open, at each of the other sources in turn. The source that watchRoster
+// stays with may have stopped following the log, and would then say "no news" for ever.
+func (e *Env) crossCheckRoster(ctx context.Context) {
+	for turn := 0; wait.For(ctx, crossCheckPause); turn++ {
+		e.roster.mu.Lock()
+		settled := e.roster.heard && e.roster.current.Log != 0
+		e.roster.mu.Unlock()
+		if sources := e.rosterSources(); settled && len(sources) > 1 {
+			// From the end of the list, where the sequencers are.
+			_ = e.askRoster(ctx, sources[len(sources)-1-turn%(len(sources)-1)], 0)
+		}
+	}
+}
+
+// learnOrStop ends the role if the roster can't be taken.
+func (e *Env) learnOrStop(r *protocol.Roster) error {
+	err := e.Learn(r)
+	if err != nil {
+		e.roster.mu.Lock()
+		defer e.roster.mu.Unlock()
+		e.roster.stop(err)
+	}
+	return err
+}
+
 func (e *Env) rosterSources() []*peers.Member {
 	if e.Self.Role == cluster.Sequencer || e.Self.Role == cluster.Relay {
 		return e.Network.Others(e.Network.WithRole(cluster.Sequencer))
@@ -204,7 +231,7 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	known, _ := e.Roster()
 	question, patience := &protocol.Roster{Log: known.Log, Version: known.Version, OldestOperator: known.OldestOperator}, 2*watchTime
 	question.Quarantines.Version = known.Quarantines.Version
-	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only this goroutine changes that
+	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only watchRoster changes that, and before crossCheckRoster begins
 	if sequencer {
 		question.Log = 1 // it takes that from its own log alone
 	} else if first && e.trustsSenders() {
@@ -219,9 +246,7 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	if sequencer {
 		r.Log = 0
 	}
-	if err := e.Learn(r); err != nil {
-		e.roster.stop(err)
-	} else if first {
+	if e.learnOrStop(r) == nil && first {
 		e.noteAnswer()
 	}
 	return nil

@@ -175,15 +175,21 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	defer servers.Wait()
 	member, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	e.roster.mu.Lock() // a call from before a quarantine may yet learn a roster
 	e.roster.stop, e.roster.current.Version = stop, e.Cluster.Version
 	e.roster.current.Quarantines = roster.Quarantines
 	if roster.Quarantines.Holds(e.Self.Name) {
 		role = waitInQuarantine
 	}
 	e.useRoster(roster)
+	e.roster.mu.Unlock()
+	if e.Self.Role != cluster.Sequencer {
+		e.Network.FollowRoster(e.learnOrStop)
+	}
 	serveRoster(e)
 	servers.Go(func() { serve(member) })
 	servers.Go(func() { e.watchRoster(member) })
+	servers.Go(func() { e.crossCheckRoster(member) })
 	if member.Err() == nil {
 		err = role(member, e)
 	}

@@ -38,7 +38,7 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 		i := max(slices.Index(sequencers, guess), 0)
 		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
 		switch rpc.CodeOf(err) {
-		case 0, rpc.Invalid, rpc.Denied:
+		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
 			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:
@@ -147,6 +147,7 @@ func (n *Network) HeadAround(p entry.Position) (protocol.Head, bool) {
 }
 
 // Latest returns the end of the log: it covers everything saved before the call.
+// The placement, and a node's list of nodes, are then at least as new as that.
 func (n *Network) Latest(ctx context.Context) (*protocol.Head, error) {
 	return rpc.Wait(ctx, n.latest)
 }
@@ -200,8 +201,12 @@ func (n *Network) askHead() (*protocol.Head, error) {
 	if err == nil && n.lacksPlacements(head) {
 		_, err = n.Moves(ctx)
 	}
+	if err == nil && n.roster.isBehind(head.Roster) {
+		err = n.updateRoster(ctx)
+	}
 	if err == nil {
 		n.heads.remember(*head)
+		n.noteCovered(head.Position)
 	}
 	return head, err
 }

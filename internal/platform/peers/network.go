@@ -59,6 +59,8 @@ type Network struct {
 	leader       atomic.Pointer[Member]
 	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
 	heads        heads
+	roster       rosterLink
+	covered      atomic.Uint64 // see Cover
 	healthChecks healthChecks
 	code         codeUploads
 	log          atomic.Uint64

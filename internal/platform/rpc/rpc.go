@@ -33,6 +33,7 @@ const (
 	OtherLog                     // the two nodes follow different logs, so neither's data means anything to the other
 	NotMember                    // the caller is not on the node's list: it was removed, or the node has yet to hear of it
 	Incompatible                 // one of the two binaries is too old for the other, or for the log
+	Outdated                     // the caller's list of nodes is behind the leader's; the call did not run
 )
 
 // An Error is the only kind of error that crosses the wire.

@@ -73,7 +73,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 		c.serial = certificate.SerialNumber.Uint64()
 		ctx = context.WithValue(ctx, serialKey{}, c.serial)
 	}
-	c.ctx = ctx
+	c.ctx = context.WithValue(ctx, nameKey{}, c.name)
 	c.out.attach(conn)
 	_ = c.out.put(noReply, helloTag, ownHello()) // an empty outbox has room
 	var greeted bool
@@ -100,6 +100,14 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 			c.reply(id, nil, Errorf(NotReady, "method %d (%s) is not served here yet", method, methodNames[method]))
 		}
 	})
+}
+
+type nameKey struct{}
+
+// CallerName tells a handler the name in its caller's certificate.
+func CallerName(ctx context.Context) string {
+	name, _ := ctx.Value(nameKey{}).(string)
+	return name
 }
 
 type serialKey struct{}

@@ -46,6 +46,7 @@ type Machine struct {
 	gateways  map[string]gateway
 	lane      protocol.Lane
 	teams     *teams.Registry
+	cursors   map[string]protocol.FilterCursor // by the filter's ID
 
 	lastWriters []writer // of the claims of the attempt at hand
 }
@@ -58,6 +59,7 @@ func New(file *cluster.File) *Machine {
 		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}, unsettled: map[entry.Position]bool{}},
 		gateways:  map[string]gateway{},
 		teams:     teams.New(file.AnonymousQuota()),
+		cursors:   map[string]protocol.FilterCursor{},
 	}
 	m.setTable(memory{})
 	for address, nonce := range file.GenesisNonces() {
@@ -106,6 +108,7 @@ func (m *Machine) tick(wallMs int64) {
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
 		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time)
 		m.head.Sealed = m.head.Position
+		m.sweepCursors()
 	}
 	m.wallMs = wallMs
 }
@@ -113,6 +116,9 @@ func (m *Machine) tick(wallMs int64) {
 func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
 	if reply := m.serveTeams(request); reply != nil {
 		return reply
+	}
+	if request.Cursor != nil {
+		return &protocol.SubmitReply{Cursor: m.changeCursor(request.Cursor)}
 	}
 	if request.Move != nil {
 		reply := &protocol.MoveReply{}

@@ -2,6 +2,7 @@ package order
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,6 +34,7 @@ type image struct {
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
 	Teams           teams.State
+	Cursors         map[string]protocol.FilterCursor
 }
 
 type writerImage struct {
@@ -74,6 +76,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane,
 		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
+		Cursors: maps.Clone(m.cursors),
 	}
 	for _, pending := range m.senders.pending {
 		for _, a := range pending {
@@ -124,6 +127,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.gateways[name] = gateway(g)
 	}
 	m.teams = teams.Restore(im.Teams)
+	maps.Copy(m.cursors, im.Cursors)
 	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
 	return m, nil
 }

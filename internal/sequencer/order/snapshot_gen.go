@@ -154,9 +154,9 @@ func (z gatewayImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Head"
-	o = append(o, 0x8c, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0x8d, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -243,6 +243,17 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Teams")
 		return
+	}
+	// string "Cursors"
+	o = append(o, 0xa7, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Cursors)))
+	for za0009, za0010 := range z.Cursors {
+		o = msgp.AppendString(o, za0009)
+		o, err = za0010.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0009)
+			return
+		}
 	}
 	return
 }
@@ -458,6 +469,34 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Teams")
 				return
 			}
+		case "Cursors":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors")
+				return
+			}
+			if z.Cursors == nil {
+				z.Cursors = make(map[string]protocol.FilterCursor, zb0011)
+			} else if len(z.Cursors) > 0 {
+				clear(z.Cursors)
+			}
+			for zb0011 > 0 {
+				var za0010 protocol.FilterCursor
+				zb0011--
+				var za0009 string
+				za0009, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors")
+					return
+				}
+				bts, err = za0010.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0009)
+					return
+				}
+				z.Cursors[za0009] = za0010
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -495,7 +534,13 @@ func (z *image) Msgsize() (s int) {
 	for za0008 := range z.Moves {
 		s += z.Moves[za0008].Msgsize()
 	}
-	s += 6 + z.Teams.Msgsize()
+	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
+	if z.Cursors != nil {
+		for za0009, za0010 := range z.Cursors {
+			_ = za0010
+			s += msgp.StringPrefixSize + len(za0009) + za0010.Msgsize()
+		}
+	}
 	return
 }
 

@@ -30,7 +30,6 @@ import (
 // Nothing fails here. A contract that emits events is moved back and forth, while a client of another
 // gateway asks for its events in the latest block. Each answer has to have all that the block's receipts have.
 func TestAuditGetLogsOfTheLatestBlockFollowsAMove(t *testing.T) {
-	known.Bug(t, 21)
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2}}, false)
 	sender, reader, operator := n.client(0), n.client(1), n.operator()
 
@@ -82,7 +81,6 @@ func TestAuditGetLogsOfTheLatestBlockFollowsAMove(t *testing.T) {
 // One relay is cut off from the sequencers. A gateway that prefers it goes on serving through the others,
 // but never hears of a group that is added meanwhile, and leaves that group's events out of its answers.
 func TestAuditGetLogsCoversAGroupThatWasAdded(t *testing.T) {
-	known.Bug(t, 22)
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Relays: 1, Gateways: 2}}, true)
 	reader, from := n.client(0), newAccount()
 	reader.emit(from, 1)

@@ -26,7 +26,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/lab/known"
 )
 
 // secProxy forwards connections to an address until the context ends, and returns its own.
@@ -86,7 +85,6 @@ func (n *secNetwork) behindProxies(node cluster.Node) (cut func()) {
 //
 // The only fault is that one relay can't reach the sequencers. The lane reaches all of them, and the leader takes its word.
 func TestAuditARemovedGatewayCannotSpendOthersFunds(t *testing.T) {
-	known.Bug(t, 22)
 	for _, name := range []string{"control", "a relay is cut off"} {
 		t.Run(name, func(t *testing.T) {
 			victim, loot := secAddress(secNewKey()), secAddress(secNewKey())

@@ -1,0 +1,21 @@
+package sequencer
+
+import (
+	"context"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/order"
+)
+
+func (s *sequencer) serveCursors() {
+	serveRead(s, protocol.ReadCursor, (*order.Machine).Cursor)
+	protocol.ChangeCursor.HandleInline(s.env.Server, func(_ context.Context, change *protocol.CursorChange, reply func(*protocol.FilterCursor, error)) {
+		s.submit(&protocol.SubmitRequest{Cursor: change}, func(applied *protocol.SubmitReply, err error) {
+			if err != nil {
+				reply(nil, err)
+			} else {
+				reply(applied.Cursor, nil)
+			}
+		})
+	})
+}

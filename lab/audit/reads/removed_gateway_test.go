@@ -1,0 +1,58 @@
+//go:build slow
+
+package reads_test
+
+import (
+	"context"
+	"math"
+	"math/big"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// The lane hears nothing of a removal, and takes an offer from the removed certificate, under another gateway's name.
+// It has the new list by the time that the leader takes its requests again.
+func TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Lanes: 1, Gateways: 2}}, true)
+	identity, err := certs.Load(certs.Beside(n.ClusterFile), "gateway-1", cluster.Gateway)
+	n.must(err)
+	thief := peers.New(n.File, "gateway-1", identity)
+	defer thief.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var said strings.Builder
+	editor, err := membership.Open(ctx, n.ClusterFile, &said)
+	n.must(err)
+	defer editor.Close()
+
+	mend := n.board.part([]string{"lane-0"}, n.names(cluster.Sequencer))
+	n.must(editor.Remove(ctx, "gateway-1", false))
+	if !strings.Contains(said.String(), "lane-0") {
+		t.Errorf("the command does not name the lane: %q", said.String())
+	}
+	victim := newAccount().address
+	unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), To: &common.Address{0xaa}, Gas: 21_000}).MarshalBinary()
+	offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: victim, Raw: unsigned, Client: "thief", Term: math.MaxUint32}
+	_, err = protocol.Offer.Call(ctx, thief.Member("lane-0").Peer, &protocol.OfferRequest{Gateway: "gateway-0", Offers: []protocol.Offered{offer}})
+	n.must(err)
+	mend()
+
+	time.Sleep(3 * time.Second)
+	c := n.client(0)
+	c.emit(newAccount(), 1)
+	if nonce := quantity(c.call("eth_getTransactionCount", victim, "pending")); nonce != 0 {
+		t.Errorf("the forged transaction is in the log: its sender's nonce is %d", nonce)
+	}
+}
