@@ -77,6 +77,7 @@ type applier struct {
 	saving    atomic.Bool
 	moving    atomic.Bool // a move is under way
 
+	index      uint64 // of the last record. The next must follow it, or be a snapshot
 	machine    *order.Machine
 	chain      chain
 	roster     protocol.Roster
@@ -103,6 +104,12 @@ func (a *applier) run() (err error) {
 }
 
 func (a *applier) do(t task) error {
+	if t.reads == nil {
+		if t.record.Kind != consensus.Restored && t.record.Index != a.index+1 {
+			return fmt.Errorf("it does not follow record %d", a.index)
+		}
+		a.index = t.record.Index
+	}
 	switch {
 	case t.reads != nil:
 		for _, read := range t.reads {

@@ -265,7 +265,12 @@ func (s *sequencer) offer(event func()) error {
 	return errBusy
 }
 
+// put drops the value if the context ends, and then every later one too: a receiver may miss the
+// end of what was put, but never the middle. A select alone would choose at random each time.
 func put[T any](ctx context.Context, c chan<- T, value T) {
+	if ctx.Err() != nil {
+		return
+	}
 	select {
 	case c <- value:
 	case <-ctx.Done():

@@ -45,6 +45,7 @@ type Log struct {
 	limit  int // of a segment's size
 	sum    uint32
 	top    uint64 // the highest index ever written
+	last   uint64 // the index at which the log ends. No write may leave a hole after it
 	state  *pb.HardState
 	buffer []byte
 
@@ -70,6 +71,9 @@ func (l *Log) path(name string) string { return l.fs.PathJoin(l.dir, name) }
 func (l *Log) Write(writes []*consensus.Write) error {
 	l.buffer = l.buffer[:0]
 	for _, w := range writes {
+		if err := l.advance(w); err != nil {
+			return err
+		}
 		changed := w.Sync || w.Snapshot != nil || len(w.Entries) > 0
 		if w.State != nil {
 			changed = changed || w.State.GetTerm() != l.state.GetTerm() || w.State.GetVote() != l.state.GetVote()
@@ -91,6 +95,20 @@ func (l *Log) Write(writes []*consensus.Write) error {
 		return err
 	}
 	return l.rotate(false)
+}
+
+// advance refuses entries that would leave a hole: Open would take that for a new beginning, and drop all before it.
+func (l *Log) advance(w *consensus.Write) error {
+	if w.Snapshot != nil {
+		l.last = w.Snapshot.Metadata.GetIndex()
+	}
+	if n := len(w.Entries); n > 0 {
+		if first := w.Entries[0].GetIndex(); first > l.last+1 {
+			return fmt.Errorf("record %d does not follow record %d", first, l.last)
+		}
+		l.last = w.Entries[n-1].GetIndex()
+	}
+	return nil
 }
 
 // encode adds a record: whether the log starts afresh, the state, and the entries.

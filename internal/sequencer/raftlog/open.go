@@ -79,6 +79,7 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 			return stored, err
 		}
 	}
+	l.last = l.covered + uint64(len(stored.Entries))
 	// Entries that do not continue the snapshot must not be mixed with those to come.
 	return stored, l.rotate(len(stored.Entries) == 0)
 }

@@ -1,0 +1,25 @@
+# Bug 3: a stopping sequencer dropped values at random, and went on with later ones
+
+## How it showed
+After a plain SIGTERM on a slow machine, a sequencer had lost every record since its last snapshot. A leader whose disk had just
+filled told gateways positions that the log did not have.
+
+## Cause
+`put` was a `select` between a send and the end of the context. Once the context had ended both were ready, so each value was sent or
+dropped at random. A later write, or a later committed record, could follow a dropped one. The Raft log took the hole for a
+new beginning at its next start, and the applier derived other positions.
+
+## Fix
+- `put` sends nothing once the context has ended, so a receiver can miss only the end.
+- `raftlog.Log.Write` refuses entries that would leave a hole, and the applier refuses a record that does not follow the last.
+  Either ends the sequencer with an error, and leaves its disk whole.
+
+Every other `select` that sends a value under `internal/` was read. Those in history's writer, a host's fetch of results and `weft verify`
+return at the first value that they drop. The rest are wake-up signals, or tell the caller that it was refused.
+
+## Tests
+Exact: `TestNothingIsPutOnceTheContextHasEnded`, `TestTheApplierSkipsNoRecord`, `TestAWriteThatWouldLeaveAHoleIsRefused`.
+The cases that first showed it, which depend on timing: `TestAuditACleanStopKeepsTheLog`, `TestAuditAFailingLeaderGivesNoWrongPosition`.
+
+## Cost
+One comparison for each write and record; not measured. No format or message changed.
