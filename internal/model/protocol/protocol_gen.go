@@ -7861,9 +7861,10 @@ func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Survey == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Survey.Life)
+		o = msgp.AppendUint64(o, z.Survey.Round)
 	}
 	if z.Report == nil {
 		o = msgp.AppendNil(o)
@@ -7920,13 +7921,18 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0002 != 1 {
-			err = msgp.ArrayError{Wanted: 1, Got: zb0002}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey", "Life")
+			return
+		}
+		z.Survey.Round, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Survey", "Round")
 			return
 		}
 	}
@@ -7956,7 +7962,7 @@ func (z *RaftRequest) Msgsize() (s int) {
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
 	if z.Report == nil {
 		s += msgp.NilSize
@@ -8521,9 +8527,11 @@ func (z ReplayRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Life)
+	o = msgp.AppendUint64(o, z.Round)
+	o = msgp.AppendUint64(o, z.OwnLife)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendBool(o, z.Leads)
 	// array header, size 2
@@ -8552,13 +8560,23 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Life")
+		return
+	}
+	z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Round")
+		return
+	}
+	z.OwnLife, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "OwnLife")
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8632,7 +8650,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize()
 	return
 }
 
@@ -12418,9 +12436,10 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Life)
+	o = msgp.AppendUint64(o, z.Round)
 	return
 }
 
@@ -12432,13 +12451,18 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Life")
+		return
+	}
+	z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Round")
 		return
 	}
 	o = bts
@@ -12447,7 +12471,7 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Survey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -29,12 +29,15 @@ type LogEnd struct {
 
 // A Survey asks a peer what the sender may have forgotten.
 type Survey struct {
-	Life uint64 // drawn anew at each start
+	Life  uint64 // drawn anew at each start
+	Round uint64 // the next begins once every voter has answered
 }
 
 // A Report answers a Survey.
 type Report struct {
 	Life     uint64 // the survey's
+	Round    uint64 // likewise
+	OwnLife  uint64 // the sender's
 	Term     uint64
 	Leads    bool
 	Last     LogEnd

@@ -46,7 +46,6 @@ func auditLogCut(w *world, cut bool, a *machine, others ...*machine) {
 // Two disks of five forget, which is a minority. The survey joins reports of different times, and so
 // misses a record that was committed between them. The world fails the test if that record is replaced.
 func TestAuditSurveyMissesARecordCommittedMeanwhile(t *testing.T) {
-	known.Bug(t, 7)
 	w := newWorld(t, 1, 5)
 	leader, others := w.roles()
 	a, b, holder, d := others[0], others[1], others[2], others[3]

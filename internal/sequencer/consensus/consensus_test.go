@@ -34,7 +34,7 @@ func TestForgottenRecordIsWaitedFor(t *testing.T) {
 		}
 		// Having heard the holder is not enough: it is cut off again before it has sent anything.
 		w.cut[[2]uint64{holder.id, forgetful.id}], w.cut[[2]uint64{forgetful.id, holder.id}] = false, false
-		for len(forgetful.Status().Unheard) > 0 {
+		for !forgetful.recovery.surveyed {
 			w.tick()
 		}
 		w.isolate(holder)
@@ -72,10 +72,12 @@ func TestRestartWhileAnotherOfFiveIsDown(t *testing.T) {
 	w.progress(others[1:]...)
 }
 
-// survey lets m hear from the peer, and nothing else happen.
-func survey(m, peer *machine) {
-	peer.Step(Message{From: m.id, Survey: &protocol.Survey{Life: m.recovery.life}})
-	m.Step(peer.out.Messages[len(peer.out.Messages)-1])
+// survey lets m hear from the peers in two rounds, and nothing else happen.
+func survey(m *machine, peers ...*machine) {
+	for _, peer := range slices.Concat(peers, peers) {
+		peer.Step(Message{From: m.id, Survey: &protocol.Survey{Life: m.recovery.life, Round: m.recovery.round}})
+		m.Step(peer.out.Messages[len(peer.out.Messages)-1])
+	}
 }
 
 func TestLostProposalDoesNotHoldTheFloor(t *testing.T) {
@@ -88,10 +90,10 @@ func TestLostProposalDoesNotHoldTheFloor(t *testing.T) {
 	w.start(others[0])
 	w.isolate(leader)
 	lost, _ := leader.Propose([]byte("never saved"))
-	survey(others[0], leader)
+	survey(others[0], leader, others[1])
 	w.start(leader)
 	w.run(10)
-	if s := others[0].Status(); s.Unheard != nil || s.Recovered {
+	if s := others[0].Status(); s.Unheard != nil || s.Recovered || others[0].recovery.floor != lost {
 		t.Fatalf("the follower should be below its floor: %+v", s)
 	}
 	w.heal()
@@ -106,8 +108,7 @@ func TestCommittedRecordLostEverywhereStopsTheNetwork(t *testing.T) {
 	w.progress(holder, others[0])
 	others[0].disk = Stored{}
 	w.start(others[0])
-	survey(others[0], holder)
-	survey(others[0], others[1])
+	survey(others[0], holder, others[1])
 	holder.disk, w.flight = Stored{}, nil
 	w.start(holder)
 	w.heal()
@@ -261,8 +262,7 @@ func TestForgetfulNodeDoesNotReviveADeposedLeader(t *testing.T) {
 	others[0].disk, w.flight = old, nil
 	w.start(others[0])
 	w.isolate(others[1])
-	survey(others[0], others[1])
-	survey(others[0], deposed)
+	survey(others[0], others[1], deposed)
 	w.run(100) // the world fails the test if the two commit anything of their own
 	w.heal()
 	w.progress(w.machines...)

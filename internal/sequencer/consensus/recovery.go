@@ -26,6 +26,7 @@ const (
 //
 //   - If it has heard all of them, then whoever it made a promise to is among
 //     them. It adopts their highest term, and their best log as its floor.
+//     It must hear them in two rounds, each in one life both times (see endRound).
 //   - Otherwise it needs enough of them to meet every quorum, each past its own
 //     survey, and among them the leader of the highest term, which could still
 //     count an old acknowledgement. A silent candidate could still count an old
@@ -40,6 +41,10 @@ type recovery struct {
 	ticks   int
 	reports map[uint64]*protocol.Report
 	lives   map[uint64]uint64 // each peer's, as of its last survey
+
+	round    uint64
+	roundAt  int               // the tick at which it began
+	answered map[uint64]uint64 // the life in which each voter answered the round before
 
 	surveyed bool
 	abstain  uint64 // the adopted term
@@ -66,7 +71,7 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 }
 
 func (n *Node) beginRecovery() {
-	n.recovery = recovery{life: n.Rand.Uint64(), reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}}
+	n.recovery = recovery{life: n.Rand.Uint64(), reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}}
 	n.tickRecovery()
 }
 
@@ -76,14 +81,18 @@ func (n *Node) tickRecovery() {
 		return
 	}
 	n.conclude()
-	if r.ticks++; r.done || r.ticks%surveyTicks != 1 {
-		return
+	if r.ticks++; !r.done && r.ticks%surveyTicks == 1 {
+		n.ask()
 	}
+}
+
+func (n *Node) ask() {
+	r := &n.recovery
 	peers := slices.Concat(n.Seeds, n.newestMembers().Voters)
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		if peer != n.ID {
-			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life}})
+			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round}})
 		}
 	}
 }
@@ -98,16 +107,50 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 	}
 	last, s := n.last(), n.raft.BasicStatus()
 	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: &protocol.Report{
-		Life: survey.Life, Term: s.GetTerm(), Leads: s.Lead == n.ID, Last: last, Commit: max(s.GetCommit(), r.commit),
+		Life: survey.Life, Round: survey.Round, OwnLife: r.life,
+		Term: s.GetTerm(), Leads: s.Lead == n.ID, Last: last, Commit: max(s.GetCommit(), r.commit),
 		Surveyed: r.surveyed, Floor: r.floor, Members: *n.members,
 	}})
 }
 
 func (n *Node) hear(peer uint64, report *protocol.Report) {
-	if r := &n.recovery; !r.done && report.Life == r.life {
-		r.reports[peer] = report
-		n.conclude()
+	r := &n.recovery
+	if last := r.reports[peer]; r.done || report.Life != r.life || last != nil && report.Round < last.Round {
+		return
 	}
+	if r.reports[peer] = report; !r.surveyed {
+		r.commit = max(r.commit, report.Commit) // it stays true, even if the peer forgets
+	}
+	n.conclude()
+}
+
+// endRound begins the next round if every voter has answered this one. It reports whether those answers can be added up.
+//
+// Answers of different times can't: a leader may commit a record between two of them, on an acknowledgement
+// of this node's earlier life, and then lose it before it answers. But if each voter answers two rounds in
+// one life, all were in those lives at the moment between the rounds. A leader that still had the record then
+// reports it. If it had lost it, the commit came before that moment, and so before all the later answers.
+func (n *Node) endRound(voters []uint64) (steady bool) {
+	r := &n.recovery
+	others := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == n.ID })
+	if slices.ContainsFunc(others, r.awaits) {
+		return false
+	}
+	steady = true
+	for _, id := range others {
+		life, ok := r.answered[id]
+		r.answered[id] = r.reports[id].OwnLife
+		steady = steady && ok && life == r.answered[id]
+	}
+	if r.round, r.roundAt = r.round+1, r.ticks; !steady {
+		n.ask()
+	}
+	return steady
+}
+
+// awaits reports whether the peer has yet to answer this round.
+func (r *recovery) awaits(peer uint64) bool {
+	return r.reports[peer] == nil || r.reports[peer].Round != r.round
 }
 
 func (n *Node) newestMembers() *protocol.Membership {
@@ -121,33 +164,31 @@ func (n *Node) newestMembers() *protocol.Membership {
 }
 
 func (n *Node) unheard() []uint64 {
-	if n.recovery.surveyed {
+	r := &n.recovery
+	if r.surveyed {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(n.newestMembers().Voters), func(id uint64) bool {
-		return id == n.ID || n.recovery.reports[id] != nil
+		return id == n.ID || !r.awaits(id) || r.reports[id] != nil && r.ticks-r.roundAt <= patienceTicks
 	})
 }
 
 // A tally sums up the voters' reports.
 type tally struct {
-	all         bool // every voter has reported
 	surveyed    int
 	term        uint64
 	leaderTerm  uint64
-	commit      uint64
 	best, floor protocol.LogEnd
 }
 
 func (n *Node) tally(voters []uint64) tally {
-	t := tally{all: true, best: n.last(), term: n.raft.BasicStatus().GetTerm()}
+	t := tally{best: n.last(), term: n.raft.BasicStatus().GetTerm()}
 	for _, id := range voters {
 		report := n.recovery.reports[id]
 		if report == nil {
-			t.all = t.all && id == n.ID
 			continue
 		}
-		t.term, t.commit = max(t.term, report.Term), max(t.commit, report.Commit)
+		t.term = max(t.term, report.Term)
 		t.best, t.floor = later(t.best, report.Last), later(t.floor, report.Floor)
 		if report.Surveyed {
 			t.surveyed++
@@ -163,24 +204,25 @@ func (n *Node) tally(voters []uint64) tally {
 func (n *Node) conclude() {
 	r, members := &n.recovery, n.newestMembers()
 	t, voter := n.tally(members.Voters), slices.Contains(members.Voters, n.ID)
+	all := n.endRound(members.Voters)
 	led := t.leaderTerm > 0 && t.leaderTerm == t.term
 	enough := led && t.surveyed > (len(members.Voters)-1)/2
 	switch {
 	case r.surveyed:
-		if t.all && behind(t.best, r.floor) {
+		if all && behind(t.best, r.floor) {
 			r.floor = t.best
 		}
-	case t.all && members.Index == 0:
+	case all && members.Index == 0:
 		if voter {
 			n.found()
-			n.join(1, n.last(), 0, false)
+			n.join(1, n.last(), false)
 		}
-	case t.all:
-		n.join(t.term, t.best, t.commit, led)
+	case all:
+		n.join(t.term, t.best, led)
 	case enough && !voter:
-		n.join(t.term, later(t.best, t.floor), t.commit, true)
+		n.join(t.term, later(t.best, t.floor), true)
 	case enough && r.ticks > patienceTicks:
-		n.join(t.term+1, later(t.best, t.floor), t.commit, true)
+		n.join(t.term+1, later(t.best, t.floor), true)
 	}
 	r.done = r.surveyed && r.reaches(n.last())
 }
@@ -192,9 +234,9 @@ func (n *Node) found() {
 	must(n.raft.ForgetLeader())
 }
 
-func (n *Node) join(term uint64, floor protocol.LogEnd, commit uint64, led bool) {
+func (n *Node) join(term uint64, floor protocol.LogEnd, led bool) {
 	r := &n.recovery
-	r.surveyed, r.abstain, r.floor, r.commit = true, term, floor, commit
+	r.surveyed, r.abstain, r.floor = true, term, floor
 	n.adoptTerm(term)
 	n.election = election{term: term, standIn: 1 + n.Rand.IntN(jitterTicks)}
 	if led {
