@@ -43,11 +43,14 @@ const (
 	longestRound = 2 * time.Second
 	checkTimeout = 5 * time.Second
 	listTimeout  = 5 * time.Minute
+	// What a node says of its store, and that it can write, holds for this long unless it is renewed.
+	claimLife = 8 * time.Second
+	// A writer that has got through no block for this long lets another try beside it.
+	longestStall = longestSilence + 5*time.Second
 	// A node whose writer has failed lets another try for this many rounds.
 	restRounds = 4
-	// A scrub reads a megabyte at each step, and rests between passes.
+	// A scrub reads a megabyte at each step. Between passes it rests for the relistInterval.
 	scrubStep = 100 * time.Millisecond
-	scrubRest = 10 * time.Minute
 )
 
 // sealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
@@ -68,23 +71,27 @@ type historian struct {
 
 	comparer *comparer // belongs to the writer
 
-	listed atomic.Bool // the catalog knows the store
-	able   atomic.Bool
-	merges atomic.Bool
+	listed    atomic.Bool // the catalog knows the store
+	standing  standing
+	ableUntil atomic.Pointer[time.Time]
+	merges    atomic.Bool
 
 	// The rest belongs to the loop.
-	listedAt  time.Time
 	writer    *running
 	failure   error // the last writer's, until something is sealed again
 	failedAt  time.Time
 	failedEnd uint64
+	cutOff    bool // a writer has failed, and no relay has given this node the log since
 }
 
 // running is a writer in the background.
 type running struct {
-	stop context.CancelFunc
-	done chan error
-	gaps []catalog.Gap // when it began
+	stop    context.CancelFunc
+	giveWay func()        // asks it to seal what it has, and end
+	yield   chan struct{} // closed by giveWay
+	done    chan error
+	gaps    []catalog.Gap             // when it began
+	movedAt atomic.Pointer[time.Time] // when it began, or last got through a block
 }
 
 // Run is a history node. It outlasts any failure of its store.
@@ -93,10 +100,11 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	h := &historian{env: env, shared: env.Cluster.History.Store != "", round: min(sealInterval(env.Cluster)/2, longestRound)}
-	var err error
-	if h.store, err = OpenStore(env); err != nil {
+	store, err := OpenStore(env)
+	if err != nil {
 		return err
 	}
+	h.store = objects.WithDeadlines(store)
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
 	h.comparer = newComparer(h)
@@ -107,12 +115,15 @@ func Run(ctx context.Context, env *node.Env) error {
 	defer h.stopWriting()
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Small) })
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Large) })
-	if !h.shared { // a shared store looks after its own disks, and there is no other copy to mend it from
-		upkeep.Go(func() { h.scrub(ctx) })
-	}
+	upkeep.Go(func() { h.scrub(ctx) })
+	upkeep.Go(func() { h.recheck(ctx) })
+	checked := make(chan struct{}, 1)
+	upkeep.Go(func() { h.watchStore(ctx, checked) })
 	for {
-		h.report(h.step(ctx))
-		if !wait.For(ctx, h.round) {
+		select {
+		case <-checked:
+			h.report(h.step(ctx))
+		case <-ctx.Done():
 			return nil
 		}
 	}
@@ -133,23 +144,27 @@ func OpenStore(env *node.Env) (objects.Store, error) {
 // step brings the catalog up to date, and starts or stops the writer.
 func (h *historian) step(ctx context.Context) error {
 	others := health.AskAll(h.env.Network.Others(h.env.Network.History()), protocol.Sealed, &protocol.None{})
-	err := h.checkStore(ctx)
+	err := h.standing.failure()
 	if err == nil {
-		err = h.catchUp(ctx, others)
+		if err = h.catchUp(ctx, others); err != nil {
+			h.standing.listAgain()
+		}
 	}
-	if h.metrics.storeUp.Set(one(err == nil)); err != nil {
-		h.listedAt = time.Time{} // it may come back changed
-	}
+	h.metrics.storeUp.Set(one(err == nil))
 	h.noteFailure()
-	h.able.Store(err == nil && time.Since(h.failedAt) > restRounds*h.round)
+	able := err == nil && h.couldWrite(ctx)
+	h.setAble(able)
 
 	nodes := h.env.Network.WithRole(cluster.History)
 	first := slices.IndexFunc(nodes, func(m *peers.Member) bool {
-		return m.Name == h.env.Self.Name && h.able.Load() || others[m.Name] != nil && others[m.Name].Able
+		return m.Name == h.env.Self.Name && able || others[m.Name] != nil && others[m.Name].Able
 	})
-	writes := first >= 0 && nodes[first].Name == h.env.Self.Name
-	if !writes || h.hasNewGap() {
+	// If no node is able, each tries when it has rested.
+	writes := first >= 0 && nodes[first].Name == h.env.Self.Name || first < 0 && err == nil && !h.rests()
+	if err != nil || h.hasNewGap() {
 		h.stopWriting()
+	} else if !writes && h.writer != nil {
+		h.writer.giveWay() // were it stopped, nodes that take turns might never finish a segment
 	}
 	if writes && h.writer == nil {
 		h.startWriting(ctx)
@@ -157,6 +172,39 @@ func (h *historian) step(ctx context.Context) error {
 	h.metrics.writing.Set(one(writes))
 	h.merges.Store(err == nil && (writes || !h.shared))
 	return errors.Join(err, h.failure)
+}
+
+// couldWrite goes by the writer's work. After a failure the node rests, and then must have had the log from a relay.
+func (h *historian) couldWrite(ctx context.Context) bool {
+	switch {
+	case h.writer != nil:
+		return time.Since(*h.writer.movedAt.Load()) < longestStall
+	case h.rests():
+		return false
+	case h.cutOff:
+		h.cutOff = !h.reachesLog(ctx)
+	}
+	return !h.cutOff
+}
+
+func (h *historian) rests() bool { return time.Since(h.failedAt) <= restRounds*h.round }
+
+// reachesLog reports whether a relay gives a batch that is not sealed yet.
+func (h *historian) reachesLog(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
+	defer cancel()
+	request := &protocol.TailRequest{OrOldest: true}
+	if end := h.catalog.End().LastBlock; end > 0 {
+		if b, err := h.catalog.Block(ctx, end); err == nil { // otherwise the writer will say what is wrong
+			request.After = b.Seq
+		}
+	}
+	for _, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, request) {
+		if len(reply.Batches) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // checkStore makes sure that the store is there and holds this network's history. It labels one that is new.
@@ -208,7 +256,8 @@ func (h *historian) hasUsed(note string) bool {
 
 // catchUp learns what the other nodes have sealed: from the shared store, or by copying it.
 func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.SealedReply) error {
-	relist := time.Since(h.listedAt) > relistInterval(h.env.Cluster)
+	began := time.Now()
+	relist := h.standing.mustList(relistInterval(h.env.Cluster))
 	// With nobody writing, the last writer may have died before it told anybody of its last segment.
 	news := h.shared && h.writer == nil
 	if relist || news {
@@ -218,18 +267,21 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 			return err
 		}
 	}
+	if err := h.catalog.ShareDamage(ctx); err != nil {
+		return err
+	}
 	if h.listed.Store(true); relist {
-		h.listedAt = time.Now()
+		h.standing.noteListing(began)
 	}
 	for _, m := range h.env.Network.History() {
 		reply := others[m.Name]
-		if h.shared || reply == nil || !h.mayLack(reply) {
+		if h.shared || reply == nil || !reply.Confirmed || !h.mayLack(reply) {
 			continue
 		}
 		began := time.Now()
 		err := h.catalog.Copy(ctx, m.Peer, func(next segment.Ref) {
 			if h.metrics.copied.Inc(); time.Since(began) > restRounds*h.round { // it will take a while, so let another write
-				h.able.Store(false)
+				h.setAble(false)
 				h.stopWriting()
 				h.merges.Store(true)
 				h.env.SetNotReady(fmt.Sprintf("copying from %s: at block %d of %d", m.Name, next.FirstBlock, reply.EndBlock))
@@ -252,8 +304,11 @@ func (h *historian) mayLack(other *protocol.SealedReply) bool {
 
 func (h *historian) startWriting(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
-	h.writer = &running{stop, make(chan error, 1), h.catalog.Gaps()}
-	go func(done chan<- error) { done <- h.write(ctx) }(h.writer.done)
+	r := &running{stop: stop, yield: make(chan struct{}), done: make(chan error, 1), gaps: h.catalog.Gaps()}
+	r.giveWay = sync.OnceFunc(func() { close(r.yield) })
+	r.movedAt.Store(new(time.Now()))
+	h.writer = r
+	go func() { r.done <- h.write(ctx, r) }()
 }
 
 // hasNewGap reports whether blocks have gone missing since the writer began. A new writer tries to seal them again.
@@ -280,14 +335,18 @@ func (h *historian) noteFailure() {
 		return
 	}
 	h.writer.stop()
-	if err := <-h.writer.done; !errors.Is(err, errOvertaken) {
+	if err := <-h.writer.done; !errors.Is(err, errOvertaken) && !errors.Is(err, errGaveWay) {
 		h.failure, h.failedAt, h.failedEnd = fmt.Errorf("sealing: %w", err), time.Now(), h.catalog.End().LastBlock
+		h.cutOff = true
 	}
 	h.writer = nil
 }
 
 // report tells the operator of the worst that is wrong.
 func (h *historian) report(err error) {
+	if err == nil {
+		err = h.standing.failure() // the step may have been long
+	}
 	switch gaps, damaged := h.catalog.Gaps(), h.catalog.Damaged(); {
 	case err != nil:
 		h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
@@ -296,7 +355,7 @@ func (h *historian) report(err error) {
 			"or give up those and all earlier blocks: set history.droppedBeforeBlock to %d",
 			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1))
 	case len(damaged) > 0:
-		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place, and restart this node", damaged[0].Name()))
+		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place or, if the relays still have its blocks, delete it", damaged[0].Name()))
 	default:
 		h.env.SetReady()
 	}
@@ -314,10 +373,24 @@ func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {
 	}
 }
 
+// scrub reads the store through, again and again. Of the nodes that share one, the writer does.
 func (h *historian) scrub(ctx context.Context) {
-	for wait.For(ctx, scrubRest) {
-		if err := h.catalog.Scrub(ctx, func() bool { return wait.For(ctx, scrubStep) }); err != nil {
+	goesOn := func() bool { return wait.For(ctx, scrubStep) && (!h.shared || h.merges.Load()) }
+	for wait.For(ctx, relistInterval(h.env.Cluster)) {
+		if !goesOn() {
+			continue
+		}
+		if err := h.catalog.Scrub(ctx, goesOn); err != nil && ctx.Err() == nil {
 			h.env.Log.Warn("can't scrub the store", "error", err)
 		}
+	}
+}
+
+// recheck notices that a damaged object has been put right, or that the fault has passed.
+func (h *historian) recheck(ctx context.Context) {
+	for took := time.Duration(0); wait.For(ctx, restRounds*h.round+10*took); { // an index may be very large
+		began := time.Now()
+		h.catalog.Recheck(ctx)
+		took = time.Since(began)
 	}
 }

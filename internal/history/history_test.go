@@ -1,7 +1,6 @@
 package history_test
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -259,12 +258,12 @@ func TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast(t *testing.T) {
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")
 	n.Stop("history-1")
-	// It has nobody to copy from, and is ready until its first segment shows the gap. That is as long as a minute.
-	n.Start("history-1", func(ctx context.Context, env *node.Env) error {
-		env.SetReady()
-		<-ctx.Done()
-		return nil
-	})
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	// It has nobody to copy from. It is ready, and seals the log from where the relays begin, before it reports the gap.
+	disk := n.FS("history-1")
+	n.SetFS("history-1", vfs.NewMem())
+	n.run("history-1")
 	remove := func() error {
 		_, _, err := peers.AskLeader(n.Context(), n.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: "history-0"})
 		return err
@@ -274,9 +273,10 @@ func TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast(t *testing.T) {
 		if err == nil {
 			t.Fatal("the last copy of history was removed")
 		}
-		return strings.Contains(err.Error(), "history-1 is at block 0")
+		return strings.Contains(err.Error(), "history-1: its store lacks blocks 1 to")
 	})
 	n.Stop("history-1")
+	n.SetFS("history-1", disk)
 	n.run("history-1")
 	n.until("the removal is allowed", func() bool { return remove() == nil })
 	n.askAgain()

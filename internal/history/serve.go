@@ -27,9 +27,9 @@ var errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached it
 func (h *historian) serve() {
 	large := semaphore.NewWeighted(largeAtOnce)
 	handle(h, protocol.Sealed, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {
-		intact := h.catalog.Intact()
-		return &protocol.SealedReply{Block: intact.LastBlock, Position: intact.Last, EndBlock: h.catalog.End().LastBlock, Able: h.able.Load()}, nil
+		return h.claim(), nil
 	})
+	protocol.ReadThrough.Handle(h.env.Server, inTurn(semaphore.NewWeighted(largeAtOnce), h.readThrough))
 	handle(h, protocol.Find, func(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
 		attempts, err := h.catalog.Attempts(ctx, request.Hash, request.Through)
 		for _, e := range attempts {
@@ -79,8 +79,8 @@ func (h *historian) serve() {
 	handle(h, protocol.RunEntries, helper(h.env.Cluster.ChainID, h.library))
 	h.catalog.ServeCopies(h.env.Server)
 	h.env.OnHealth(func(health *protocol.HealthReply) {
-		end := h.catalog.End()
-		health.Position, health.Block = end.Last, end.LastBlock
+		claim := h.claim() // not the store's end: the removal of another node goes by this
+		health.Position, health.Block = claim.Position, claim.Block
 	})
 }
 

@@ -22,7 +22,10 @@ const (
 	leaderEvery  = 10 * time.Second
 )
 
-var errOvertaken = errors.New("the next blocks are sealed already")
+var (
+	errOvertaken = errors.New("the next blocks are sealed already")
+	errGaveWay   = errors.New("another node writes from here on")
+)
 
 // A writer is a pipeline: one goroutine follows the log, one runs its blocks and fills a
 // segment, and one stores the segment before. It keeps nothing, so another can take over at any time.
@@ -39,13 +42,15 @@ type writer struct {
 }
 
 // write seals what the relays still have of each gap, and then the log from the catalog's end on, until that fails.
-func (h *historian) write(ctx context.Context) error {
+func (h *historian) write(ctx context.Context, r *running) error {
 	for _, gap := range h.catalog.Gaps() {
-		if err := h.writeFrom(ctx, gap.First); !errors.Is(err, errOvertaken) && ctx.Err() == nil {
+		if err := h.writeFrom(ctx, r, gap.First); errors.Is(err, errGaveWay) {
+			return err
+		} else if !errors.Is(err, errOvertaken) && ctx.Err() == nil {
 			h.env.Log.Warn("can't fill a gap from the relays", "first", gap.First, "last", gap.Last, "error", err)
 		}
 	}
-	return h.writeFrom(ctx, h.catalog.End().LastBlock+1)
+	return h.writeFrom(ctx, r, h.catalog.End().LastBlock+1)
 }
 
 // newWriter returns one for the blocks after a sealed one, or after the genesis.
@@ -64,7 +69,7 @@ func (h *historian) newWriter(after uint64) *writer {
 }
 
 // writeFrom seals the blocks that follow the last segment before a block, until it meets one that is sealed already.
-func (h *historian) writeFrom(ctx context.Context, first uint64) error {
+func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) error {
 	env, c := h.env, h.catalog
 	w := h.newWriter(c.Before(first).LastBlock)
 	end := new(segment.Block)
@@ -77,7 +82,7 @@ func (h *historian) writeFrom(ctx context.Context, first uint64) error {
 	blocks := make(chan *block, queuedBlocks)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error { return follow(ctx, env.Network, end, blocks) })
-	stages.Go(func() error { return w.fill(ctx, blocks) })
+	stages.Go(func() error { return w.fill(ctx, r, blocks) })
 	stages.Go(func() error { return w.store(ctx) })
 	stages.Go(func() error {
 		for ok := true; ok; ok = wait.For(ctx, leaderEvery) {
@@ -88,13 +93,16 @@ func (h *historian) writeFrom(ctx context.Context, first uint64) error {
 	return stages.Wait()
 }
 
-func (w *writer) fill(ctx context.Context, blocks chan *block) error {
+func (w *writer) fill(ctx context.Context, r *running, blocks chan *block) error {
 	for {
 		select {
 		case b := <-blocks:
 			if err := w.add(ctx, b, float64(len(blocks))/queuedBlocks); err != nil {
 				return err
 			}
+			r.movedAt.Store(new(time.Now()))
+		case <-r.yield:
+			return cmp.Or(w.sealAll(ctx), errGaveWay)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -81,7 +81,8 @@ func (r *replica) prune(ctx context.Context) error {
 			continue
 		}
 		var before entry.Position
-		for len(milestones) > 0 && time.Since(milestones[0].at) > retention && uint64(milestones[0].position) <= r.sealed.Load() {
+		sealed := r.sealed.Swap(0) // history's claim is used once, and then a relay has to renew it
+		for len(milestones) > 0 && time.Since(milestones[0].at) > retention && uint64(milestones[0].position) <= sealed {
 			before, milestones = milestones[0].position, milestones[1:]
 		}
 		// A host that stands still may be needed as it is: for a vote, or as the last copy.

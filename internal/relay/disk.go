@@ -141,7 +141,7 @@ func (r *Relay) flush(ctx context.Context) error {
 
 // prune drops the eras that are due, and says when to try again.
 func (r *Relay) prune(ctx context.Context) time.Duration {
-	for r.archive.Due(r.recent.seal().block) && ctx.Err() == nil {
+	for ctx.Err() == nil && r.mayPrune(ctx) {
 		if err := r.archive.Prune(r.durablePositions(ctx)); err != nil {
 			r.env.Log.Warn("the relay keeps more than its retention", "why", err)
 			return 10 * pruneInterval

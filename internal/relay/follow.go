@@ -109,7 +109,7 @@ func (m *recent) settlesAny(positions []entry.Position) bool {
 
 // complete adds what a reply says of the log's end, and the settlements that are in memory. The lock is held.
 func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowRequest) {
-	reply.Sealed = m.sealed.position
+	reply.Sealed = m.sealed.live().position
 	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
 	size := 0
 	for _, p := range slices.Concat(request.Unsettled, request.Uncompared) {

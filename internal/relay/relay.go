@@ -101,7 +101,7 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
 	r.flushDue = make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
-	r.recent.setSeal(safeSeal(make([]seal, len(env.Network.History())), false))
+	r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
 	damage, err := r.open()
 	if err != nil {
 		return nil, err

@@ -1,9 +1,10 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -12,12 +13,15 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
 	sealedInterval = 500 * time.Millisecond
+	// sealLife bounds the use of history's answers by a relay that has been held up since it asked.
+	sealLife = 3 * time.Second
 	// Sealing is overdue once it trails the log by the retention, or by this long.
 	longestSealing = 10 * time.Minute
 	// A disk counts as full with less than a hundredth free, or this much. While sealing is overdue the
@@ -26,10 +30,22 @@ const (
 	overdueReserves  = 5
 )
 
-// A seal is how far history holds the log without a gap. Nothing after it may be pruned.
+// A seal is how far history holds the log without a gap, as its nodes last claimed.
+// Nothing after it may be pruned, and nothing at all unless it is live.
 type seal struct {
 	block    uint64
 	position entry.Position
+	until    time.Time       // when the claims expire
+	holders  []*peers.Member // the nodes that have made them
+	copies   int             // how many of those must have a block; 0 if the network keeps no history
+}
+
+// live returns the seal, or zero if it has expired or been withdrawn.
+func (s seal) live() seal {
+	if s.copies > 0 && !time.Now().Before(s.until) {
+		return seal{copies: s.copies}
+	}
+	return s
 }
 
 func (m *recent) seal() seal {
@@ -46,42 +62,71 @@ func (m *recent) setSeal(s seal) {
 
 // watchHistory keeps the seal and the reason for refusing up to date.
 func (r *Relay) watchHistory(ctx context.Context) {
-	shared := r.env.Cluster.History.Store != ""
-	// A node that is down still has its store, so its last answer stands. But of a shared store, those that are up know better.
-	for heard := map[string]*protocol.SealedReply{}; ctx.Err() == nil; wait.For(ctx, sealedInterval) {
-		nodes := r.env.Network.History()
+	for ; ctx.Err() == nil; wait.For(ctx, sealedInterval) {
+		nodes, asked := r.env.Network.History(), time.Now()
 		replies := make(chan map[string]*protocol.SealedReply, 1)
 		go func() { replies <- health.AskAll(nodes, protocol.Sealed, &protocol.None{}) }()
 		select {
-		case news := <-replies:
-			if shared && len(news) > 0 {
-				clear(heard)
-			}
-			maps.Copy(heard, news)
+		case claims := <-replies:
+			r.recent.setSeal(r.recent.seal().renew(nodes, claims, r.env.Cluster.History.Store != "", asked))
 		case <-ctx.Done(): // a sequencer whose disk has failed must end at once, whoever is silent
 			return
 		}
-		seals := make([]seal, len(nodes))
-		for i, m := range nodes {
-			if reply := heard[m.Name]; reply != nil {
-				seals[i] = seal{reply.Block, reply.Position}
-			}
-		}
-		r.recent.setSeal(safeSeal(seals, shared))
 		r.full.Store(new(r.whyFull()))
 	}
 }
 
-// safeSeal goes by any node if they share a store. Otherwise it wants a second copy, if there is a second node.
-func safeSeal(seals []seal, shared bool) seal {
-	if len(seals) == 0 { // the network keeps no history
-		return seal{math.MaxUint64, entry.Forever}
+// renew returns the seal that follows from one round of answers. A node that is silent counts for nothing, since
+// its store may have gone with it. Nodes with stores of their own must have two copies, if there are two nodes.
+// Of a shared store any one node's word will do, but no further than a gap or damage that another knows of.
+func (s seal) renew(nodes []*peers.Member, claims map[string]*protocol.SealedReply, shared bool, asked time.Time) seal {
+	if len(nodes) == 0 {
+		return seal{block: math.MaxUint64, position: entry.Forever}
 	}
-	slices.SortFunc(seals, func(a, b seal) int { return int(b.block - a.block) })
-	if shared || len(seals) == 1 {
-		return seals[0]
+	copies := min(len(nodes), 2)
+	if shared {
+		copies = 1
 	}
-	return seals[1]
+	holders := slices.DeleteFunc(slices.Clone(nodes), func(m *peers.Member) bool { return claims[m.Name] == nil || !claims[m.Name].Confirmed })
+	if len(holders) < copies {
+		if s.copies == 0 {
+			s = seal{}
+		}
+		return seal{block: s.block, position: s.position, copies: copies} // these still say how far history is behind
+	}
+	slices.SortStableFunc(holders, func(a, b *peers.Member) int { return cmp.Compare(claims[b.Name].Block, claims[a.Name].Block) })
+	bound := claims[holders[copies-1].Name]
+	for _, m := range holders {
+		if claim := claims[m.Name]; shared && claim.Block < claim.EndBlock && claim.Block < bound.Block {
+			bound = claim
+		}
+	}
+	return seal{bound.Block, bound.Position, asked.Add(sealLife), holders, copies}
+}
+
+// mayPrune reports whether the oldest era is due, and history has just read its blocks through and found them whole.
+func (r *Relay) mayPrune(ctx context.Context) bool {
+	s := r.recent.seal().live()
+	if !r.archive.Due(s.block) {
+		return false
+	}
+	first, last := r.archive.OldestEra()
+	lacking := s.copies
+	var failures error
+	for _, m := range s.holders {
+		if lacking == 0 {
+			break
+		}
+		// All relays prune the same blocks at about the same time, and one reading serves them all.
+		_, err := peers.ReadThrough(ctx, m, first, last, min(r.env.Cluster.Retention()/8, time.Minute))
+		if failures = errors.Join(failures, err); err == nil {
+			lacking--
+		}
+	}
+	if lacking > 0 && ctx.Err() == nil {
+		r.env.Log.Warn("the relay keeps more than its retention, as history can't read its copy", "first", first, "last", last, "why", failures)
+	}
+	return lacking == 0 && r.archive.Due(r.recent.seal().live().block) // the reading took time
 }
 
 // Full says why the log should take no new transactions, or nothing if it may.

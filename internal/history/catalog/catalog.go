@@ -16,12 +16,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -47,7 +49,8 @@ type Catalog struct {
 
 	update  sync.Mutex
 	current atomic.Pointer[contents]
-	damaged sync.Map // of segment.Ref
+	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
+	wholeAt *lru.Cache[segment.Ref, time.Time] // when ReadThrough last found a segment whole
 
 	files   *lru.Cache[segment.Ref, *segment.File]
 	pages   *lru.SizeConstrainedCache[pageKey, []byte]
@@ -59,9 +62,10 @@ type Catalog struct {
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{
 		store: store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
-		files: lru.NewCache[segment.Ref, *segment.File](cachedFiles),
-		pages: lru.NewSizeConstrainedCache[pageKey, []byte](cachedPageBytes),
-		code:  lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes),
+		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
+		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
+		pages:   lru.NewSizeConstrainedCache[pageKey, []byte](cachedPageBytes),
+		code:    lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes),
 	}
 	for _, account := range file.Genesis {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
@@ -217,8 +221,7 @@ func (c *Catalog) put(ctx context.Context, ref segment.Ref, data io.Reader) erro
 	}
 	for _, bad := range c.Damaged() {
 		if bad.Name() == ref.Name() {
-			c.damaged.Delete(bad)
-			return c.Refresh(ctx, true) // its size may have changed
+			return errors.Join(c.acquit(ctx, bad), c.Refresh(ctx, true)) // its size may have changed
 		}
 	}
 	if ref.Level > 0 {

@@ -54,27 +54,58 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 // Copy fetches from a history node what this store lacks: the segments after its end, those in its gaps,
 // the indexes of blocks whose segments are gone, and good copies of damaged segments. It calls progress before each.
 func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segment.Ref)) error {
+	// What the source can't give must not keep the rest from being copied.
+	var failure error
+	stops := func(err error) bool {
+		if errors.Is(err, ErrSource) {
+			failure = cmp.Or(failure, err)
+			return ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)
+		}
+		failure = cmp.Or(err, failure)
+		return err != nil
+	}
 	wanted := append([]Gap{{max(c.End().LastBlock+1, c.from), math.MaxUint64}}, c.Gaps()...)
 	for _, gap := range wanted {
-		if err := c.copyGap(ctx, from, gap, false, progress); err != nil {
-			return err
+		if stops(c.copyGap(ctx, from, gap, false, progress)) {
+			return failure
 		}
 	}
 	for _, bad := range c.Damaged() {
-		offered, err := listObjects(ctx, from, bad.LastBlock-1, false)
-		if i := slices.IndexFunc(offered, func(r segment.Ref) bool { return r.Name() == bad.Name() }); i >= 0 {
-			err = c.copySegment(ctx, from, offered[i])
-		}
-		if err != nil {
-			return err
+		if bad.Level == 0 && stops(c.mend(ctx, from, bad)) {
+			return failure
 		}
 	}
 	for _, gap := range c.Unindexed() {
-		if err := c.copyGap(ctx, from, gap, true, progress); err != nil {
+		if stops(c.copyGap(ctx, from, gap, true, progress)) {
+			return failure
+		}
+	}
+	return failure
+}
+
+// mend replaces a damaged segment by the node's copy of it. If the node has the same blocks in other
+// segments, as after two have written at once, it takes those, and deletes its own once it has read them back.
+func (c *Catalog) mend(ctx context.Context, from *rpc.Peer, bad segment.Ref) error {
+	offered, err := listObjects(ctx, from, bad.FirstBlock-1, false)
+	if i := slices.IndexFunc(offered, func(r segment.Ref) bool { return r.Name() == bad.Name() }); i >= 0 {
+		return c.copySegment(ctx, from, offered[i])
+	}
+	heirs := slices.DeleteFunc(offered, func(r segment.Ref) bool { return r.FirstBlock > bad.LastBlock })
+	if len(gapsIn(heirs, bad.FirstBlock, bad.LastBlock)) > 0 {
+		return err
+	}
+	for _, heir := range heirs {
+		if err := c.copySegment(ctx, from, heir); err != nil {
+			return err
+		}
+		if err := c.verify(ctx, heir, nil); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := c.store.Delete(ctx, bad.Name()); err != nil {
+		return c.explain(err)
+	}
+	return c.Refresh(ctx, true)
 }
 
 // copyGap copies the node's segments that overlap a gap or, with indexes, the objects that its searches use there.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/history/segment"
@@ -83,8 +84,8 @@ func (c *Catalog) blame(ref segment.Ref, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, segment.ErrDamaged) {
-		c.damaged.Store(ref, true)
+	if errors.Is(err, segment.ErrDamaged) || errors.Is(err, syscall.EIO) { // a bad sector gives the latter
+		c.damaged.LoadOrStore(ref, false)
 	}
 	return c.explain(fmt.Errorf("%s: %w", ref.Name(), err))
 }
@@ -100,13 +101,18 @@ func persist[T any](ctx context.Context, c *Catalog, answer func(*contents) (T, 
 	if c.current.Load() != known {
 		return persist(ctx, c, answer)
 	}
-	_, err = once(ctx, c, "the listing", func(ctx context.Context) (bool, error) {
+	if err := c.relist(ctx); err != nil {
+		return value, err
+	}
+	return answer(c.current.Load())
+}
+
+// relist is a whole Refresh, which all share who want one at the same time.
+func (c *Catalog) relist(ctx context.Context) error {
+	_, err := once(ctx, c, "the listing", func(ctx context.Context) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, 10*readTimeout)
 		defer cancel()
 		return true, c.Refresh(ctx, true)
 	})
-	if err != nil {
-		return value, err
-	}
-	return answer(c.current.Load())
+	return err
 }

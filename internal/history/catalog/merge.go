@@ -124,7 +124,7 @@ func (c *Catalog) tidy(ctx context.Context, levels Levels) error {
 			if verified[heir] {
 				continue
 			}
-			if err := c.verifyIndex(ctx, heir, nil); err != nil {
+			if err := c.verifyIndex(ctx, heir); err != nil {
 				return err
 			}
 			verified[heir] = true

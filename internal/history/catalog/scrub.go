@@ -3,41 +3,129 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"weft.dev/weft/internal/history/segment"
 )
 
-const scrubBytes = 1 << 20
+const (
+	scrubBytes = 1 << 20
+	// Somebody waits for a reading that does not rest, so it hides the latency of a remote store.
+	hurriedBytes = 8 << 20
+)
 
-// Scrub reads every segment and merged index and compares them with their checksums, so that damage is found while another node
-// still has a good copy. It calls rest after each megabyte, and stops if that returns false.
+var errStopped = errors.New("the reading was stopped")
+
+// Scrub reads every segment and merged index and compares them with their checksums, so that damage is found while there
+// is still a good copy. It calls rest after each megabyte, and stops if that returns false.
+// An object that can't be read counts as damaged, and the scrub goes on: it fails only if the whole store does.
+// It begins anywhere, so that no object is left out by a node that is restarted more often than a pass ends.
 func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
-	for _, ref := range c.Segments(0) {
-		sum, object := xxhash.New(), &source{c, ref, ref.Name()}
-		for offset := int64(0); offset < ref.Bytes; offset += scrubBytes {
-			data, err := object.Read(ctx, offset, int(min(scrubBytes, ref.Bytes-offset)))
-			if err != nil || !rest() {
-				return c.blame(ref, err)
-			}
-			_, _ = sum.Write(data) // a hash takes everything
-		}
-		if sum.Sum64() != ref.ID {
-			_ = c.blame(ref, segment.ErrDamaged) // Damaged tells of it
-		}
-	}
-	for _, ref := range c.current.Load().merged {
-		// Damaged tells of damage, and an index may have been merged away meanwhile.
-		if err := c.verifyIndex(ctx, ref, rest); err != nil && !errors.Is(err, segment.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+	s := c.current.Load()
+	refs := slices.Concat(s.segments, s.merged)
+	start, lost := rand.IntN(len(refs)+1), false
+	for _, ref := range slices.Concat(refs[start:], refs[:start]) {
+		switch err := c.verify(ctx, ref, rest); {
+		case errors.Is(err, errStopped):
+			return nil
+		case errors.Is(err, fs.ErrNotExist):
+			lost = lost || ref.Level == 0 // an index may have been merged away meanwhile
+		case err != nil && !errors.Is(err, segment.ErrDamaged): // Damaged tells of that
 			return err
 		}
+	}
+	if lost {
+		return c.relist(ctx) // Gaps tells of it
 	}
 	return nil
 }
 
-// verifyIndex reads an object's whole index from the store, and notes any damage. rest is as for Scrub, or nil.
-func (c *Catalog) verifyIndex(ctx context.Context, ref segment.Ref, rest func() bool) error {
-	return c.blame(ref, segment.VerifyIndex(ctx, &source{c, ref, ref.Name()}, ref.Bytes, rest))
+// ReadThrough makes sure that the store has a block whole, by reading its segment, unless it has within maxAge.
+// It returns the last block of which that is then known. A block that the operator has dropped passes unread.
+func (c *Catalog) ReadThrough(ctx context.Context, block uint64, maxAge time.Duration) (through uint64, _ error) {
+	if block < c.from {
+		return c.from - 1, nil
+	}
+	return persist(ctx, c, func(s *contents) (uint64, error) {
+		ref, err := s.withBlock(block)
+		if err != nil {
+			return 0, err
+		}
+		if c.isDamaged(ref) {
+			return 0, c.explain(fmt.Errorf("%s: %w", ref.Name(), segment.ErrDamaged))
+		}
+		if at, ok := c.wholeAt.Get(ref); ok && time.Since(at) < maxAge {
+			return ref.LastBlock, nil
+		}
+		return once(ctx, c, "all of "+ref.Name(), func(ctx context.Context) (uint64, error) {
+			if err := c.verify(ctx, ref, nil); err != nil {
+				return 0, err
+			}
+			c.wholeAt.Add(ref, time.Now())
+			return ref.LastBlock, nil
+		})
+	})
+}
+
+// verify reads a whole object from the store, and notes any damage. rest is as for Scrub, or nil.
+// An object that fails twice while the store answers is damaged too, whatever the error: a bad sector and a short file have their own.
+func (c *Catalog) verify(ctx context.Context, ref segment.Ref, rest func() bool) error {
+	unexplained := func(err error) bool {
+		return err != nil && ctx.Err() == nil && !errors.Is(err, segment.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errStopped)
+	}
+	err := c.readWhole(ctx, ref, rest)
+	if unexplained(err) {
+		if away := c.answers(ctx); away != nil {
+			return away
+		}
+		if err = c.readWhole(ctx, ref, rest); unexplained(err) && c.answers(ctx) == nil {
+			err = fmt.Errorf("%w: %w", segment.ErrDamaged, err)
+		}
+	}
+	return c.blame(ref, err)
+}
+
+func (c *Catalog) answers(ctx context.Context) error {
+	_, err := c.listNotes(ctx)
+	return err
+}
+
+func (c *Catalog) readWhole(ctx context.Context, ref segment.Ref, rest func() bool) error {
+	object, step, stopped := &source{c, ref, ref.Name()}, int64(scrubBytes), false
+	if rest == nil {
+		step, rest = hurriedBytes, func() bool { return true }
+	}
+	if ref.Level > 0 {
+		err := segment.VerifyIndex(ctx, object, ref.Bytes, func() bool { stopped = !rest(); return !stopped })
+		if stopped {
+			return errStopped
+		}
+		return err
+	}
+	sum := xxhash.New()
+	for offset := int64(0); offset < ref.Bytes; offset += step {
+		data, err := object.Read(ctx, offset, int(min(step, ref.Bytes-offset)))
+		if err != nil {
+			return err
+		}
+		if !rest() {
+			return errStopped
+		}
+		_, _ = sum.Write(data) // a hash takes everything
+	}
+	if sum.Sum64() != ref.ID {
+		return segment.ErrDamaged
+	}
+	return nil
+}
+
+// verifyIndex reads an object's whole index from the store, and notes any damage.
+func (c *Catalog) verifyIndex(ctx context.Context, ref segment.Ref) error {
+	return c.blame(ref, segment.VerifyIndex(ctx, &source{c, ref, ref.Name()}, ref.Bytes, nil))
 }

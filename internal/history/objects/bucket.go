@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -21,6 +22,8 @@ const (
 	tries = 2
 	// A lookup reads many small ranges at once, each over a connection of its own.
 	idleConnections = 128
+	// pageTimeout is how long a listing waits for its next thousand objects.
+	pageTimeout = 15 * time.Second
 )
 
 type bucket struct {
@@ -103,13 +106,15 @@ func (b *bucket) List(ctx context.Context, directory, after string) (listed []Ob
 	if after != "" {
 		options.StartAfter = b.key(after)
 	}
+	ctx, moved, stop := whileMoving(ctx, pageTimeout)
+	defer stop()
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
-			return nil, object.Err
+		if moved(); object.Err != nil {
+			return nil, cmp.Or(context.Cause(ctx), object.Err)
 		}
 		listed = append(listed, Object{directory + "/" + strings.TrimPrefix(object.Key, options.Prefix), object.Size})
 	}
-	return listed, ctx.Err() // the listing just ends when the context does
+	return listed, context.Cause(ctx) // the listing just ends when the context does
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

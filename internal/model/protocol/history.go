@@ -24,18 +24,39 @@ var (
 	// Replay runs a group's next sealed entries again, for a host whose store ends before the log begins.
 	// The reply's Stored is the end of history.
 	Replay = rpc.Define[ReplayRequest, OutcomesReply](135, "Replay", host)
+	// ReadThrough has the node read some blocks' segments from its store, and compare them with their checksums.
+	// Whoever is about to delete another copy of those blocks asks for that first.
+	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, operator)
 )
 
 // A SealedReply says how much of the log a history node's store has.
+// It is a claim about the present, which nobody may rely on for more than a few seconds.
 type SealedReply struct {
+	// Confirmed says that the node has just found its store in place. If not, Block and Position are 0.
+	Confirmed bool
 	// Block and Position are the last before the store's first gap or damage, apart from what the operator has
 	// dropped. Nothing after them may be pruned.
 	Block    uint64
 	Position entry.Position
 	// EndBlock is the last block in the store.
 	EndBlock uint64
+	// Unindexed is how many blocks before the end no index covers.
+	Unindexed uint64
 	// Able says that the node could seal what follows. The first such node in the list of nodes does.
 	Able bool
+}
+
+// A ReadThroughRequest names the blocks from First to Last.
+type ReadThroughRequest struct {
+	First, Last uint64
+	// MaxAgeMs lets the node skip a segment that it has read through so lately.
+	MaxAgeMs int64
+}
+
+// A ReadThroughReply says up to which block the node has found all whole, or dropped by the operator.
+// That is at least First. The caller asks again for the rest.
+type ReadThroughReply struct {
+	Through uint64
 }
 
 // An InputsReply has a value for each of the entry's claims.

@@ -8239,6 +8239,128 @@ func (z *ReadRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ReadThroughReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Through"
+	o = append(o, 0x81, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o = msgp.AppendUint64(o, z.Through)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadThroughReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Through":
+			z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Through")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReadThroughReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ReadThroughRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "First"
+	o = append(o, 0x83, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendUint64(o, z.First)
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendUint64(o, z.Last)
+	// string "MaxAgeMs"
+	o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x41, 0x67, 0x65, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.MaxAgeMs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadThroughRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "First":
+			z.First, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		case "Last":
+			z.Last, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		case "MaxAgeMs":
+			z.MaxAgeMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxAgeMs")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReadThroughRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Reason) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -9894,9 +10016,12 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
+	// string "Confirmed"
+	o = append(o, 0x86, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Confirmed)
 	// string "Block"
-	o = append(o, 0x84, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.Block)
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -9904,6 +10029,9 @@ func (z *SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "EndBlock"
 	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.EndBlock)
+	// string "Unindexed"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x69, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Unindexed)
 	// string "Able"
 	o = append(o, 0xa4, 0x41, 0x62, 0x6c, 0x65)
 	o = msgp.AppendBool(o, z.Able)
@@ -9928,6 +10056,12 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Confirmed":
+			z.Confirmed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confirmed")
+				return
+			}
 		case "Block":
 			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -9950,6 +10084,12 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "EndBlock")
 				return
 			}
+		case "Unindexed":
+			z.Unindexed, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unindexed")
+				return
+			}
 		case "Able":
 			z.Able, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -9970,7 +10110,7 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealedReply) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize
+	s = 1 + 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.BoolSize
 	return
 }
 

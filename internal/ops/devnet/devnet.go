@@ -41,7 +41,7 @@ type Config struct {
 	Shape     cluster.Shape
 	Port      int // the first gateway's, and the others follow; by default, any that are free
 	Retention time.Duration
-	// HistoryStore is as in cluster.HistorySettings; by default, one history node has HistoryFolder, and several have one each.
+	// HistoryStore is as in cluster.HistorySettings; by default, a new network's one history node has HistoryFolder, and several have one each.
 	HistoryStore string
 	RTT          time.Duration                      // added to the round trip between any two nodes, until the network stops
 	Genesis      map[common.Address]cluster.Account // added to a new network's dev genesis
@@ -120,18 +120,22 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		shape := orElse(config.Shape, DefaultShape)
 		file = &cluster.File{ChainID: cluster.DevChainID, Instance: rand.Text(), Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
 		maps.Copy(file.Genesis, config.Genesis)
+		if shape.History == 1 { // only now: later, the nodes' own stores would hold the past
+			file.History.Store = HistoryFolder
+		}
 	case err != nil:
 		return nil, err
 	default:
+		before := file.WithRole(cluster.History)
 		if err := reshape(file, config.Shape); err != nil {
 			return nil, fmt.Errorf("the network in %s %w: delete that folder, or choose another --dir", config.Dir, err)
 		}
 		awaitPorts(file.Nodes)
+		if err := inheritHistory(config.Dir, file, before); err != nil {
+			return nil, err
+		}
 	}
 	file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
-	if file.History.Store == "" && len(file.WithRole(cluster.History)) == 1 {
-		file.History.Store = HistoryFolder
-	}
 	file.RetentionSeconds = cmp.Or(int(config.Retention.Seconds()), file.RetentionSeconds, cluster.DevRetentionSeconds)
 	file.SimulatedRTTMicros = config.RTT.Microseconds()
 	if err := assignPorts(file.Nodes, config.Port, reserved); err != nil {
@@ -155,7 +159,7 @@ func orElse(s, other cluster.Shape) cluster.Shape {
 	}
 }
 
-// reshape changes the numbers of gateways, lanes, relays and history nodes, which hold nothing of their own.
+// reshape changes the numbers of gateways, lanes, relays and history nodes.
 func reshape(file *cluster.File, want cluster.Shape) error {
 	have := file.Shape()
 	switch want = orElse(want, have); {
@@ -168,13 +172,20 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 	case want.Replicas != have.Replicas:
 		return fmt.Errorf("has %d hosts in a group, not %d", have.Replicas, want.Replicas)
 	}
-	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, Lanes: want.Lanes, History: want.History}.Nodes()
+	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, Lanes: want.Lanes}.Nodes()
 	for i, n := range nodes {
 		if old, err := file.Node(n.Name); err == nil {
 			nodes[i] = old
 		}
 	}
-	file.Nodes = slices.Concat(file.WithRole(cluster.Sequencer), nodes, file.WithRole(cluster.Host))
+	// History nodes may have stores of their own, so those that there are stay, whatever their names.
+	keepers := file.WithRole(cluster.History)
+	for _, n := range (cluster.Shape{History: want.History}).Nodes() {
+		if _, err := file.Node(n.Name); err != nil {
+			keepers = append(keepers, n)
+		}
+	}
+	file.Nodes = slices.Concat(file.WithRole(cluster.Sequencer), nodes, keepers[:want.History], file.WithRole(cluster.Host))
 	return nil
 }
 

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,6 +17,8 @@ const (
 	historyPatience = 250 * time.Millisecond
 	// historyTimeout is when a client is told that history is away, rather than kept waiting.
 	historyTimeout = 5 * time.Second
+	// readThroughTimeout is for a second's worth of segments, or one large one.
+	readThroughTimeout = 30 * time.Second
 )
 
 // History returns the history nodes.
@@ -35,6 +38,20 @@ func AskHistory[Request, Reply any](ctx context.Context, n *Network, method *rpc
 		err = rpc.Errorf(rpc.Pruned, "history is unavailable for now: %v", err)
 	}
 	return reply, err
+}
+
+// ReadThrough has one history node read the blocks from first to last from its store, but for those that it has
+// read within maxAge. It returns the block up to which they were whole, which is before last only with an error.
+func ReadThrough(ctx context.Context, node *Member, first, last uint64, maxAge time.Duration) (through uint64, _ error) {
+	for through = max(first, 1) - 1; through < last; {
+		call, cancel := context.WithTimeout(ctx, readThroughTimeout)
+		reply, err := protocol.ReadThrough.Call(call, node.Peer, &protocol.ReadThroughRequest{First: through + 1, Last: last, MaxAgeMs: maxAge.Milliseconds()})
+		if cancel(); err != nil {
+			return through, fmt.Errorf("%s: %w", node.Name, err)
+		}
+		through = reply.Through
+	}
+	return last, nil
 }
 
 // Pruned reports whether a position is known to be so old that history is the place to ask.

@@ -22,6 +22,13 @@ func (a *Archive) Due(sealed uint64) bool {
 	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block-1 <= sealed && a.layout.Eras[1].Block+a.retention()+entry.BlocksPerSecond/2 < a.head.Block
 }
 
+// OldestEra returns the blocks that Prune would drop. It must be Due.
+func (a *Archive) OldestEra() (first, last uint64) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.layout.Eras[0].Block, a.layout.Eras[1].Block - 1
+}
+
 // Prune drops the oldest era, which must be Due, but spares what each group g
 // needs to restart after position durable[g]. It refuses while an attempt of
 // that era is unsettled, because that one's sender could no longer be counted,

@@ -25,13 +25,11 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // README.md: with "history's nodes or its store" lost, "the network carries on and prunes nothing".
 // docs/history.md: "The writer seals again what the relays still have."
 func TestAuditNothingIsPrunedOnceTheStoreIsKnownToBeLost(t *testing.T) {
-	known.Bug(t, 8)
 	const retention = 12 * time.Second
 	for name, repairAfter := range map[string]time.Duration{"control, repaired at once": 0, "repaired after the retention": 2 * retention} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +61,6 @@ func TestAuditNothingIsPrunedOnceTheStoreIsKnownToBeLost(t *testing.T) {
 
 // README.md: "Ctrl-C stops it, and the same command resumes it with nothing lost."
 func TestAuditDevResumesWithItsHistory(t *testing.T) {
-	known.Bug(t, 12)
 	for name, shrink := range map[string]func(*opsNet) cluster.Shape{
 		"control, as it was": func(*opsNet) cluster.Shape { return cluster.Shape{History: 2} },
 		"with --history 1":   func(*opsNet) cluster.Shape { return cluster.Shape{History: 1} },
@@ -92,7 +89,6 @@ func TestAuditDevResumesWithItsHistory(t *testing.T) {
 // docs/history.md: "Pruning stops at the first gap or damaged segment." Of nodes that share a store, the relays believe
 // the most hopeful one, and only the node that has read a segment knows of its damage.
 func TestAuditNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
-	known.Bug(t, 9)
 	const retention = 12 * time.Second
 	for name, nodes := range map[string]int{"control, one history node": 1, "two history nodes": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -137,7 +133,6 @@ func TestAuditNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 // One reply of the S3 server stalls after its headers, and its connection stays open. Every other request is served at once.
 // docs/history.md: with a bucket, pruning goes on while "any one runs", and if the writer fails "the next takes over within seconds".
 func TestAuditHistoryOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
-	known.Bug(t, 43)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	var armed, merged atomic.Bool
@@ -178,7 +173,6 @@ func TestAuditHistoryOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
 // takes the lead back, whereupon the second drops its draft. So a segment that takes longer than that to replay is never sealed.
 // The settings are the defaults, and the load is one sender for a minute. This takes about three minutes.
 func TestAuditAHistoryNodeThatIsCutOffLetsAnotherFinishASegment(t *testing.T) {
-	known.Bug(t, 44)
 	n := opsStart(t, devnet.Config{
 		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: cluster.DefaultRetentionSeconds * time.Second, HistoryStore: filepath.Join(t.TempDir(), "store"),
 	})

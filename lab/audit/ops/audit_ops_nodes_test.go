@@ -21,7 +21,6 @@ import (
 
 // docs/nodes.md: it refuses to remove "a history node unless another is ready and has every block that the relays have pruned".
 func TestAuditReplaceKeepsTheLastCopyOfHistory(t *testing.T) {
-	known.Bug(t, 10)
 	// From a retention of 16 s on, a history node looks at its store every 2 s, as it does by default.
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 16 * time.Second})
 	receipt := n.count(n.deployCounter())

@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"weft.dev/weft/internal/history/segment"
+)
+
+// damageNotes is a store's directory with an empty object for each segment that has been found damaged.
+// So the finding outlasts the process that made it, and reaches the other nodes of a shared store.
+const damageNotes = "damaged"
+
+func noteOf(ref segment.Ref) string { return damageNotes + "/" + path.Base(ref.Name()) }
+
+func (c *Catalog) listNotes(ctx context.Context) (map[string]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	listed, err := c.store.List(ctx, damageNotes, "")
+	notes := map[string]bool{}
+	for _, object := range listed {
+		notes[object.Name] = true
+	}
+	return notes, c.explain(err)
+}
+
+// ShareDamage notes in the store which segments this catalog has found damaged, and learns what others have noted or put right.
+func (c *Catalog) ShareDamage(ctx context.Context) error {
+	notes, err := c.listNotes(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for key, noted := range c.damaged.Range {
+		switch ref := key.(segment.Ref); {
+		case ref.Level > 0: // an index is replaced without anybody's help, and holds no pruning back
+		case noted == true && !notes[noteOf(ref)]:
+			c.damaged.Delete(ref)
+		case noted == false && c.store.Put(ctx, noteOf(ref), strings.NewReader(""), 0) == nil: // or else the next call tries again
+			c.damaged.CompareAndSwap(ref, false, true)
+		}
+	}
+	for note := range notes {
+		name := segment.Segments + "/" + path.Base(note)
+		ref, ok := segment.ParseRef(name, 0)
+		if !ok {
+			continue
+		}
+		if later := c.Segments(ref.LastBlock - 1); len(later) > 0 && later[0].Name() == name {
+			c.damaged.Store(later[0], true)
+		} else if _, err := c.store.Read(ctx, name, 0, 1); errors.Is(err, fs.ErrNotExist) {
+			_ = c.store.Delete(ctx, note) // the next call tries again
+		}
+	}
+	return nil
+}
+
+// Recheck reads the damaged objects again, and forgets the damage of those that are whole now.
+func (c *Catalog) Recheck(ctx context.Context) {
+	for _, ref := range c.Damaged() {
+		switch err := c.readWhole(ctx, ref, nil); {
+		case err == nil:
+			if c.acquit(ctx, ref) == nil && ref.Level > 0 {
+				_ = c.refreshMerged(ctx) // or else the next listing puts it to use again
+			}
+		case errors.Is(err, fs.ErrNotExist) && slices.Contains(c.Segments(ref.LastBlock-1), ref):
+			_ = c.relist(ctx) // likewise
+		}
+	}
+}
+
+// acquit forgets the damage of an object that is whole now.
+func (c *Catalog) acquit(ctx context.Context, ref segment.Ref) error {
+	if err := c.store.Delete(ctx, noteOf(ref)); err != nil {
+		return c.explain(err)
+	}
+	c.damaged.Delete(ref)
+	return nil
+}

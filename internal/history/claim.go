@@ -1,0 +1,122 @@
+package history
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+// A node answers one request to read blocks through for about this long, and leaves the rest to the next.
+const readThroughTime = time.Second
+
+var errUnconfirmed = rpc.Errorf(rpc.NotReady, "this history node can't confirm its store now")
+
+// A standing says whether the catalog, which is only memory, may be taken for the store.
+// That needs a check of the store within claimLife, and a whole listing since anything last failed.
+type standing struct {
+	mu        sync.Mutex
+	err       error     // of the last check
+	checkedAt time.Time // when that began
+	failedAt  time.Time
+	listedAt  time.Time // when the last whole listing began
+}
+
+func (s *standing) noteCheck(began time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err, s.checkedAt = err, began; err != nil {
+		s.failedAt = time.Now() // it may come back changed
+	}
+}
+
+func (s *standing) noteListing(began time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listedAt = began
+}
+
+func (s *standing) listAgain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failedAt = time.Now()
+}
+
+func (s *standing) mustList(interval time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.listedAt.After(s.failedAt) || time.Since(s.listedAt) > interval
+}
+
+// failure returns that of the last check.
+func (s *standing) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+func (s *standing) confirmed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err == nil && s.listedAt.After(s.failedAt) && time.Since(s.checkedAt) < claimLife
+}
+
+// watchStore checks the store in every round, and then wakes the loop. It does not wait for that, which may be in a long copy.
+func (h *historian) watchStore(ctx context.Context, checked chan<- struct{}) {
+	for ok := true; ok; ok = wait.For(ctx, h.round) {
+		began := time.Now()
+		// The check also reads the node's own folder, which heeds no deadline.
+		overdue := time.AfterFunc(claimLife, func() { h.env.SetBroken("its disk does not answer") })
+		err := h.checkStore(ctx)
+		overdue.Stop()
+		if h.standing.noteCheck(began, err); err != nil && ctx.Err() == nil && len(checked) > 0 { // the loop is held up
+			h.metrics.storeUp.Set(0)
+			h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
+		}
+		select {
+		case checked <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (h *historian) setAble(able bool) {
+	var until time.Time
+	if able {
+		until = time.Now().Add(claimLife)
+	}
+	h.ableUntil.Store(&until)
+}
+
+// claim is all that the node says of its store. Others delete their copies on its word.
+func (h *historian) claim() *protocol.SealedReply {
+	reply := &protocol.SealedReply{EndBlock: h.catalog.End().LastBlock, Confirmed: h.standing.confirmed()}
+	if reply.Confirmed {
+		intact, until := h.catalog.Intact(), h.ableUntil.Load() // after the end, which sealing may move meanwhile
+		reply.Block, reply.Position, reply.EndBlock = intact.LastBlock, intact.Last, max(reply.EndBlock, intact.LastBlock)
+		reply.Unindexed = blocksIn(h.catalog.Unindexed())
+		reply.Able = until != nil && time.Now().Before(*until)
+	}
+	return reply
+}
+
+func (h *historian) readThrough(ctx context.Context, request *protocol.ReadThroughRequest) (*protocol.ReadThroughReply, error) {
+	if request.First == 0 || request.Last < request.First {
+		return nil, rpc.Errorf(rpc.Invalid, "there are no blocks from %d to %d", request.First, request.Last)
+	}
+	through, began := request.First-1, time.Now()
+	for through < request.First || through < request.Last && time.Since(began) < readThroughTime {
+		if !h.standing.confirmed() {
+			return nil, errUnconfirmed
+		}
+		var err error
+		if through, err = h.catalog.ReadThrough(ctx, through+1, time.Duration(request.MaxAgeMs)*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	return &protocol.ReadThroughReply{Through: through}, nil
+}

@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	// mendTime lets a history node copy what it lacks, or has just found damaged.
+	mendTime = 10 * time.Second
+	// blocksPerReport is an hour of the log.
+	blocksPerReport = 36_000
+)
+
+// checkHistory makes sure, before a history node with a store of its own goes, that another has read all of its own copy through.
+// The leader then checks that such a copy reaches to where the relays begin. It can't wait for the reading, which may take hours.
+func (e *Editor) checkHistory(ctx context.Context, name string) error {
+	if n, _ := e.File.Node(name); n.Role != cluster.History || e.File.History.Store != "" {
+		return nil
+	}
+	nodes := e.network.History()
+	claims := health.AskAll(nodes, protocol.Sealed, &protocol.None{})
+	var fewestUnindexed uint64 // a node that is down may have the only index of dropped blocks
+	if leaving := claims[name]; leaving != nil && leaving.Confirmed {
+		fewestUnindexed = leaving.Unindexed
+	}
+	// The aim is the furthest that any node reached when one of the others first answered.
+	last, aimed := furthest(claims), false
+	others := slices.DeleteFunc(slices.Clone(nodes), func(m *peers.Member) bool { return m.Name == name })
+	read, why := map[string]uint64{}, errors.New("there is no other")
+	for movedAt := time.Now(); len(others) > 0 && time.Since(movedAt) < mendTime && wait.For(ctx, pollInterval); {
+		why, claims = nil, health.AskAll(others, protocol.Sealed, &protocol.None{})
+		for _, m := range others {
+			var err error
+			switch claim := claims[m.Name]; {
+			case claim == nil || !claim.Confirmed:
+				err = fmt.Errorf("%s does not answer for its store", m.Name)
+			case claim.Unindexed > fewestUnindexed:
+				err = fmt.Errorf("%s has no index of %d blocks", m.Name, claim.Unindexed)
+			case !aimed:
+				last, aimed = max(last, furthest(claims)), true
+			}
+			for err == nil && read[m.Name] < last {
+				before := read[m.Name]
+				if read[m.Name], err = peers.ReadThrough(ctx, m, before+1, min(before+blocksPerReport, last), 0); read[m.Name] > before {
+					movedAt = time.Now()
+					fmt.Fprintf(e.out, "%s has read its copy of history through, up to block %d of %d.\n", m.Name, read[m.Name], last)
+				}
+			}
+			if err == nil {
+				return nil
+			}
+			why = errors.Join(why, err)
+		}
+	}
+	return fmt.Errorf("refused: without %s old receipts could be lost, as no other history node has a whole copy: %w", name, errors.Join(why, ctx.Err()))
+}
+
+func furthest(claims map[string]*protocol.SealedReply) (block uint64) {
+	for _, claim := range claims {
+		block = max(block, claim.Block)
+	}
+	return block
+}

@@ -1,0 +1,25 @@
+# Bug 8: relays pruned the last copy after history had lost its store
+
+## How it showed
+History's store was deleted. The node said so within a round, but for the next retention relays and hosts went on pruning all that the store had once had.
+An operator who took longer than the retention to start a new store lost those blocks. The same happened if the node died with its store.
+
+## Cause
+The node answered `Sealed` from its catalog, which is memory. Relays also kept the last answer of a node that was down, and hosts the last word of a relay.
+
+## Fix
+What history calls sealed is now a claim that expires.
+
+- A node claims something only if a check of its store that began within 8 s has succeeded, and it has listed the whole store since anything last failed (`history/claim.go`).
+  The check runs beside the node's loop, so a long copy does not hold it up.
+- A relay counts only the answers of its latest round, and for 3 s at most (`relay/sealed.go`). The old figure still measures how far history is behind, so a short outage refuses no transaction.
+- A host uses each word of a relay for one round of pruning.
+- Before a relay drops an era, history reads its segments through: see [bug 9](bug-09-pruning-over-damage.md). That closes the seconds between a loss and the next check, too,
+  but for a reading that another relay asked for within the last eighth of the retention.
+
+## Tests
+`TestAuditNothingIsPrunedOnceTheStoreIsKnownToBeLost`; `TestNothingIsPrunedWhenHistoryDiesWithItsStore`, with real processes; `TestASealRestsOnlyOnPresentClaims`.
+
+## Cost
+While too few history nodes answer, pruning stops at once, and not a retention later. So relays' and hosts' disks grow by up to one more retention's worth during an outage.
+`SealedReply` has two more fields. Speed was not measured.

@@ -1,0 +1,25 @@
+# Bug 9: relays pruned over a damaged segment
+
+## How it showed
+Two nodes shared a store, and one bit of a new segment changed. The writer found that and reported it, but relays went by the other node, and pruned the last whole copy.
+Looking further showed worse: only a merge of indexes ever read a new segment back, and only its index. With a bit changed in any other page nobody noticed anything, with any number of nodes.
+
+## Cause
+"Sealed" meant written, not read. Damage was known only in the memory of the process that had met it, and relays took the highest answer.
+
+## Fix
+- **A relay drops an era only after history has read its segments through,** by the new call `ReadThrough`: on one node of a shared store, and on two with stores of their own.
+  One reading serves all relays for an eighth of the retention, or a minute.
+- Damage is noted in the store, as an empty object in `damaged`. Every node reads the notes in each round, before it claims anything (`catalog/damage.go`).
+- If a note can't be written, a node that reports a gap or damage still bounds the seal of a shared store.
+- Damaged objects are read again every few seconds, so a good copy or a deletion is noticed without a restart.
+
+The writer does not replace a damaged segment from the relays by itself: the operator deletes it first. With stores of their own, the nodes mend it from one another.
+
+## Tests
+`TestAuditNothingIsPrunedOverKnownDamageInASharedStore`; `TestNothingIsPrunedOverDamageThatNobodyHasMet`, with real processes;
+`TestDamageIsKnownToAllWhoUseTheStoreUntilItIsPutRight`; `TestASealRestsOnlyOnPresentClaims`.
+
+## Cost
+Every segment is read once more, or on two nodes: by the size of segments, about 9 MB/s at 25,000 tx/s. Pruning waits for that. Each node lists one more directory in each round, which on S3 is a request.
+There is a new call and a new directory. None of this was measured under load.
