@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
 
 	"weft.dev/weft/internal/model/entry"
 )
@@ -50,4 +51,21 @@ func addBytes(list []entry.ContractBytes, contract common.Address, bytes int64) 
 		}
 	}
 	return append(list, entry.ContractBytes{Contract: contract, Bytes: bytes})
+}
+
+// LeastGasPerByte bounds a transaction's Growth by its gas. The cheapest state is the sender's nonce and the recipient's
+// balance, for 21,000 gas, and then a new contract's nonce, code and balance, for 32,200.
+const LeastGasPerByte = 100
+
+// MayDeploy reports whether init code has an instruction that leaves a contract behind. Whether a run gets there may depend on the state.
+func MayDeploy(initCode []byte) bool {
+	for i := 0; i < len(initCode); i++ {
+		switch op := vm.OpCode(initCode[i]); {
+		case op == vm.RETURN, op == vm.CREATE, op == vm.CREATE2:
+			return true
+		case op.IsPush():
+			i += int(op - vm.PUSH0)
+		}
+	}
+	return false
 }

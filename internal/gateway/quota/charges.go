@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -18,6 +19,15 @@ type charges struct {
 	clearable map[common.Address]int64
 	byIP      map[string]protocol.IPUsage
 	created   []common.Address
+
+	gasPerSecond int64
+}
+
+// noteQuota is told the quota of gas under which some is taken.
+func (c *charges) noteQuota(perSecond int64) {
+	if c.gasPerSecond != cluster.Unlimited && (perSecond == cluster.Unlimited || perSecond > c.gasPerSecond) {
+		c.gasPerSecond = perSecond
+	}
 }
 
 func (c *charges) add(ip string, u use) {
@@ -46,7 +56,7 @@ func (c *charges) add(ip string, u use) {
 // take removes charges for a report that has room for so many more items, and returns the room that is left.
 // If there is some, no charge is left.
 func (c *charges) take(room int) (used protocol.TeamUsage, left int) {
-	used.Usage, c.rest = c.rest, protocol.Usage{}
+	used.Usage, used.GasPerSecond, c.rest = c.rest, c.gasPerSecond, protocol.Usage{}
 	for ip, usage := range c.byIP {
 		if room == 0 {
 			break
@@ -94,12 +104,14 @@ func (t *team) adopt(account *protocol.Account, now time.Time) {
 	t.gas.reset(account.GasDebt, t.Quota, now)
 
 	t.total.Add(t.unsent.rest)
-	t.gas.add("", t.unsent.rest.Gas)
+	owed := func(gas int64) int64 { return protocol.OwedAt(t.Quota.GasPerSecond, gas, t.unsent.gasPerSecond) }
+	t.gas.add("", owed(t.unsent.rest.Gas))
 	for _, bytes := range t.unsent.clearable {
 		t.total.StateBytes += bytes
 	}
 	for ip, used := range t.unsent.byIP {
-		t.spend(ip, used.Gas)
+		t.total.Gas += used.Gas
+		t.gas.add(ip, owed(used.Gas))
 		t.addStateOf(ip, used.StateBytes)
 	}
 }

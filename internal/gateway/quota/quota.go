@@ -13,10 +13,11 @@
 //
 // The caller's duties, for each new transaction:
 //
-//  1. Call Admit before the first submission, with the transaction's prediction.
+//  1. Call Admit before each submission until it is saved, with the prediction that is to be submitted.
+//     If a lane is to predict it again, call Extend too, and hold the lane to that.
 //  2. If that fails, refuse the transaction, unless the log has it: a duplicate
-//     gets the original's answer, and what is saved must run.
-//  3. Otherwise call the function that Admit returned, once the outcome is known. If it never is, the estimate stands.
+//     gets the original's answer, and what is saved must run. After protocol.Postponed it may wait instead.
+//  3. Otherwise call the function that Admit returned, once and in any case: until then the transaction is at stake (stake.go).
 package quota
 
 import (
@@ -42,6 +43,7 @@ type Meter struct {
 
 	mu       sync.Mutex
 	version  uint64
+	gateways int64 // in the network
 	teams    map[string]*team
 	keys     map[common.Hash]key
 	sponsors map[common.Address]*team // by contract
@@ -57,6 +59,8 @@ type team struct {
 	total     protocol.Usage
 	stateByIP map[string]int64
 	gas       bucket
+
+	stakes map[string]*stake // by payer.ip
 
 	unsent charges
 	listed bool // in Meter.unsent
@@ -76,7 +80,7 @@ type payer struct {
 // NewMeter returns a meter that knows only the anonymous team until it is Run.
 func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
-		now: time.Now, loaded: make(chan struct{}),
+		now: time.Now, loaded: make(chan struct{}), gateways: 1,
 		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
 	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
@@ -86,8 +90,9 @@ func NewMeter(anonymous cluster.Quota) *Meter {
 // Admit charges for a transaction that is about to be submitted, or else charges nothing and returns a refusal.
 // The client is named as by package identity; the empty client is never refused or charged.
 // The function that it returns replaces that charge by what really ran, which is nil if nothing did.
+// After an outcome without a verdict, the charge stands.
 func (m *Meter) Admit(client string, tx *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), _ *protocol.Refusal) {
-	return m.admit(client, tx.To, predictedUse(predicted))
+	return m.admit(client, tx.To, predictedUse(tx, predicted))
 }
 
 func (m *Meter) admit(client string, to *common.Address, expected use) (func(*entry.Outcome), *protocol.Refusal) {
@@ -104,15 +109,52 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		p.count(protocol.Usage{Refused: 1})
 		return nil, refusal
 	}
+	staked, ok := p.putAtStake(expected.signedGas, m.gateways, now)
+	if !ok {
+		return nil, protocol.Postponed
+	}
 	p.add(deposit)
-	return func(o *entry.Outcome) { m.settle(p, deposit, actualUse(o)) }, nil
+	return func(o *entry.Outcome) {
+		if o != nil && o.Verdict == 0 {
+			m.settle(p, staked, use{}, use{})
+		} else {
+			m.settle(p, staked, deposit, actualUse(o))
+		}
+	}, nil
+}
+
+// Extend follows Admit, and admits more than that was asked for, until release is called. spare is at least as much as more.
+// It has any number of bytes if the quota has room for the worst that all the client's unfinished transactions can do.
+func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare protocol.Addition, release func(), _ *protocol.Refusal) {
+	if client == "" {
+		return protocol.Addition{StateBytes: protocol.AnyBytes, Deploys: true}, func() {}, nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.payerOf(client, tx.To)
+	m.list(p.team)
+	if refusal := p.checkAddition(more.StateBytes, more.Deploys); refusal != nil {
+		p.count(protocol.Usage{Refused: 1})
+		return spare, nil, refusal
+	}
+	spare = protocol.Addition{StateBytes: more.StateBytes, Deploys: p.Quota.Deploy}
+	if p.hasRoomFor(more.StateBytes + p.bytesAtStake()) {
+		spare.StateBytes = protocol.AnyBytes
+	}
+	if more.StateBytes == 0 {
+		return spare, func() {}, nil
+	}
+	deposit := use{growth: entry.Growth{Permanent: more.StateBytes}}
+	p.add(deposit)
+	return spare, func() { m.settle(p, wager{}, deposit, use{}) }, nil
 }
 
 // settle replaces a deposit by what ran. The payer stays the same, even if the contract's sponsor has changed.
-func (m *Meter) settle(p payer, deposit, actual use) {
+func (m *Meter) settle(p payer, staked wager, deposit, actual use) {
 	difference := actual.less(deposit)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	p.release(staked)
 	m.list(p.team)
 	p.add(difference)
 	if actual.gas > 0 {
@@ -163,19 +205,24 @@ func (p payer) add(u use) {
 		ip = "" // there is nothing to share
 	}
 	p.unsent.add(ip, u)
+	p.unsent.noteQuota(p.Quota.GasPerSecond)
 	p.spend(ip, u.gas)
 	p.total.StateBytes += bytes
 	p.addStateOf(ip, bytes)
 }
 
 func (p payer) check(expected use) *protocol.Refusal {
-	if len(expected.growth.Created) > 0 && !p.Quota.Deploy {
-		return p.refusal("may not deploy contracts")
-	}
-	if refusal := p.checkState(expected.growth.Bytes()); refusal != nil {
+	if refusal := p.checkAddition(expected.growth.Bytes(), len(expected.growth.Created) > 0 || expected.mayDeploy); refusal != nil {
 		return refusal
 	}
 	return p.checkGas()
+}
+
+func (p payer) checkAddition(bytes int64, deploys bool) *protocol.Refusal {
+	if deploys && !p.Quota.Deploy {
+		return p.refusal("may not deploy contracts")
+	}
+	return p.checkState(bytes)
 }
 
 // refusal words a refusal whose cause is the team's quota. To a client without a key, the reason must not give any figure away.

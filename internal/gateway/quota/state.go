@@ -15,21 +15,30 @@ func (p payer) checkState(bytes int64) *protocol.Refusal {
 	if quota == cluster.Unlimited {
 		return nil
 	}
-	exceeds := func(excessAfter, excessBefore int64) bool {
-		return bytes > 0 && excessAfter > 0 || excessBefore > quota/10+1<<20
+	exceeds := func(excessAfter, excessBefore, tolerated int64) bool {
+		return bytes > 0 && excessAfter > 0 || excessBefore > tolerated
 	}
 	used := max(p.total.StateBytes, 0)
 	free, held := quota-used, p.stateByIP[p.ip]
-	quotaIsFull := exceeds(bytes-free, -free)
+	quotaIsFull := exceeds(bytes-free, -free, toleranceOf(quota))
 	switch {
 	case quotaIsFull && p.ip == "":
 		return p.refusal("has added %d bytes of state, and its quota of %d has no room for this transaction", used, quota)
 	case quotaIsFull:
 		return p.refusal("has no room in its quota of state for this transaction")
-	case p.ip != "" && exceeds((held+bytes)-(free-bytes), held-max(free, 0)):
+	case p.ip != "" && exceeds((held+bytes)-(free-bytes), held-max(free, 0), min(toleranceOf(quota), quota/4)):
 		return p.overShare("the state that clients without a key may add, and no room is left in it for this transaction")
 	}
 	return nil
+}
+
+// toleranceOf returns how far past a quota of state is well past it.
+func toleranceOf(quota int64) int64 { return quota/10 + 1<<20 }
+
+// hasRoomFor reports whether checkState would admit so many bytes, which are more than none.
+func (p payer) hasRoomFor(bytes int64) bool {
+	left := p.Quota.StateBytes - max(p.total.StateBytes, 0) - bytes
+	return p.Quota.StateBytes == cluster.Unlimited || left >= 0 && (p.ip == "" || p.stateByIP[p.ip]+bytes <= left)
 }
 
 // addStateOf counts state against an IP address's share, unless ip is empty.

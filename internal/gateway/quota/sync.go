@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
@@ -37,6 +38,7 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 		return err
 	}
 	for ticks := time.Tick(syncInterval); ctx.Err() == nil; {
+		m.countGateways(len(env.Network.WithRole(cluster.Gateway)))
 		err := send(ctx)
 		if err == nil {
 			var reply *protocol.TeamsReply
@@ -55,6 +57,12 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportWait)
 	defer cancel()
 	_ = send(last) // the teams get the rest for free
+}
+
+func (m *Meter) countGateways(n int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.gateways = int64(max(n, 1))
 }
 
 func (m *Meter) knownVersion() uint64 {

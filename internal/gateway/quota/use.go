@@ -13,9 +13,15 @@ type use struct {
 	growth entry.Growth
 	// clearedBytes is what growth has for the contracts that really shrank. A prediction has none.
 	clearedBytes int64
+
+	// Only a prediction has these, which hold whatever the state:
+	signedGas int64
+	mayDeploy bool
 }
 
-func predictedUse(r *evm.Result) use { return use{gas: int64(r.GasUsed), growth: r.Growth()} }
+func predictedUse(tx *evm.Tx, r *evm.Result) use {
+	return use{gas: int64(r.GasUsed), growth: r.Growth(), signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data)}
+}
 
 // actualUse measures what really ran. A void attempt takes nothing.
 func actualUse(o *entry.Outcome) use {

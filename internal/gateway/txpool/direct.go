@@ -93,13 +93,11 @@ func (p *Pool) handle(e *finish.Event) {
 		return
 	}
 	j := e.Attempt.Owner.(*job)
-	if j.exposure == unsent {
-		j.pays = e.Kind == finish.Placed || e.Ambiguous
-	}
 	if e.Ambiguous {
-		j.exposure = max(j.exposure, ambiguous)
+		j.noteUnanswered()
 	}
 	if e.Kind == finish.Placed {
+		j.notePlaced()
 		p.order(j)
 		return
 	}

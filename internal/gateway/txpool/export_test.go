@@ -1,5 +1,11 @@
 package txpool
 
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
 const MaxSenderJobs = maxSenderJobs
 
 // KeptKeys returns how many keys the jobs keep, in their runs and offers.
@@ -14,3 +20,6 @@ func (p *Pool) KeptKeys() (count int) {
 	}
 	return count
 }
+
+// RequestsOf returns those that wait for a transaction.
+func (p *Pool) RequestsOf(hash common.Hash) []*Request { return slices.Clone(p.find(hash).requests) }

@@ -68,8 +68,7 @@ type job struct {
 
 	exposure exposure
 	replaces entry.Position // its last void attempt
-	charge   func(*entry.Outcome)
-	pays     bool // this gateway may be the one that got it into the log; a duplicate is free
+	bill
 
 	nature     nature
 	search     search
@@ -142,6 +141,9 @@ func (p *Pool) setState(j *job, next state) {
 	}
 	if next <= queued || next == checking || next == ended {
 		j.prepared = nil
+	}
+	if next <= queued && j.exposure == unsent { // its next run will be admitted anew
+		j.settle(nil)
 	}
 	if next != atLane {
 		p.lane.dropOffer(j)
@@ -249,7 +251,7 @@ func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 	if p.jobs[j.tag] != nil || !p.makeRoom(j, clientName) {
 		return nil
 	}
-	j.place.Value, j.nature.cost = j, fair.UsualCost
+	j.place.Value, j.nature.cost, j.logEnd = j, fair.UsualCost, p.log.Head.Position
 	j.nature.isCopy = p.cache.Look(&key, j.tag).Writer != 0
 	p.jobs[j.tag] = j
 	p.count(j, +1)
@@ -262,10 +264,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
 	}
 	j.requests = nil
-	if j.charge != nil && j.pays {
-		j.charge(outcome)
-		j.charge = nil
-	}
+	j.settle(j.owedFor(place, outcome))
 	if p.age(j) > backlogAge {
 		j.client.lateUntil = p.clock.Now() + gapPatience
 	}
@@ -277,13 +276,11 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
 	p.setState(j, ended)
-	if j.charge != nil && !j.pays {
-		j.charge(nil)
-	}
+	j.settle(j.owedFor(nil, nil))
 	delete(p.jobs, j.tag)
 	p.freeRoom(j)
 	if j.sender != nil {
 		p.leaveSender(j)
 	}
-	j.tx, j.charge = nil, nil // a jobRef may keep the job in memory for a second
+	j.tx = nil // a jobRef may keep the job in memory for a second
 }

@@ -57,7 +57,7 @@ func (p *Pool) offer(j *job) {
 	o := &protocol.Offered{
 		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.reads)),
 		Client: j.client.name, Flow: j.credit.id, Replaces: j.replaces,
-		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified,
+		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified, Admitted: j.admitted,
 	}
 	for i := range o.Keys {
 		o.Keys[i] = p.claim(run, i)
@@ -197,7 +197,7 @@ func (p *Pool) recallAll() {
 
 // recall gives up on an offer, which may yet run. It is made again: a lane that has it goes on with it, and any other returns it if the log has its nonce.
 func (p *Pool) recall(j *job) {
-	j.exposure, j.pays = max(j.exposure, ambiguous), j.pays || j.exposure == unsent
+	j.noteUnanswered()
 	p.lane.addOffer(j, j.offer)
 }
 
@@ -231,14 +231,17 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 	t.Submitted = t.Placed - micros(f.OrderMicros)
 	t.Predicted = t.Submitted - micros(f.HoldMicros)
 	p.noteEnd(j)
-	j.pays = j.pays || j.exposure == unsent
+	j.notePlaced()
 	p.finish(j, &f.Place, f.Outcome)
 }
 
 func (p *Pool) returned(j *job, r *protocol.Returned) {
 	p.counts.Returned++
-	if r.Ambiguous || r.Replaces > j.replaces {
-		j.exposure, j.pays = max(j.exposure, ambiguous), j.pays || j.exposure == unsent
+	if r.Ambiguous {
+		j.noteUnanswered()
+	}
+	if r.Replaces > j.replaces {
+		j.notePlaced()
 	}
 	if r.Replaces != 0 {
 		p.noteVoid(j, r.Replaces)
@@ -259,6 +262,9 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.tryAgain(j)
 	case protocol.CodeMissing:
 		p.sendCode(j, r.Code)
+	case protocol.NotAdmitted:
+		j.noteNeeds(r.Needs)
+		p.tryAgain(j)
 	case protocol.LogFull:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.KeysMove:

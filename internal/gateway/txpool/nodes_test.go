@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
@@ -228,6 +229,8 @@ type gateway struct {
 	ownLane *lane
 	worker  *txpool.Worker
 	quota   *protocol.Refusal
+	meter   *quota.Meter // if set, it is asked too
+	charged []*entry.Outcome
 	onTask  func(*txpool.Task) // if set, it sees each once that is done
 }
 
@@ -236,10 +239,24 @@ func (d *node) startGateway(waiting int) {
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
-		Admit: func(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) { return nil, g.quota },
+		Admit: g.admit, Extend: g.extend,
 	}, &g.clock, g)
 	d.hearers, d.n.gateways = append(d.hearers, g.Hear), append(d.n.gateways, g)
 	g.adoptOrphans()
+}
+
+func (g *gateway) admit(client string, tx *evm.Tx, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+	if g.meter != nil && g.quota == nil {
+		return g.meter.Admit(client, tx, predicted)
+	}
+	return func(o *entry.Outcome) { g.charged = append(g.charged, o) }, g.quota
+}
+
+func (g *gateway) extend(client string, tx *evm.Tx, more protocol.Addition) (protocol.Addition, func(), *protocol.Refusal) {
+	if g.meter != nil {
+		return g.meter.Extend(client, tx, more)
+	}
+	return protocol.Addition{StateBytes: protocol.AnyBytes, Deploys: true}, func() {}, nil
 }
 
 func (g *gateway) flush() { g.settle(g.Flush) }

@@ -63,9 +63,13 @@ type Config struct {
 	Cores int // how many calls of Work may be open
 	// Waiting bounds the transactions that have waited for long, if they are small.
 	Waiting int
-	// Admit, if set, is asked once before a new transaction is submitted. charge
-	// is told the outcome, or nil if this gateway does not get it into the log after all.
+	// Admit, if set, is asked before each submission or offer of a transaction that is not saved, and may answer protocol.Postponed.
+	// charge is called once: with the outcome; with nil, if this admission does not get the transaction into
+	// the log after all; or with an outcome that has no verdict, if the gateway will never know.
 	Admit func(client string, tx *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), refusal *protocol.Refusal)
+	// Extend, if set, follows Admit before an offer. It is asked for what a lane has found the transaction to add beyond the
+	// gateway's run, which may be nothing, and holds that until release. spare is how far the lane may go beyond the gateway's run.
+	Extend func(client string, tx *evm.Tx, more protocol.Addition) (spare protocol.Addition, release func(), refusal *protocol.Refusal)
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
 }

@@ -268,7 +268,7 @@ func (p *Pool) submitInTime(j *job) {
 	}
 }
 
-// admit sends a job on its way, unless it is new and its run shows that it must be refused.
+// admit sends a job on its way, unless it is not saved, and its run shows that it must be refused.
 func (p *Pool) admit(j *job, send func(*job)) {
 	result := j.prepared.run.Result
 	switch {
@@ -279,12 +279,13 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	case errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
 		p.checkFunds(j)
 		return
-	case j.charge == nil && p.config.Admit != nil:
-		var refusal *protocol.Refusal
-		if j.charge, refusal = p.config.Admit(j.client.name, j.tx, j.prepared.run.FullResult()); refusal != nil {
-			p.refuse(j, refusal)
-			return
-		}
+	}
+	if refusal := p.askQuota(j); refusal == protocol.Postponed {
+		p.rest(j)
+		return
+	} else if refusal != nil {
+		p.refuse(j, refusal)
+		return
 	}
 	p.counts.RoundTrips++
 	j.timeline.Prepared = p.age(j)

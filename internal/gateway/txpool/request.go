@@ -24,6 +24,7 @@ type Request struct {
 	Done func(Result, error)
 
 	job   *job
+	place int  // in its job's requests
 	asked bool // it was here when the log was asked whether its transaction may be refused
 	// Its place among the deadlines:
 	tick  time.Duration
@@ -57,17 +58,23 @@ func (p *Pool) Receive(r *Request) {
 		}
 		p.wake(j)
 	}
-	r.job, j.requests = j, append(j.requests, r)
+	r.job, r.place, j.requests = j, len(j.requests), append(j.requests, r)
 	if r.Patience > 0 {
 		p.deadlines.add(r, p.clock.Now())
 	}
 }
 
 // Abandon answers a request with an error, unless it has been answered. The transaction goes on.
+// That takes constant time, since a client may have any number of requests for one transaction.
 func (p *Pool) Abandon(r *Request, err error) {
-	if j := r.job; j != nil {
-		p.answerSome(j, func(other *Request) bool { return other == r }, err)
+	j := r.job
+	if j == nil {
+		return
 	}
+	last := len(j.requests) - 1
+	j.requests[r.place], j.requests[last].place = j.requests[last], r.place
+	j.requests[last], j.requests = nil, j.requests[:last]
+	p.answer(r, Result{Tx: j.tx, Saved: j.exposure == saved}, err)
 }
 
 // Adopt takes over an attempt that its gateway or lane seems to have dropped: what is saved runs even if nobody waits for it.
@@ -111,6 +118,9 @@ func (p *Pool) answerSome(j *job, which func(*Request) bool, err error) {
 		p.answer(r, Result{Tx: j.tx, Saved: j.exposure == saved}, err)
 		return true
 	})
+	for i, r := range j.requests {
+		r.place = i
+	}
 }
 
 // deadlines holds the requests that have one, by the number of the tick at which it passes. A timer for each would make a backlog dear.

@@ -221,6 +221,8 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 		return false
 	case j.Exact && l.awaitWriters(cells):
 		return false
+	case !l.isAdmitted(j, run, fetches):
+		return false
 	}
 
 	a.run, a.predictedAt = run, l.clock.Now()

@@ -80,3 +80,27 @@ func (d *GasDebt) Unlist(below int64) {
 		}
 	}
 }
+
+// OwedAt converts a debt that was run up under one quota of gas a second into one under another. Gas that was allowed
+// takes no longer to pay off because the quota has been lowered since. No debt grows, and none is owed for an unlimited quota.
+func OwedAt(perSecond, gas, earlierPerSecond int64) int64 {
+	switch {
+	case perSecond == cluster.Unlimited, earlierPerSecond == 0:
+		return gas
+	case earlierPerSecond == cluster.Unlimited:
+		return 0
+	case perSecond >= earlierPerSecond:
+		return gas
+	}
+	return int64(float64(gas) * (float64(perSecond) / float64(earlierPerSecond)))
+}
+
+// Convert applies OwedAt to each debt.
+func (d *GasDebt) Convert(perSecond, earlierPerSecond int64) {
+	d.Rest = OwedAt(perSecond, d.Rest, earlierPerSecond)
+	for ip, owed := range d.ByIP {
+		if d.ByIP[ip] = OwedAt(perSecond, owed, earlierPerSecond); d.ByIP[ip] == 0 {
+			delete(d.ByIP, ip)
+		}
+	}
+}

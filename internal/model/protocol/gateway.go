@@ -17,6 +17,9 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Message }
 
+// Postponed is what a quota answers in place of a refusal, if it may admit the transaction once others of the same client have ended.
+var Postponed = &Refusal{Message: "too many of this client's transactions are unfinished: try again later", Retry: true}
+
 // RefuseFull explains Full.
 func RefuseFull() *Refusal {
 	return &Refusal{Message: "the network takes no new transactions until it has room for them again", Retry: true}

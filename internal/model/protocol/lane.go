@@ -7,7 +7,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple OfferRequest Offered ReportRequest Taken Finished Returned CodeRef
+//msgp:tuple OfferRequest Offered ReportRequest Taken Finished Returned CodeRef Addition
 
 var (
 	// Offer gives a lane transactions to predict. It is answered at once. After an error they may yet run.
@@ -43,6 +43,26 @@ type Offered struct {
 	Exact    bool           // the sequencer takes only an exact attempt
 	Heavy    bool           // its run needs more than the usual budget of gas
 	Verifies bool           // its run checks signatures or proofs
+
+	// Admitted, unless it is nil, is the most that its quota lets its first attempt add.
+	Admitted *Addition
+}
+
+// An Addition is as much of a run as decides whether a quota admits it. Gas does not: it is owed afterwards.
+type Addition struct {
+	StateBytes int64
+	Deploys    bool
+}
+
+// AnyBytes is more state than a transaction can add.
+const AnyBytes = 1 << 40
+
+// AdditionOf counts what a run clears only against what it adds.
+func AdditionOf(g entry.Growth) Addition { return Addition{max(g.Bytes(), 0), len(g.Created) > 0} }
+
+// Covers reports whether a is at least as much as another.
+func (a Addition) Covers(other Addition) bool {
+	return a.StateBytes >= other.StateBytes && (a.Deploys || !other.Deploys)
 }
 
 // A ReportRequest has news of one gateway's offers.
@@ -82,6 +102,7 @@ const (
 	CodeMissing                // the log lacks some of its code
 	KeysMove                   // it has held up the lane for too long
 	LogFull                    // the log takes no new transactions
+	NotAdmitted                // its run adds more than was Admitted
 )
 
 // Returned says that the lane will make no further attempt at an offer.
@@ -91,6 +112,7 @@ type Returned struct {
 	Replaces  entry.Position // its last void attempt, if any
 	Ambiguous bool           // a submission of it went unanswered, and may yet be applied
 	Code      []CodeRef      // for CodeMissing
+	Needs     Addition       // for NotAdmitted
 }
 
 // A CodeRef names a contract's code.

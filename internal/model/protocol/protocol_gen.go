@@ -533,6 +533,48 @@ func (z *ActivityRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Addition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.StateBytes)
+	o = msgp.AppendBool(o, z.Deploys)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Addition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateBytes")
+		return
+	}
+	z.Deploys, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deploys")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Addition) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -6843,8 +6885,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -6864,6 +6906,14 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Exact)
 	o = msgp.AppendBool(o, z.Heavy)
 	o = msgp.AppendBool(o, z.Verifies)
+	if z.Admitted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Admitted.StateBytes)
+		o = msgp.AppendBool(o, z.Admitted.Deploys)
+	}
 	return
 }
 
@@ -6875,8 +6925,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -6958,13 +7008,49 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Verifies")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Admitted = nil
+	} else {
+		if z.Admitted == nil {
+			z.Admitted = new(Addition)
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Admitted")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Admitted.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Admitted", "StateBytes")
+			return
+		}
+		z.Admitted.Deploys, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Admitted", "Deploys")
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Admitted == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Int64Size + msgp.BoolSize
+	}
 	return
 }
 
@@ -9243,8 +9329,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendUint8(o, uint8(z.Reason))
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
@@ -9257,6 +9343,10 @@ func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Needs.StateBytes)
+	o = msgp.AppendBool(o, z.Needs.Deploys)
 	return
 }
 
@@ -9268,8 +9358,8 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9318,6 +9408,26 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Needs")
+		return
+	}
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+		return
+	}
+	z.Needs.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Needs", "StateBytes")
+		return
+	}
+	z.Needs.Deploys, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Needs", "Deploys")
+		return
+	}
 	o = bts
 	return
 }
@@ -9328,6 +9438,7 @@ func (z *Returned) Msgsize() (s int) {
 	for za0001 := range z.Code {
 		s += z.Code[za0001].Msgsize()
 	}
+	s += 1 + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -13313,8 +13424,8 @@ func (z TeamChanged) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Team)
 	o, err = z.Usage.MarshalMsg(o)
 	if err != nil {
@@ -13341,6 +13452,7 @@ func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Created {
 		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
 	}
+	o = msgp.AppendInt64(o, z.GasPerSecond)
 	return
 }
 
@@ -13352,8 +13464,8 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Team, bts, err = msgp.ReadStringBytes(bts)
@@ -13420,6 +13532,11 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasPerSecond")
+		return
+	}
 	o = bts
 	return
 }
@@ -13434,7 +13551,7 @@ func (z *TeamUsage) Msgsize() (s int) {
 	for za0002 := range z.ByIP {
 		s += z.ByIP[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize)))
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size
 	return
 }
 

@@ -114,6 +114,8 @@ type TeamUsage struct {
 	ByIP      []IPUsage
 	// Created are the contracts that transactions with the team's own keys created.
 	Created []common.Address
+	// GasPerSecond is the highest quota under which any of the gas was taken, or 0 if there is no gas. See OwedAt.
+	GasPerSecond int64
 }
 
 // An IPUsage is what the clients at one IP address took, without a key, of a quota that they share with others.

@@ -88,7 +88,7 @@ func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamC
 		return &protocol.TeamChanged{Version: r.state.Version}
 	}
 	next.advance(clockMs) // under the old quota
-	sponsoredBefore := next.Team.Sponsored
+	sponsoredBefore, gasBefore := next.Team.Sponsored, next.Team.Quota.GasPerSecond
 	var err error
 	switch {
 	case known && c.Add:
@@ -106,6 +106,7 @@ func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamC
 		return &protocol.TeamChanged{Refusal: err.Error()}
 	}
 	r.indexSponsored(sponsoredBefore, &next.Team)
+	next.GasDebt.Convert(next.Team.Quota.GasPerSecond, gasBefore)
 	r.state.Version++
 	next.Changed, next.Charged = r.state.Version, r.state.Version
 	if known {
@@ -181,11 +182,12 @@ func (t *record) charge(used *protocol.TeamUsage, clockMs int64) {
 	t.advance(clockMs)
 	t.capStateOfIPs()
 	sum := used.Usage
+	owed := func(gas int64) int64 { return protocol.OwedAt(t.Team.Quota.GasPerSecond, gas, used.GasPerSecond) }
 	for _, ip := range used.ByIP {
 		sum.Gas += ip.Gas
-		t.GasDebt.Add(ip.IP, ip.Gas)
+		t.GasDebt.Add(ip.IP, owed(ip.Gas))
 	}
-	t.GasDebt.Add("", used.Usage.Gas)
+	t.GasDebt.Add("", owed(used.Usage.Gas))
 	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
 	t.Total.Add(sum)
 	t.Current.Add(sum)

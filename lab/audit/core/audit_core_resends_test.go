@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // One client, without funds, has many calls open for the same transaction, which waits for an earlier nonce. That is
@@ -17,7 +16,6 @@ import (
 //
 // The pool looks at all of a job's requests to end one of them, so its loop stands still for a time that goes with the square of their number.
 func TestAuditManyCallsForOneTransactionDoNotFreezeTheGateway(t *testing.T) {
-	known.Bug(t, 67)
 	const calls = 120_000 // a client's share of the default is 200,000
 	n := coreStart(t, cluster.Shape{Replicas: 1}, nil, false)
 	victim, attacker := n.dial(0, 1), n.dial(0, 2)

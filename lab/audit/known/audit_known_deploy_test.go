@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/known"
 )
 
 // docs/operators.md: "Clients without an API key share a small quota, and may not deploy."
@@ -21,7 +20,6 @@ import (
 // The client has no key, no funds and no contract to help it. Its constructor reverts until another new account has sent a
 // transaction. A gateway asks the quota on that prediction, and never again.
 func TestAuditKnownAClientThatMayNotDeployDeploysNothing(t *testing.T) {
-	known.Bug(t, 62)
 	n := knownStart(t, devnet.Config{})
 	n.weft("team", "set", "anonymous", "--deploy=false")
 	returnCode := common.FromHex("60fe5f5360015ff3") // the contract is the one byte 0xfe

@@ -18,7 +18,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/known"
 )
 
 // docs/promises.md: "One IP address can't use up the gas or the state of a quota that keyless clients share, through any number of gateways."
@@ -28,7 +27,6 @@ import (
 // predicted, so it passes the quota at 30,000 gas and no state. Then the client sets a flag and closes the gaps, and each
 // adds 72 KiB without being asked again. The contract is in the genesis only for brevity: the test of deployments shows how to get it there.
 func TestAuditKnownOneAddressCannotUseUpTheSharedQuotaOfState(t *testing.T) {
-	known.Bug(t, 62)
 	for name, misleads := range map[string]bool{"control": false, "misleading": true} {
 		t.Run(name, func(t *testing.T) { knownAttackSharedQuota(t, misleads) })
 	}

@@ -13,8 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto"
-
-	"weft.dev/weft/lab/known"
 )
 
 // secFrom returns init code that does nothing before a time, and from then on runs the rest.
@@ -27,7 +25,6 @@ func secFrom(at time.Time, rest ...any) []byte {
 // One address, without a key or funds, leaves transactions waiting behind nonce gaps. They are empty when the gateway
 // first runs them, and fill 740 slots each once a time has passed. None of them is in the log before that time.
 func TestAuditOneAddressCannotUseUpTheSharedState(t *testing.T) {
-	known.Bug(t, 62)
 	const senders, fillers, gap, each = 24, 16, 3, 50
 	n := secStart(t)
 	attacker, bystander := n.client(0, secAttackerIP, ""), n.client(0, secBystanderIP, "")
@@ -85,7 +82,6 @@ func TestAuditOneAddressCannotUseUpTheSharedState(t *testing.T) {
 
 // Clients without a key "may not deploy" (docs/operators.md). This one's transaction is not in the log until it would.
 func TestAuditAClientWithoutAKeyCannotDeploy(t *testing.T) {
-	known.Bug(t, 62)
 	n := secStart(t)
 	attacker, key := n.client(0, secAttackerIP, ""), secNewKey()
 	at := time.Now().Add(3 * time.Second).Truncate(time.Second)

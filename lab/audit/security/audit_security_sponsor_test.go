@@ -14,14 +14,12 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // "No team can make itself the sponsor of a contract that it did not deploy" (docs/promises.md).
 //
 // A team keeps sending the bytes of another's old deployment, which anybody can read. The only fault is that the leader freezes.
 func TestAuditATeamCannotSponsorAnothersContract(t *testing.T) {
-	known.Bug(t, 69)
 	n := secStart(t)
 	owner, rival := n.client(0, secBystanderIP, n.weft("team", "add", "owner")), n.client(0, secAttackerIP, n.weft("team", "add", "rival"))
 	deployed, err := owner.send(t.Context(), secSign(secNewKey(), 0, nil, 200_000, secCreation(secAssemble(vm.CALLER, vm.POP))))

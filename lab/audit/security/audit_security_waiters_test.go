@@ -11,14 +11,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/gorilla/websocket"
-
-	"weft.dev/weft/lab/known"
 )
 
 // One client without a key sends the same transaction again and again, within its rate of calls. The transaction
 // waits for a nonce, so all those calls wait too, and each has a time-out that ends at the same moment.
 func TestAuditManyWaitsForOneTransactionDoNotStopAGateway(t *testing.T) {
-	known.Bug(t, 67)
 	const lasts, perSecond, allowed = 100 * time.Second, 950, 3 * time.Second
 	n := secStart(t)
 	attacker, key := n.client(0, secAttackerIP, ""), secNewKey()

@@ -1,0 +1,97 @@
+package quota
+
+import (
+	"math"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
+)
+
+// A saved transaction must run, and if its attempt is void, nothing but the gas that it was signed with bounds what the next one does.
+// So that gas is at stake from its admission to its outcome, and a client may have only so much at stake at a gateway. Further
+// transactions wait. However a contract misleads the predictions, a client gets ahead of its quota by no more than its stakes.
+const (
+	// A stake's limit is stakeSeconds of the quota of gas, or what can fill 1/stakeShare of the room for state, through all gateways together.
+	stakeSeconds = 15
+	stakeShare   = 8
+	// What has lingered for stakeAge, as behind a group that is down, must not hold up the client's other
+	// transactions. So the limit is on what is younger, and all together may come to stakesInAll times as much.
+	stakeAge    = time.Second
+	stakesInAll = 3
+)
+
+// A stake is the signed gas of one payer's unfinished transactions. It exists while there are some.
+type stake struct {
+	gas, youngGas int64
+	youngSince    time.Time
+}
+
+// A wager is one transaction's part of a stake.
+type wager struct {
+	gas        int64
+	youngSince time.Time
+}
+
+// putAtStake reports false if the payer has too much at stake already.
+func (p payer) putAtStake(gas, gateways int64, now time.Time) (wager, bool) {
+	if gas == 0 || p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
+		return wager{}, true
+	}
+	s := p.stakes[p.ip]
+	if s == nil {
+		if p.stakes == nil {
+			p.stakes = map[string]*stake{}
+		}
+		s = &stake{youngSince: now}
+		p.stakes[p.ip] = s
+	} else {
+		if now.Sub(s.youngSince) >= stakeAge {
+			s.youngGas, s.youngSince = 0, now
+		}
+		if limit := p.stakeLimit(gateways); s.youngGas+gas > limit || s.gas+gas > stakesInAll*limit {
+			return wager{}, false
+		}
+	}
+	s.gas, s.youngGas = s.gas+gas, s.youngGas+gas
+	return wager{gas, s.youngSince}, true
+}
+
+// stakeLimit has room for any one transaction.
+func (p payer) stakeLimit(gateways int64) int64 {
+	const huge = math.MaxInt64 >> 10
+	limit := int64(huge)
+	if perSecond := p.Quota.GasPerSecond; perSecond != cluster.Unlimited {
+		limit = min(perSecond, huge) * stakeSeconds
+	}
+	if quota := min(p.Quota.StateBytes, huge); quota != cluster.Unlimited {
+		room := quota - max(p.total.StateBytes, 0)
+		if p.ip == "" { // it can shut out only itself
+			room += toleranceOf(quota)
+		}
+		limit = min(limit, room/(stakeShare*gateways)*evm.LeastGasPerByte)
+	}
+	return max(limit, limits.TxGas)
+}
+
+func (p payer) release(w wager) {
+	if w.gas == 0 {
+		return
+	}
+	s := p.stakes[p.ip]
+	if s.youngSince.Equal(w.youngSince) {
+		s.youngGas -= w.gas
+	}
+	if s.gas -= w.gas; s.gas == 0 {
+		delete(p.stakes, p.ip)
+	}
+}
+
+// bytesAtStake returns the most state that the payer's unfinished transactions can add.
+func (p payer) bytesAtStake() int64 {
+	if s := p.stakes[p.ip]; s != nil {
+		return s.gas / evm.LeastGasPerByte
+	}
+	return limits.TxGas / evm.LeastGasPerByte
+}

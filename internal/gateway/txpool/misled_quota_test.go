@@ -1,0 +1,183 @@
+package txpool_test
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/quota"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+const keyless = "192.0.2.1"
+
+// snare does nothing until its slot 0 is set. From then on each call deploys 10,000 bytes.
+var snare = addressIn(0, "snare")
+
+const snareBytes = 10_000
+
+// startSnare returns a network whose first gateway has a quota for keyless clients, and a function that springs the snare through the other.
+func startSnare(t *testing.T, q cluster.Quota) (n *network, g *gateway, spring func()) {
+	code := baited(func(p *program.Program) { p.Op(vm.STOP) }, func(p *program.Program) {
+		p.Op(vm.CALLDATASIZE).Push(64).Op(vm.SUB, vm.ISZERO).Push(250).Op(vm.JUMPI)
+		p.MstoreSmall(program.New().Return(0, snareBytes).Bytes(), 0).Op(vm.CALLER).Push(6).Push(26).Op(vm.PUSH0, vm.CREATE2, vm.STOP)
+		p.Append(make([]byte, 250-p.Size())).Op(vm.JUMPDEST)
+	})
+	n = start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{snare: {Code: code}}})
+	for _, g := range n.gateways {
+		g.take(n.newAccount().call(0, snare, nil)).runs(promptly)
+	}
+	g = n.gateways[0]
+	g.meter = quota.NewMeter(q)
+	return n, g, func() { n.gateways[1].take(n.newAccount().call(0, snare, make([]byte, 64))).runs(time.Second) }
+}
+
+func (n *network) addedBytes() (bytes int64) {
+	for _, e := range n.log {
+		bytes += e.outcome.Growth.Bytes()
+	}
+	return bytes
+}
+
+var mayNotDeploy = cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: cluster.Unlimited}
+
+func TestEachPredictionIsAdmittedAnew(t *testing.T) {
+	n, g, spring := startSnare(t, mayNotDeploy)
+	a := n.newAccount()
+	s := g.takeFrom(keyless, a.call(1, snare, nil)) // nothing is known of its sender, so it is submitted, and turned down
+	n.pass(4 * promptly)
+	spring()
+	n.pass(promptly)
+	g.takeFrom(keyless, a.into(0, 0)).runs(time.Second)
+	s.isRefused(time.Second, "may not deploy")
+}
+
+func TestTheLaneSubmitsOnlyWhatWasAdmitted(t *testing.T) {
+	for name, c := range map[string]struct {
+		quota cluster.Quota
+		runs  int
+		words string
+	}{
+		"deploying": {mayNotDeploy, 0, "may not deploy"},
+		"state":     {cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 7 * snareBytes, Deploy: true}, 3, "share of the state"},
+		"with room": {cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1 << 30, Deploy: true}, 5, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, g, spring := startSnare(t, c.quota)
+			n.perGas = time.Nanosecond
+			n.heat(entry.Key{Address: snare})
+			// The gateway hears nothing, so every run of its own finds the snare as it was.
+			g.holdQuestions[offers], g.holdAnswers[updates] = true, true
+			var all []*submission
+			for range 5 {
+				all = append(all, g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil)))
+			}
+			n.until("they are offered", promptly, func() bool { return g.Counts().Offers > 0 })
+			spring()
+			n.pass(promptly)
+			g.holdQuestions[offers] = false
+			ran := 0
+			for _, s := range all {
+				if s.await(10 * time.Second); s.err == nil {
+					ran++
+				} else {
+					s.isRefused(0, c.words)
+				}
+			}
+			if ran != c.runs {
+				t.Errorf("%d ran, want %d", ran, c.runs)
+			}
+		})
+	}
+}
+
+// withGas returns an account's first transaction.
+func (a account) withGas(gas uint64, to *common.Address, data []byte) *evm.Tx {
+	raw, _ := types.MustSignNewTx(a.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), &types.LegacyTx{To: to, Gas: gas, Data: data}).MarshalBinary()
+	return &evm.Tx{Message: evm.Message{From: a.address(), To: to}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
+}
+
+// The snare springs while they are on their way to the log. So they are saved and void, and have to run.
+func TestSavedTransactionsCannotUseUpASharedQuota(t *testing.T) {
+	const room = 1 << 20
+	n, g, spring := startSnare(t, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: room, Deploy: true})
+	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
+	var all []*submission
+	for range 150 {
+		all = append(all, g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil)))
+	}
+	n.pass(promptly)
+	spring()
+	g.holdQuestions[submissions] = false
+	for _, s := range all {
+		s.await(time.Minute)
+	}
+	if !slices.ContainsFunc(all, func(s *submission) bool { return len(s.attempts()) > 1 }) {
+		t.Error("none was void")
+	}
+	if added := n.addedBytes(); added > room*6/10 {
+		t.Errorf("one address has added %d bytes, on a quota of %d", added, room)
+	}
+	g.takeFrom("192.0.2.2", n.newAccount().into(0, 0)).runs(time.Second)
+}
+
+func TestABurstBeyondItsStakeWaitsAndIsNotRefused(t *testing.T) {
+	n, g, _ := startSnare(t, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1 << 20})
+	var all []*submission
+	for a, i := n.newAccount(), uint64(0); i < 30; i++ {
+		all = append(all, g.takeFrom(keyless, a.into(0, i)), g.takeFrom(keyless, n.newAccount().into(1, 0)))
+	}
+	for _, s := range all {
+		s.runs(20 * time.Second)
+	}
+}
+
+// Once it was saved, nothing could keep it from deploying.
+func TestACreationThatMayDeployNeedsLeaveWhateverItsPrediction(t *testing.T) {
+	n, g, _ := startSnare(t, mayNotDeploy)
+	// It stops unless the block's time is 0.
+	constructor := program.New().Op(vm.TIMESTAMP, vm.ISZERO).Push(6).Op(vm.JUMPI, vm.STOP, vm.JUMPDEST).Return(0, 1)
+	g.takeFrom(keyless, n.newAccount().withGas(100_000, nil, constructor.Bytes())).isRefused(time.Second, "may not deploy")
+	g.takeFrom(keyless, n.newAccount().withGas(100_000, nil, program.New().Push(int(vm.RETURN)).Bytes())).runs(time.Second)
+}
+
+func TestOnlyItsOwnAttemptMakesAClientADeployer(t *testing.T) {
+	for _, isOld := range []bool{true, false} {
+		t.Run(map[bool]string{true: "old", false: "meanwhile"}[isOld], func(t *testing.T) {
+			n := start(t, setup{gateways: 2})
+			owners, rivals := n.gateways[0], n.gateways[1]
+			tx := n.newAccount().withGas(100_000, nil, program.New().Return(0, 1).Bytes())
+			owners.repeats, rivals.repeats, rivals.holdAnswers[updates] = true, true, true
+			var copied *submission
+			if !isOld {
+				rivals.holdQuestions[submissions] = true
+				copied = rivals.take(tx)
+				n.pass(promptly)
+			}
+			owners.take(tx).runs(promptly)
+			if rivals.holdQuestions[submissions] = false; isOld {
+				n.pass(200 * ms)
+				copied = rivals.take(tx)
+			}
+			copied.runs(time.Second)
+			if len(owners.charged) != 1 || len(owners.charged[0].Growth.Created) != 1 {
+				t.Errorf("the owner was charged %+v", owners.charged)
+			}
+			if len(rivals.charged) != 1 {
+				t.Fatalf("the copy was admitted %d times", len(rivals.charged))
+			}
+			if o := rivals.charged[0]; isOld && o != nil || !isOld && (o == nil || len(o.Growth.Created) > 0) {
+				t.Errorf("the rival was charged %+v", o)
+			}
+		})
+	}
+}

@@ -1,0 +1,39 @@
+# Bug 62: a quota was asked only about the first prediction
+
+## How it showed
+
+One address without a key left transactions behind nonce gaps. They did nothing as predicted, and filled 72 KiB each once a flag was set and the gaps were closed.
+That took the shared quota of state past its end, and every wallet was refused from then on. The same trick deployed contracts on a quota that may not deploy.
+
+## Cause
+
+There were three ways from a harmless prediction to a dear run, and the quota watched none.
+
+1. The pool kept its first admission, however often it predicted the job again.
+2. The lane predicts on other state than the gateway, and submitted whatever its own run needed.
+3. A saved attempt that is void is retried, and must run. Only its signed gas bounds it, and nothing bounded how many there were.
+
+## Fix
+
+1. An admission is good for one run (`txpool/bill.go`). It is given back when the job waits, and the quota is asked before every submission or offer until the job is saved.
+2. An offer says what was admitted. The lane returns a job whose run adds more, with what it needs, and the gateway has that admitted or refuses it (`lane/serial/admitted.go`).
+   While the quota has room for the worst that the client's unfinished transactions can do, the lane is given any number of bytes, so a busy contract whose runs vary costs no round trip.
+3. A client's unfinished transactions are bounded by their signed gas (`quota/stake.go`). Through all gateways together they can fill an eighth of the free state, or three eighths if they linger. Further ones wait, and are not refused.
+   An address that is past its share by a quarter of the quota may send nothing; before, it was a tenth and 1 MiB, which is more than a small quota has.
+4. A creation whose init code has an instruction that deploys needs leave to deploy, whatever its prediction does.
+
+**What remains.** A client that may not deploy can still do so through an existing factory, if it changes the state between its attempt's prediction and its position. The attempt is then saved and void.
+To stop its retry would break P1, and to make it fail would let a quota change an outcome, against P2. Exact attempts can't be void, but to demand them of every wallet would stop busy contracts. The code is charged as state, within the bound above.
+
+## Tests
+
+`internal/gateway/txpool/misled_quota_test.go` has one for each of the four, with a real meter on the scripted network, and one that a burst beyond its stake only waits.
+The four reproducers on real processes are in `lab/audit/security` and `lab/audit/known`.
+
+## Cost
+
+- Protocol: `Offered.Admitted`, `Returned.Needs` and the reason `NotAdmitted`.
+- Speed: under a quota, each offer takes the meter's lock twice, and the lane counts the growth of runs whose client may not deploy. A client that signs large gas limits has fewer transactions under way:
+  on the quota of `weft init`, at most 150M of signed gas for each address and gateway. None of this was measured. A network without quotas has no stakes.
+- A keyless creation that would only revert is now refused, where it got a receipt.
+- A transaction whose submission went unanswered, and which the quota no longer admits, now gets "unknown".

@@ -1,0 +1,21 @@
+# Bug 67: many waits for one transaction froze a gateway
+
+## How it showed
+
+One client had 120,000 calls open for the same transaction. When they timed out, the pool's loop stood still for 30 s.
+
+## Cause
+
+To end one request, the pool passed over all of its job's. Ending them all took quadratic time.
+
+## Fix
+
+A request knows its place in its job's list, and is swapped with the last. That covers time-outs and clients that leave. The other passes over the list end every request that they have marked, once.
+
+## Tests
+
+`TestARequestLeavesWithoutAPassOverTheOthers` in `internal/gateway/txpool` counts the requests that move. The reproducers are in `lab/audit/core` and `lab/audit/security`.
+
+## Cost
+
+Eight bytes for each request. The requests for one transaction are no longer answered in their order of arrival.
