@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/fair"
 )
@@ -17,9 +18,13 @@ const (
 	// it fetches firstWaits keys as it goes before it guesses the rest, and twice as many each time after that.
 	guessingRounds = 8
 	firstWaits     = 16
-	// Such a run keeps its memory while it waits, and gas can buy tens of megabytes.
-	// So only this many wait at once, and the others go on starting again.
-	waitingRuns = 32
+	// Such a run keeps its memory while it waits, and gas can buy tens of megabytes. So only this
+	// many wait at once, as far as their clients have memory to spare, and the others go on starting again.
+	waitingRuns                = 32
+	fastRunBytes, slowRunBytes = 12 << 20, 80 << 20
+
+	// These are about what a result keeps of an access, and of a log besides its data.
+	accessBytes, logBytes = 128, 256
 )
 
 // A Run runs the EVM once, with the machine, block and state that it is given.
@@ -31,32 +36,86 @@ func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error
 	defer v.runner.cores.leave(c.client)
 	for round, waits, guessedWell := 0, firstWaits, true; ; round++ {
 		c.round = round
-		if round >= guessingRounds && !guessedWell && v.runner.waiting.Take(c.client.name, 1) {
+		if round >= guessingRounds && !guessedWell && c.mayWait() {
 			c.waits, waits = waits, min(2*waits, 1<<16)
 		}
 		result := c.runOnce(env, run)
 		if c.err != nil {
 			return nil, c.err
 		}
-		if err := v.runner.cores.payForKeys(ctx, c.client, len(v.guesses)); err != nil {
-			return nil, err
-		}
-		if v.steered && !guessedWell && len(v.guesses) > 0 {
-			c.load(v.guesses[0].key)
-		}
-		if guessedWell, c.err = v.confirm(ctx); c.err != nil {
+		overBudget := result.OverBudget
+		if result, guessedWell, c.err = c.await(result, guessedWell); c.err != nil {
 			return nil, c.err
 		}
 		switch {
 		case !guessedWell:
-		case result.OverBudget: // on true values: a wrong guess may lead into any loop
+		case overBudget: // on true values: a wrong guess may lead into any loop
 			v.slow = true
 		case v.allowed < 0:
 			v.bolder++
-		case len(v.wantCode) == 0:
+		case len(v.wantCode) == 0 && result != nil:
 			return result, nil
 		}
 	}
+}
+
+// await confirms what a run has guessed. That may take long, so its result is kept only if
+// the client has memory to spare. Otherwise kept is nil, and the run is made again, with no need to wait.
+func (c *call) await(result *evm.Result, guessedWellBefore bool) (kept *evm.Result, guessedWell bool, err error) {
+	v := c.view
+	if len(v.guesses) == 0 && len(v.wantCode) == 0 {
+		return result, true, nil
+	}
+	defer v.dropGuesses()
+	release, err := share.Hold(c.ctx, guessBytes*len(v.guesses))
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
+	if release, ok := share.HoldSpare(c.ctx, bytesOf(result)); ok {
+		defer release()
+		kept = result
+	}
+	if err := v.runner.cores.payForKeys(c.ctx, c.client, len(v.guesses)); err != nil {
+		return nil, false, err
+	}
+	if v.steered && !guessedWellBefore && len(v.guesses) > 0 {
+		c.load(v.guesses[0].key)
+	}
+	guessedWell, err = v.confirm(c.ctx)
+	return kept, guessedWell, err
+}
+
+func bytesOf(r *evm.Result) int {
+	bytes := cap(r.Output) + accessBytes*cap(r.Accesses)
+	for i := range r.Logs {
+		bytes += logBytes + cap(r.Logs[i].Data)
+	}
+	for _, code := range r.Code {
+		bytes += cap(code)
+	}
+	return bytes
+}
+
+// mayWait reports whether the next run may fetch keys as it goes. If so, that run must call endWaits.
+func (c *call) mayWait() bool {
+	waiting, bytes := c.view.runner.waiting, fastRunBytes
+	if c.view.slow {
+		bytes = slowRunBytes
+	}
+	release, ok := share.HoldSpare(c.ctx, bytes)
+	if !ok {
+		return false
+	}
+	if !waiting.Take(c.client.name, 1) {
+		release()
+		return false
+	}
+	c.endWaits = func() {
+		waiting.Return(c.client.name, 1)
+		release()
+	}
+	return true
 }
 
 // DoTraced is Do for a run with a tracer. That has no budget, so it is in the slow class.
@@ -74,12 +133,14 @@ type call struct {
 	waits  int   // how many more keys this run is to fetch as it goes
 	turn   *turn // nil while it has no core
 	err    error
+
+	endWaits func()
 }
 
 func (c *call) runOnce(env evm.Env, run Run) *evm.Result {
 	v, r := c.view, c.view.runner
 	if c.waits > 0 {
-		defer r.waiting.Return(c.client.name, 1)
+		defer c.endWaits()
 	}
 	if c.turn, c.err = r.cores.take(c.ctx, c.client, v.slow); c.err != nil {
 		return nil

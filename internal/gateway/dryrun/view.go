@@ -19,8 +19,8 @@ const (
 	firstGuesses = 64
 	// From this round on, a call that still meets new keys is taken to be chasing pointers.
 	steeredRounds = 3
-	// keyBytes is about what a view keeps of a key.
-	keyBytes = 128
+	// keyBytes is about what a view keeps of a key, and guessBytes what more that takes until it has been confirmed.
+	keyBytes, guessBytes = 128, 512
 )
 
 // A View is a state that fills in as it is read. It is not safe for concurrent use.
@@ -85,6 +85,13 @@ func (v *View) startRound(round int) {
 	v.guesses, v.wantCode, v.unseen = v.guesses[:0], nil, v.unseen[:0]
 	v.allowed, v.steered = firstGuesses<<min(round+v.bolder, 10), round >= steeredRounds
 	clear(v.guessed)
+}
+
+// dropGuesses follows confirm. Only the memory of a few is kept for the next round, which may have to wait for a core.
+func (v *View) dropGuesses() {
+	if cap(v.guesses) > firstGuesses {
+		v.guesses, v.guessed = nil, nil
+	}
 }
 
 // certain returns a key's value if that takes no fetch.

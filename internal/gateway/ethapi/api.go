@@ -62,13 +62,16 @@ const largeAtOnce = 8
 const largeReceiptsAtOnce = 2
 
 // awaitRoom takes a turn at building a large reply. It lasts until the call's context ends.
-// All clients share those turns, so the caller must not wait for its client's debt afterwards.
+// All clients share those turns, so the caller must not wait behind its client's other work afterwards: neither for its debt, nor for a core.
 func (b *backend) awaitRoom(ctx context.Context) error {
-	if err := b.work.Pay(ctx, identity.Of(ctx), 0); err != nil {
+	if err := b.awaitDebt(ctx); err != nil {
 		return err
 	}
 	return b.large.Take(ctx, identity.Of(ctx))
 }
+
+// awaitDebt waits until the client has paid for its earlier costly reads.
+func (b *backend) awaitDebt(ctx context.Context) error { return b.work.Pay(ctx, identity.Of(ctx), 0) }
 
 type (
 	eth     struct{ *backend }

@@ -162,6 +162,9 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 	case errors.Is(result.Err, evm.ErrOutOfGas), errors.Is(result.Err, evm.ErrIntrinsicGas), errors.Is(result.Err, evm.ErrFloorDataGas):
 		return 0, fmt.Errorf("gas required exceeds allowance (%d)", most), nil
 	case result.Err != nil:
+		if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
+			return 0, nil, err
+		}
 		return 0, failure(result), nil
 	}
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.

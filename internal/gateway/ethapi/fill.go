@@ -40,6 +40,7 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 	if nonce == nil {
 		nonce = new(hexutil.Uint64)
 		lookups.Go(func() (err error) {
+			defer survive(&err)
 			*nonce, err = e.GetTransactionCount(ctx, args.From, &blockRef{kind: pending})
 			return err
 		})
@@ -47,6 +48,7 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 	if gas == nil {
 		gas = new(hexutil.Uint64)
 		lookups.Go(func() (err error) {
+			defer survive(&err)
 			*gas, err = e.EstimateGas(ctx, args.callArgs, nil, nil, nil)
 			return err
 		})

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -106,9 +107,15 @@ func countIfLarge(ctx context.Context, result txpool.Result) bool {
 
 // giveLargeReceipt encodes a receipt at its client's turn. Others are encoded by whoever tells the outcomes of all sends.
 func (b *backend) giveLargeReceipt(ctx context.Context, result txpool.Result, done func(jsonrpc.Result, error)) {
+	release, err := share.Hold(ctx, chain.ReceiptBytes(result.Outcome.Output, result.Outcome.Logs))
+	if err != nil {
+		done(nil, unknown(result, err))
+		return
+	}
 	ctx, endTurn := context.WithCancel(ctx)
 	defer endTurn()
-	if err := b.largeReceipts.Take(ctx, identity.Of(ctx)); err != nil {
+	err = b.largeReceipts.Take(ctx, identity.Of(ctx))
+	if release(); err != nil { // from here on it counts as a reply
 		done(nil, unknown(result, err))
 		return
 	}

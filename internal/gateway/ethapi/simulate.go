@@ -15,12 +15,16 @@ import (
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 )
 
 // maxSimulatedBlocks is the standard's. The calls are bounded by their gas: together they get as much as one eth_call.
 const maxSimulatedBlocks = 256
+
+// simulatedBlockBytes is about the JSON of an empty one.
+const simulatedBlockBytes = 1536
 
 // The error codes of eth_simulateV1.
 const (
@@ -92,7 +96,11 @@ func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]
 		if err := errors.Join(b.BlockOverrides.check(), b.StateOverrides.check()); err != nil {
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", err)
 		}
+		before := len(s.blocks)
 		if err := s.begin(&b.BlockOverrides); err != nil {
+			return nil, err
+		}
+		if err := share.Reserve(ctx, simulatedBlockBytes*(len(s.blocks)-before)); err != nil {
 			return nil, err
 		}
 		s.changes.add(b.StateOverrides)

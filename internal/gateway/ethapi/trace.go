@@ -54,7 +54,7 @@ func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *t
 	if err != nil {
 		return nil, err
 	}
-	if err := d.awaitRoom(ctx); err != nil {
+	if err := d.awaitDebt(ctx); err != nil {
 		return nil, err
 	}
 	return d.trace(ctx, r)
@@ -70,7 +70,7 @@ func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, confi
 	if err := d.fetch(ctx, r); err != nil {
 		return nil, err
 	}
-	if err := d.awaitRoom(ctx); err != nil {
+	if err := d.awaitDebt(ctx); err != nil {
 		return nil, err
 	}
 	return d.trace(ctx, r)
@@ -103,7 +103,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 			return r, err
 		}
 	}
-	r.sealed, err = b.chain.SealedState(ctx, place.Position)
+	r.sealed, err = b.chain.SealedState(ctx, place.Position, b.runner.Codes())
 	return r, err
 }
 
@@ -127,7 +127,7 @@ func (b *backend) fetch(ctx context.Context, r *replay) error {
 		}
 		r.message.Nonce = uint64(*r.overrides[r.message.From].Nonce)
 	}
-	_, result, err := b.runTraced(ctx, r)
+	result, err := b.runTraced(ctx, r, func(*tracers.Tracer, *evm.Result) {})
 	if err != nil {
 		return err
 	}
@@ -172,12 +172,27 @@ func (b *backend) countNonces(ctx context.Context, r *replay, addresses ...commo
 	return nil
 }
 
-// trace needs the caller to have room for a large reply.
-func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error) {
-	tracer, result, err := b.runTraced(ctx, r)
-	switch {
-	case err != nil:
+// trace builds its reply while the run still has its core. So the cores of the slow class bound
+// the traces that are being put together, and one that waits for a core holds nothing that others need.
+func (b *backend) trace(ctx context.Context, r *replay) (trace json.RawMessage, failed error) {
+	_, err := b.runTraced(ctx, r, func(tracer *tracers.Tracer, result *evm.Result) {
+		if trace, failed = r.resultOf(tracer, result); failed == nil {
+			failed = share.Reserve(ctx, len(trace))
+		}
+		if failed != nil {
+			trace = nil
+		}
+	})
+	if err != nil {
 		return nil, err
+	}
+	return trace, failed
+}
+
+func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawMessage, error) {
+	switch {
+	case result.Aborted: // it will be run again
+		return nil, nil
 	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
 		return nil, result.Err
 	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
@@ -185,28 +200,28 @@ func (b *backend) trace(ctx context.Context, r *replay) (json.RawMessage, error)
 	case r.config.Tracer == prestateTracer && 2*r.codeBytes > limits.TraceBytes:
 		return nil, traceTooLarge("it would hold the code of every contract")
 	}
-	trace, err := tracer.GetResult()
-	if err != nil {
-		return nil, err
-	}
-	return trace, share.Reserve(ctx, len(trace))
+	return tracer.GetResult()
 }
 
-func (b *backend) runTraced(ctx context.Context, r *replay) (tracer *tracers.Tracer, result *evm.Result, err error) {
+// runTraced calls ran after each run, of which only the last counts. No tracer is kept beyond that.
+func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tracer, *evm.Result)) (result *evm.Result, err error) {
 	var invalid error
 	result, err = r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		var tracer *tracers.Tracer
 		if tracer, invalid = b.newTracer(r.origin, r.config); invalid != nil {
 			return new(evm.Result)
 		}
 		if r.codeBytes = 0; r.sealed != nil {
 			state = r.sealed
 		}
-		return machine.Trace(env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
+		result := machine.Trace(env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
+		ran(tracer, result)
+		return result
 	})
 	if err == nil && invalid != nil {
 		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", invalid)
 	}
-	return tracer, result, err
+	return result, err
 }
 
 func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*tracers.Tracer, error) {

@@ -50,7 +50,7 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 	if err != nil {
 		return nil, err
 	}
-	if err := d.awaitRoom(ctx); err != nil {
+	if err := d.awaitDebt(ctx); err != nil {
 		return nil, err
 	}
 	traces := make([]transactionTrace, len(replays))
@@ -93,7 +93,8 @@ func inParallel(ctx context.Context, n, atOnce int, do func(ctx context.Context,
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for i := range n {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer survive(&err)
 			if err := ctx.Err(); err != nil {
 				return err
 			}

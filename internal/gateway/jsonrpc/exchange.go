@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
-	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/gateway/share"
 )
@@ -36,7 +35,7 @@ type exchange struct {
 	from   *client
 	socket *socket // nil over HTTP
 
-	turns      *semaphore.Weighted // for a batch's reads
+	isBatch    bool
 	budget     share.Budget
 	overflowed atomic.Bool   // its replies have passed ReplyBytes, so no more are built
 	answered   chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
@@ -101,7 +100,7 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 		e.limited.WithLabelValues("batch size").Inc()
 		return appendFailure(nil, nullID, Errorf(InvalidRequest, "batch too large: at most %d calls; none ran", e.limits.BatchCalls))
 	}
-	e.turns = semaphore.NewWeighted(readsAtOnce)
+	e.isBatch = true
 	answers := make([][]byte, len(elements))
 	var running sync.WaitGroup
 	// Go runs goroutines in order of arrival, so many of them would put a burst ahead
@@ -111,6 +110,7 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	if e.batches.Take(starting, e.name) != nil {
 		return nil // the client has left
 	}
+	var reads []int
 	for i, element := range elements {
 		c, err := parseCall(element)
 		if send := e.api.Sends[c.method]; err == nil && send != nil {
@@ -120,18 +120,32 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 				running.Done()
 			})
 		} else {
-			running.Go(func() { answers[i] = e.run(ctx, element, nil) })
+			reads = append(reads, i)
 		}
+	}
+	// A goroutine takes a hundred times the memory of a short call, so only those that run have one.
+	var taken atomic.Int64
+	for range min(len(reads), readsAtOnce) {
+		running.Go(func() {
+			for n := int(taken.Add(1)); n <= len(reads); n = int(taken.Add(1)) {
+				i := reads[n-1]
+				answers[i] = e.run(ctx, elements[i], nil)
+			}
+		})
 	}
 	started()
 	running.Wait()
-	var reply []byte
+	size := 1
+	for _, answer := range answers {
+		size += len(answer) + 1
+	}
+	reply := make([]byte, 0, size)
 	for _, answer := range answers {
 		if len(answer) > 0 {
 			reply = append(append(reply, ','), answer...)
 		}
 	}
-	if reply == nil {
+	if len(reply) == 0 {
 		return nil
 	}
 	reply[0] = '['
@@ -212,16 +226,20 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	if !e.from.Allow() {
 		return nil, e.exceeded("rate")
 	}
-	if e.turns != nil {
-		if err := e.turns.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer e.turns.Release(1)
+	if err := ctx.Err(); err != nil { // the client has left
+		return nil, err
 	}
 	if !e.reads.Take(e.name, 1) {
 		return nil, e.exceeded("reads in flight")
 	}
 	defer e.reads.Return(e.name, 1)
+	decoded, err := e.holdDecoded(c)
+	if err != nil {
+		return nil, err
+	}
+	if decoded > 0 {
+		defer e.heldBytes.Return(e.name, decoded)
+	}
 	e.calls.WithLabelValues("read").Inc()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -269,7 +287,7 @@ func (e *exchange) appendSent(ctx context.Context, b []byte, c *call, result Res
 	}
 	if err == nil {
 		// A socket counts a lone reply itself.
-		if b = append(result(appendReply(b, c.id, "result")), '}'); e.socket == nil || e.turns != nil {
+		if b = append(result(appendReply(b, c.id, "result")), '}'); e.socket == nil || e.isBatch {
 			err = e.keep(&share.Reply{Budget: &e.budget}, len(b))
 		}
 	}

@@ -167,7 +167,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	from, err := s.clients.identify(r)
 	if err == nil {
-		r = r.WithContext(context.WithValue(identity.With(r.Context(), from.name), clientKey{}, from))
+		ctx := share.WithMemory(identity.With(r.Context(), from.name), s.heldReplyBytes, from.name)
+		r = r.WithContext(context.WithValue(ctx, clientKey{}, from))
 	}
 	switch {
 	case err != nil:
@@ -254,14 +255,20 @@ func (s *Server) hold(client string, body io.Reader) (request []byte, err error)
 			err = errTooLarge
 		}
 	}
-	if err != io.EOF {
-		s.release(client, request)
-		return nil, err
+	if err == io.EOF {
+		if weight := s.batchWeight(request); weight == 0 || s.heldBytes.Take(client, weight) {
+			return request, nil
+		}
+		s.limited.WithLabelValues("memory").Inc()
+		err = errNoRoom
 	}
-	return request, nil
+	s.heldBytes.Return(client, cap(request))
+	return nil, err
 }
 
-func (s *Server) release(client string, request []byte) { s.heldBytes.Return(client, cap(request)) }
+func (s *Server) release(client string, request []byte) {
+	s.heldBytes.Return(client, cap(request)+s.batchWeight(request))
+}
 
 // exceeded counts a call that a limit turns away, and words its error.
 func (s *Server) exceeded(limit string) error {

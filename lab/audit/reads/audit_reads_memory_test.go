@@ -17,7 +17,6 @@ import (
 
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // A gateway's defaults allow 512 MiB for requests, and as much for replies, of which one client gets half.
@@ -56,7 +55,6 @@ func isClosed(c <-chan struct{}) bool {
 
 // One WebSocket sends batches of 2 kB, each of a thousand elements that are no calls, and reads every reply.
 func TestAuditSmallBatchesKeepWithinTheGatewaysMemory(t *testing.T) {
-	known.Bug(t, 63)
 	n := start(t, devnet.Config{Shape: smallest}, false)
 	conn, _, err := websocket.DefaultDialer.Dial(strings.Replace(n.URLs()[0], "http", "ws", 1), nil)
 	n.must(err)
@@ -79,7 +77,6 @@ func TestAuditSmallBatchesKeepWithinTheGatewaysMemory(t *testing.T) {
 
 // Sixteen requests of 5 MB, a third of what one client may have at a gateway at once, each list 1.7 million empty calls.
 func TestAuditSimulationsKeepWithinTheGatewaysMemory(t *testing.T) {
-	known.Bug(t, 63)
 	n := start(t, devnet.Config{Shape: smallest}, false)
 	request := []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_simulateV1","params":[{"blockStateCalls":[{"calls":[` + strings.Repeat("{},", 1_700_000) + `{}]}]}]}`)
 	const requests = 16
@@ -104,7 +101,6 @@ func TestAuditSimulationsKeepWithinTheGatewaysMemory(t *testing.T) {
 
 // While a group is paused, one client makes 4,000 small calls. Each reads one of that group's slots, and returns 800 kB.
 func TestAuditWaitingCallsKeepWithinTheGatewaysMemory(t *testing.T) {
-	known.Bug(t, 63)
 	contract := common.Address{0: 0xc0}
 	n := start(t, devnet.Config{Shape: smallest}, false)
 	n.do(launch.Pause, "group:0")

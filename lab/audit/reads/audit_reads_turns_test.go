@@ -15,12 +15,10 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/known"
 )
 
 // Two clients queue heavy calls, and then ask for four traces each. A third client's trace must not wait for their queues.
 func TestAuditATraceDoesNotWaitForOtherClientsHeavyCalls(t *testing.T) {
-	known.Bug(t, 71)
 	for _, traces := range []int{0, 4} {
 		t.Run(fmt.Sprint(traces, " traces each"), func(t *testing.T) {
 			spinner := common.Address{0: 0xc0}

@@ -16,7 +16,6 @@ import (
 	"github.com/gorilla/websocket"
 
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 const (
@@ -54,7 +53,6 @@ func secMeasure(t *testing.T, n *secNetwork, lasts time.Duration, attack func(co
 
 // Forty calls, each within requestBytes, and together within the client's share of heldBytes.
 func TestAuditSimulationsDoNotFillAGatewaysMemory(t *testing.T) {
-	known.Bug(t, 63)
 	const calls = 40
 	n := secStart(t)
 	attacker := n.client(0, secAttackerIP, "")
@@ -77,7 +75,6 @@ func TestAuditSimulationsDoNotFillAGatewaysMemory(t *testing.T) {
 
 // Batches of 2 KB whose elements are no calls, on sockets whose replies are read.
 func TestAuditSmallBatchesDoNotFillAGatewaysMemory(t *testing.T) {
-	known.Bug(t, 63)
 	const sockets, batchesEach = 4, 30_000
 	n := secStart(t)
 	attacker := n.client(0, secAttackerIP, "")
@@ -111,7 +108,6 @@ func TestAuditSmallBatchesDoNotFillAGatewaysMemory(t *testing.T) {
 // Calls that read many slots put their client in debt for keys. Its other calls, which return megabytes and
 // read one slot, then wait for that debt with their results in hand.
 func TestAuditWaitingCallsDoNotFillAGatewaysMemory(t *testing.T) {
-	known.Bug(t, 63)
 	n := secStart(t)
 	attacker, contract := n.client(0, secAttackerIP, ""), common.Address{0xcc}
 	callOf := func(code ...any) []byte {
