@@ -1,5 +1,7 @@
 # Filters behind a load balancer
 
+The cursors have since moved to the sequencers: see bugs [23](bug-23-filters-skip-events.md) and [24](bug-24-filters-repeat-and-vanish.md).
+
 **The problem.** A filter lived on the gateway that made it. Behind a load balancer, viem's `watchContractEvent` heard 38 of 60
 events and reported no error: when a poll gets "filter not found", it installs a new filter, and misses what came in between.
 

@@ -20,7 +20,7 @@ import (
 const (
 	// maxBlockChanges is more blocks than a filter's life has.
 	maxBlockChanges = 1 << 12
-	// A filter moves only once its whole reply has room, or its client would miss what was in it.
+	// A poll takes its lease only once its whole reply has room.
 	envelopeBytes = 256
 	hashBytes     = len(`"0x",`) + 2*common.HashLength
 	// maxIDBytes is longer than any ID that a gateway gives out.
@@ -49,11 +49,11 @@ func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
 
 func (b *backend) install(ctx context.Context, logs *protocol.LogQuery, cursor uint64) (string, error) {
 	f := &protocol.InstalledFilter{ID: jsonrpc.NewID(), Client: identity.Of(ctx), Logs: logs, Cursor: cursor}
-	return f.ID, filterError(b.filters.Install(f))
+	return f.ID, filterError(b.filters.Install(ctx, f))
 }
 
-func (e eth) UninstallFilter(id filterID) (bool, error) {
-	err := e.filters.Remove(string(id))
+func (e eth) UninstallFilter(ctx context.Context, id filterID) (bool, error) {
+	err := e.filters.Remove(ctx, string(id))
 	if errors.Is(err, filters.ErrNotFound) {
 		return false, nil
 	}
@@ -98,7 +98,7 @@ func (b *backend) findFilter(ctx context.Context, id string) (*protocol.Installe
 	if err != nil {
 		return nil, err
 	}
-	f, err := b.filters.Find(id)
+	f, err := b.filters.Find(ctx, id)
 	cost := chain.RequestCost
 	if err == nil && f.Logs != nil {
 		cost = chain.FilterCost(&f.Logs.Filter)
@@ -107,7 +107,7 @@ func (b *backend) findFilter(ctx context.Context, id string) (*protocol.Installe
 	return f, err
 }
 
-// nextBlocks moves a filter on, unless it fails.
+// nextBlocks moves a filter on once its reply has been written.
 func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) ([]common.Hash, error) {
 	wanted := min(max(head.Number(), f.Cursor)-f.Cursor, maxBlockChanges)
 	if err := share.Reserve(ctx, envelopeBytes+int(wanted)*hashBytes); err != nil {
@@ -121,11 +121,27 @@ func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, h
 		}
 		hashes = append(hashes, more...)
 	}
-	takenByOthers := b.filters.Advance(f, f.Cursor+wanted) - f.Cursor
-	return hashes[min(takenByOthers, wanted):wanted], nil
+	if wanted == 0 {
+		return hashes, nil
+	}
+	from, err := b.lease(ctx, f, f.Cursor+wanted)
+	if err != nil {
+		return nil, err
+	}
+	return hashes[from-f.Cursor : wanted], nil
 }
 
-// nextEvents moves a filter on, unless it fails.
+// lease returns where this poll's part begins: it is to give what lies after that, up to the end.
+func (b *backend) lease(ctx context.Context, f *protocol.InstalledFilter, to uint64) (from uint64, _ error) {
+	lease, err := b.filters.Lease(ctx, f, to)
+	if lease == nil {
+		return to, err
+	}
+	jsonrpc.OnReply(ctx, lease)
+	return lease.From, nil
+}
+
+// nextEvents moves a filter on once its reply has been written.
 func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
 	c := criteriaOf(f.Logs)
 	// The events' JSON is up to twice their size, and must fit in a reply with room to spare.
@@ -139,10 +155,17 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	if err != nil {
 		return nil, err
 	}
-	from := entry.Position(b.filters.Advance(f, uint64(through)))
-	return slices.DeleteFunc(found, func(e protocol.Event) bool {
-		return e.Record.Position <= from || !c.covers(&e.Record)
-	}), nil
+	if found = slices.DeleteFunc(found, func(e protocol.Event) bool { return !c.covers(&e.Record) }); len(found) == 0 {
+		if uint64(through) > f.Cursor {
+			b.filters.Pass(f.ID, uint64(through))
+		}
+		return found, nil
+	}
+	from, err := b.lease(ctx, f, uint64(through))
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(found, func(e protocol.Event) bool { return e.Record.Position <= entry.Position(from) }), nil
 }
 
 // filterError gives an error its code. viem takes the default code to mean that its filter is gone. It then

@@ -1,19 +1,20 @@
 // Package filters keeps the filters that clients install, so that any gateway can answer a poll.
 //
 // A filter is a query and a cursor; its events stay with the hosts. Up to three gateways, its
-// keepers, have a copy in memory. They are chosen by rendezvous hashing of its ID, so every gateway
+// keepers, have the query in memory. They are chosen by rendezvous hashing of its ID, so every gateway
 // knows them. A gateway that starts takes its copies from the others, and a filter therefore
-// lasts as long as one of its keepers is running at any time.
+// lasts as long as one of its keepers is running at any time. The cursor is in the sequencers'
+// replicated state, so gateways that can't reach each other still agree on it.
 //
 // To answer a poll:
 //
-//  1. Find gives the filter, with the furthest cursor that any keeper has.
-//  2. Read what follows that cursor, and make sure that the reply can be sent.
-//  3. Advance moves the cursor, and says how much of that a concurrent poll has taken.
+//  1. Find gives the filter, with its cursor.
+//  2. Read what follows that cursor. If that is nothing, Pass it.
+//  3. Otherwise take a Lease, which says how much of it concurrent polls have given.
+//  4. Check the lease, write the reply, and Settle the lease.
 //
-// A cursor never passes an event that no poll has been given, so no failure makes a filter skip one.
-// Events can come twice, but only if all the keepers that knew of the last poll are lost or silent,
-// or if concurrent polls reach different keepers.
+// No copy of a cursor passes an event until a reply with it has been written, so no failure of a node makes a filter skip one.
+// Events come twice only if a gateway writes a reply, and then can tell neither the sequencers nor a keeper before its lease expires.
 package filters
 
 import (
@@ -39,8 +40,12 @@ const (
 	// keeperTimeout is how long a keeper may take before it is suspected.
 	keeperTimeout = 2 * time.Second
 	// redialTime is how long the others may go on taking a gateway for dead once it has started.
-	// It would miss the cursors that they move in that time, if it had made its copies already.
+	// It would miss the filters that they install in that time, if it had made its copies already.
 	redialTime = 100 * time.Millisecond
+	// restorePause is the time between two tries to take copies from a gateway that does not answer.
+	restorePause = time.Second
+	// touchBlocks is how often polls that give nothing tell the log how far they have got, and that the filter is in use.
+	touchBlocks = 50
 )
 
 var (
@@ -79,6 +84,7 @@ func (r *Registry) Serve(server *rpc.Server) {
 
 // Restore takes this gateway's copies from those of the others that answer. A gateway that has
 // just started must not say that it is ready before that, or a rolling restart could lose every copy.
+// It goes on asking the rest in the background, until the context ends.
 func (r *Registry) Restore(ctx context.Context) {
 	others := r.network.Others(r.network.WithRole(cluster.Gateway))
 	if len(others) == 0 || !wait.For(ctx, redialTime) {
@@ -86,19 +92,31 @@ func (r *Registry) Restore(ctx context.Context) {
 	}
 	var copying sync.WaitGroup
 	for _, other := range others {
-		copying.Go(func() { r.restoreFrom(ctx, other) })
+		copying.Go(func() {
+			if !r.restoreFrom(ctx, other) {
+				go r.restoreLater(ctx, other.Name)
+			}
+		})
 	}
 	copying.Wait()
 }
 
-func (r *Registry) restoreFrom(ctx context.Context, other *peers.Member) {
+func (r *Registry) restoreLater(ctx context.Context, name string) {
+	for wait.For(ctx, restorePause) {
+		if other := r.network.Member(name); other == nil || r.restoreFrom(ctx, other) {
+			return
+		}
+	}
+}
+
+func (r *Registry) restoreFrom(ctx context.Context, other *peers.Member) (done bool) {
 	isSelf := func(m *peers.Member) bool { return m.Name == r.self }
 	for after := ""; ; {
 		call, cancel := context.WithTimeout(ctx, keeperTimeout)
 		page, err := protocol.ListFilters.Call(call, other.Peer, &protocol.ListFiltersRequest{After: after})
 		cancel()
 		if err != nil || len(page.Filters) == 0 {
-			return
+			return err == nil
 		}
 		for _, f := range page.Filters {
 			if slices.ContainsFunc(r.keepersOf(f.ID), isSelf) {
@@ -109,58 +127,97 @@ func (r *Registry) restoreFrom(ctx context.Context, other *peers.Member) {
 	}
 }
 
-// Install gives a new filter to its keepers.
-func (r *Registry) Install(f *protocol.InstalledFilter) error {
-	replies := r.ask(r.keepersOf(f.ID), &protocol.KeepFilterRequest{ID: f.ID, Install: f})
-	return failure(replies, ErrNoRoom)
+// Install gives a new filter to its keepers, which bound the room that it takes, and then its cursor to the log.
+func (r *Registry) Install(ctx context.Context, f *protocol.InstalledFilter) error {
+	keepers := r.keepersOf(f.ID)
+	replies := r.ask(keepers, &protocol.KeepFilterRequest{ID: f.ID, Install: f})
+	if !slices.ContainsFunc(replies, isFound) {
+		if slices.ContainsFunc(replies, func(reply *protocol.KeepFilterReply) bool { return reply != nil }) {
+			return ErrNoRoom
+		}
+		return ErrUnreachable
+	}
+	_, err := r.change(ctx, protocol.CursorChange{ID: f.ID, Open: true, Given: f.Cursor})
+	if err != nil {
+		r.tell(keepers, &protocol.KeepFilterRequest{ID: f.ID, Remove: true})
+	}
+	return err
 }
 
 // Remove deletes a filter, or returns ErrNotFound.
-func (r *Registry) Remove(id string) error {
-	replies := r.ask(r.keepersOf(id), &protocol.KeepFilterRequest{ID: id, Remove: true})
-	return failure(replies, ErrNotFound)
+func (r *Registry) Remove(ctx context.Context, id string) error {
+	cursor, err := r.read(ctx, id) // so that a made-up ID costs no write
+	if err == nil && cursor.Found {
+		_, err = r.change(ctx, protocol.CursorChange{ID: id, Remove: true})
+	}
+	if err != nil {
+		return err
+	}
+	r.ask(r.keepersOf(id), &protocol.KeepFilterRequest{ID: id, Remove: true})
+	if !cursor.Found {
+		return ErrNotFound
+	}
+	return nil
 }
 
-// Find returns a filter, and gives a copy to any keeper that lacks one.
-func (r *Registry) Find(id string) (*protocol.InstalledFilter, error) {
+// Find returns a filter, and gives a copy to any keeper that lacks one. It says
+// ErrNotFound only if the log has no cursor for it, or no gateway has a copy.
+func (r *Registry) Find(ctx context.Context, id string) (*protocol.InstalledFilter, error) {
+	cursor, err := r.read(ctx, id)
+	if err != nil {
+		return nil, err
+	} else if !cursor.Found {
+		return nil, ErrNotFound
+	}
 	keepers := r.keepersOf(id)
 	replies := r.ask(keepers, &protocol.KeepFilterRequest{ID: id})
-	if err := failure(replies, ErrNotFound); err != nil {
-		return nil, err
+	f := furthest(replies)
+	if f == nil {
+		if f, err = r.search(ctx, id); err != nil {
+			return nil, err
+		}
 	}
-	var furthest *protocol.InstalledFilter
+	f.Cursor = max(f.Cursor, cursor.Given)
 	var lacking []*peers.Member
 	for i, reply := range replies {
-		switch {
-		case reply == nil:
-		case !reply.Found:
+		if reply != nil && !reply.Found {
 			lacking = append(lacking, keepers[i])
-		case furthest == nil || reply.Cursor > furthest.Cursor:
-			furthest = reply.Filter
 		}
 	}
-	r.ask(lacking, &protocol.KeepFilterRequest{ID: id, Install: furthest})
-	return furthest, nil
+	r.ask(lacking, &protocol.KeepFilterRequest{ID: id, Install: f})
+	if cursor.Now >= cursor.UsedAt+touchBlocks {
+		_, err = r.change(ctx, protocol.CursorChange{ID: id, Given: f.Cursor})
+	}
+	return f, err
 }
 
-// Advance moves the cursor of a filter that Find returned. The caller must give its client
-// whatever lies after the cursor that Advance returns, up to the new one, and nothing else.
-//
-// The first keeper that has the filter decides between concurrent polls. The others hear only
-// afterwards, or one poll could start from another's cursor and then reach that keeper before it.
-func (r *Registry) Advance(f *protocol.InstalledFilter, to uint64) (from uint64) {
-	if to <= f.Cursor {
-		return f.Cursor
+// search asks every gateway, since a filter's keepers change when gateways are added.
+func (r *Registry) search(ctx context.Context, id string) (*protocol.InstalledFilter, error) {
+	if _, err := r.network.Latest(ctx); err != nil { // which brings the list of nodes up to date
+		return nil, err
 	}
-	keepers := r.keepersOf(f.ID)
-	request := &protocol.KeepFilterRequest{ID: f.ID, AdvanceTo: to}
-	for i := range keepers {
-		if reply := r.ask(keepers[i:i+1], request)[0]; reply != nil && reply.Found {
-			r.ask(keepers[i+1:], request)
-			return max(reply.Cursor, f.Cursor)
+	replies := r.ask(r.network.WithRole(cluster.Gateway), &protocol.KeepFilterRequest{ID: id})
+	if f := furthest(replies); f != nil {
+		return f, nil
+	} else if slices.Contains(replies, nil) {
+		return nil, ErrUnreachable
+	}
+	return nil, ErrNotFound
+}
+
+// Pass tells a filter's keepers that nothing is left to give up to a position or block. It does not wait.
+func (r *Registry) Pass(id string, to uint64) {
+	r.tell(r.keepersOf(id), &protocol.KeepFilterRequest{ID: id, AdvanceTo: to})
+}
+
+func (r *Registry) tell(keepers []*peers.Member, request *protocol.KeepFilterRequest) {
+	for _, keeper := range keepers {
+		if keeper.Name == r.self {
+			r.own.apply(request)
+		} else {
+			protocol.KeepFilter.Go(keeper.Peer, request, func(*protocol.KeepFilterReply, error) {})
 		}
 	}
-	return f.Cursor // a keeper may have moved it without answering, so the poll must not fail now
 }
 
 // keepersOf returns a filter's keepers, in the same order at every gateway.
@@ -208,16 +265,14 @@ func (r *Registry) askOther(keeper *peers.Member, request *protocol.KeepFilterRe
 	}
 }
 
-// failure returns nil if some keeper has the filter, and ifNone if those that answered do not.
-func failure(replies []*protocol.KeepFilterReply, ifNone error) error {
-	err := ErrUnreachable
+func isFound(reply *protocol.KeepFilterReply) bool { return reply != nil && reply.Found }
+
+// furthest returns the copy with the furthest cursor among the replies to a read, or nil.
+func furthest(replies []*protocol.KeepFilterReply) (f *protocol.InstalledFilter) {
 	for _, reply := range replies {
-		if reply != nil && reply.Found {
-			return nil
-		}
-		if reply != nil {
-			err = ifNone
+		if isFound(reply) && (f == nil || reply.Cursor > f.Cursor) {
+			f = reply.Filter
 		}
 	}
-	return err
+	return f
 }

@@ -59,6 +59,8 @@ type coalescer struct {
 	waiting  *[]byte // nil if there is nothing
 	owed     int     // bytes that are waiting or leaving
 	taken    int     // of memory
+	written  int64   // bytes that have left
+	failed   bool    // a system call has, so nothing more will leave
 	closed   bool
 	draining bool // drain is running
 }
@@ -75,6 +77,17 @@ func (c *coalescer) awaitRoom() {
 	for c.waiting != nil && len(*c.waiting) >= backlogBytes && !c.closed {
 		c.changed.Wait()
 	}
+}
+
+// awaitWritten reports whether all that has been written so far has left.
+func (c *coalescer) awaitWritten() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	end := c.written + int64(c.owed)
+	for c.written < end && !c.failed {
+		c.changed.Wait()
+	}
+	return !c.failed
 }
 
 // Read takes no more requests from a client that does not take its replies. It
@@ -186,10 +199,11 @@ func (c *coalescer) left(buffer *[]byte, failure error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.owe(c.owed - len(*buffer)); failure != nil {
-		c.closed, c.waiting = true, nil
+		c.closed, c.failed, c.waiting = true, true, nil
 		c.owe(0)
-		c.changed.Broadcast()
 	}
+	c.written += int64(len(*buffer))
+	c.changed.Broadcast()
 	if *buffer = (*buffer)[:0]; cap(*buffer) <= 2*backlogBytes {
 		writeBuffers.Put(buffer)
 	}

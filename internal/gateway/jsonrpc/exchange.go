@@ -38,6 +38,7 @@ type exchange struct {
 	isBatch    bool
 	budget     share.Budget
 	overflowed atomic.Bool   // its replies have passed ReplyBytes, so no more are built
+	pledges    pledges       // whoever writes the reply settles them
 	answered   chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
 }
 
@@ -78,7 +79,7 @@ func (e *exchange) answer(ctx context.Context, parsed gjson.Result, deliver func
 		deliver(e.batch(ctx, parsed))
 		return
 	}
-	withBuffer(func(b []byte) []byte { return e.run(ctx, parsed, b) }, deliver)
+	withBuffer(func(b []byte) []byte { return e.pledges.check(parsed.Index, e.run(ctx, parsed, b)) }, deliver)
 }
 
 func withBuffer(fill func([]byte) []byte, deliver func([]byte)) {
@@ -136,8 +137,9 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	started()
 	running.Wait()
 	size := 1
-	for _, answer := range answers {
-		size += len(answer) + 1
+	for i := range answers {
+		answers[i] = e.pledges.check(elements[i].Index, answers[i])
+		size += len(answers[i]) + 1
 	}
 	reply := make([]byte, 0, size)
 	for _, answer := range answers {
@@ -168,8 +170,11 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 		<-done
 		return reply
 	}
-	reply, err = e.dispatch(ctx, &c, b)
-	return c.conclude(b, reply, err)
+	slot := new(pledgeSlot)
+	reply, err = e.dispatch(context.WithValue(ctx, pledgeKey{}, slot), &c, b)
+	reply = c.conclude(b, reply, err)
+	e.pledges.keep(slot, element.Index, c.id, reply)
+	return reply
 }
 
 // conclude returns what the client is to get, in the empty buffer b unless it is the reply.

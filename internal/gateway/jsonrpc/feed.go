@@ -181,7 +181,7 @@ func (p *dispatcher) send(d *delivery, patience time.Duration) (throttled time.D
 		if err != nil || d.removed.Load() {
 			return throttled, err
 		}
-		withBuffer(func(b []byte) []byte { return appendNotification(b, d.id, event) }, p.socket.write)
+		withBuffer(func(b []byte) []byte { return appendNotification(b, d.id, event) }, func(b []byte) { p.socket.write(b) })
 		p.server.events.Inc()
 	}
 	p.enqueue(d) // the feed wakes it only after a Take that found nothing

@@ -212,9 +212,12 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 	}
 	defer s.release(name, request)
 	setDeadline(w, time.Time{})
-	s.newExchange(name, from, nil).answer(r.Context(), parse(request), func(reply []byte) {
+	e := s.newExchange(name, from, nil)
+	e.answer(r.Context(), parse(request), func(reply []byte) {
+		listens := r.Context().Err() == nil // afterwards it may hang up because it has the reply
 		setDeadline(w, time.Now().Add(s.stall))
 		respond(w, http.StatusOK, reply)
+		e.pledges.settle(func() bool { return http.NewResponseController(w).Flush() == nil && listens })
 	})
 }
 

@@ -103,28 +103,33 @@ func (e *exchange) start(request []byte) {
 	<-e.starting
 	defer k.calls.end()
 	defer e.release(e.name, request)
-	e.answer(k.ctx, parsed, k.write)
+	e.answer(k.ctx, parsed, func(reply []byte) {
+		taken := k.write(reply)
+		e.pledges.settle(func() bool { return taken && k.conn.NetConn().(*coalescer).awaitWritten() })
+	})
 }
 
-// write waits while the client is behind.
-func (k *socket) write(message []byte) {
+// write waits while the client is behind. It reports whether the message is on its way.
+func (k *socket) write(message []byte) bool {
 	k.queue.Lock()
 	defer k.queue.Unlock()
 	k.conn.NetConn().(*coalescer).awaitRoom()
-	k.push(message)
+	return k.push(message)
 }
 
 // push does not wait. A client that is behind is not read from, and one that is owed too much all the same is hung up on.
-func (k *socket) push(message []byte) {
+func (k *socket) push(message []byte) bool {
 	if len(message) == 0 {
-		return
+		return false
 	}
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	// After a close has been sent, whoever sent it hangs up.
-	if err := k.conn.WriteMessage(websocket.TextMessage, message); err != nil && !errors.Is(err, websocket.ErrCloseSent) {
+	err := k.conn.WriteMessage(websocket.TextMessage, message)
+	if err != nil && !errors.Is(err, websocket.ErrCloseSent) {
 		k.hangUp()
 	}
+	return err == nil
 }
 
 // ping sends one, and arranges the next. It keeps no goroutine, since most sockets of a gateway may be idle subscribers.

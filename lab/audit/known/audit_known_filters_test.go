@@ -11,7 +11,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // docs/promises.md: "A filter gives each matching event once, in the order of the log, through any gateway,
@@ -32,7 +31,6 @@ func knownBetweenGateways(from, to string) bool { return from == "gateway-0" && 
 // Both gateways run, and both reach every other node. Only the link between them is down.
 // A poll may fail, since the filter then stays where it is, but it may not give an event that an earlier poll gave.
 func TestAuditKnownAFilterGivesAnEventOnceWhileTheGatewaysAreApart(t *testing.T) {
-	known.Bug(t, 24)
 	for name, isCut := range map[string]func(from, to string) bool{"control": nil, "apart": knownBetweenGateways} {
 		t.Run(name, func(t *testing.T) {
 			n, filter, emit := knownStartFilter(t)
@@ -55,7 +53,6 @@ func TestAuditKnownAFilterGivesAnEventOnceWhileTheGatewaysAreApart(t *testing.T)
 // Gateway 1 runs all the while, and keeps the filter. "filter not found" makes
 // viem install a new one, and miss the events in between. An error that may pass would be right.
 func TestAuditKnownAFilterIsNotCalledLostWhileAKeeperRuns(t *testing.T) {
-	known.Bug(t, 24)
 	for name, isCut := range map[string]func(from, to string) bool{"control": nil, "apart": knownBetweenGateways} {
 		t.Run(name, func(t *testing.T) {
 			n, filter, emit := knownStartFilter(t)

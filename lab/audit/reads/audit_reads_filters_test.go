@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 func startGateways(t *testing.T, count int) *testNet {
@@ -51,7 +50,6 @@ func (c *client) startPoll(filter string) <-chan pollAnswer {
 
 // Two polls overlap, and the first keeper's answer to one of them is lost. Both succeed, and neither has the event.
 func TestAuditOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) {
-	known.Bug(t, 23)
 	n := startGateways(t, 3)
 	one, two, from := n.client(1), n.client(2), newAccount()
 	filter := filterLedBy(n, two, "gateway-0")
@@ -81,7 +79,6 @@ func TestAuditOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) 
 
 // No polls overlap. A gateway is cut off from the hosts for 29 s, and a keeper is frozen. The poll fails, but the filter has moved.
 func TestAuditAPollThatTimesOutSkipsNoEvent(t *testing.T) {
-	known.Bug(t, 23)
 	n := startGateways(t, 2)
 	c, from := n.client(1), newAccount()
 	filter := filterLedBy(n, c, "gateway-0")
@@ -106,7 +103,6 @@ func TestAuditAPollThatTimesOutSkipsNoEvent(t *testing.T) {
 
 // A gateway dies in the middle of a poll, before it has sent a byte of the reply. The client polls again at the other.
 func TestAuditAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
-	known.Bug(t, 23)
 	n := startGateways(t, 2)
 	other, c, from := n.client(0), n.client(1), newAccount()
 	filter := filterLedBy(n, other, "gateway-0")
@@ -132,7 +128,6 @@ func TestAuditAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
 
 // One of two gateways restarts while it can't reach the other, which runs and has the filter all along.
 func TestAuditAFilterThatARunningGatewayKeepsIsNotCalledGone(t *testing.T) {
-	known.Bug(t, 24)
 	n := startGateways(t, 2)
 	c, from := n.client(0), newAccount()
 	filter := c.call("eth_newFilter", object{"address": emitter}).Str
@@ -152,7 +147,6 @@ func TestAuditAFilterThatARunningGatewayKeepsIsNotCalledGone(t *testing.T) {
 
 // Two gateways run, and serve clients, but can't reach each other. A client's polls go to one and then the other.
 func TestAuditAFilterGivesAnEventOnceWhileItsKeepersAreApart(t *testing.T) {
-	known.Bug(t, 24)
 	n := startGateways(t, 2)
 	gateways, from := []*client{n.client(0), n.client(1)}, newAccount()
 	filter := gateways[0].call("eth_newFilter", object{"address": emitter}).Str

@@ -1,0 +1,103 @@
+package filters
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// apart returns two gateways that have a filter and reach the sequencer, but not each other.
+func apart(t *testing.T) (c *nodetest.Cluster, a, b *Registry) {
+	t.Parallel()
+	c = nodetest.New(t, cluster.Shape{Gateways: 2})
+	c.Start("sequencer-0", sequencer.Run)
+	a, b = New("gateway-0", c.Dial("gateway-0"), 8), New("gateway-1", c.Dial("gateway-1"), 8)
+	for _, r := range []*Registry{a, b} {
+		if err := r.Install(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c, a, b
+}
+
+func poll(t *testing.T, r *Registry, to, wantFrom uint64) *Lease {
+	t.Helper()
+	f, err := r.Find(t.Context(), "f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	lease, err := r.Lease(t.Context(), f, to)
+	if err != nil || lease == nil || lease.From != wantFrom {
+		t.Fatalf("got %+v and %v, want a lease from %d", lease, err, wantFrom)
+	}
+	return lease
+}
+
+func TestGatewaysThatAreApartAgreeOnTheCursor(t *testing.T) {
+	_, a, b := apart(t)
+	poll(t, a, 20, 10).Settle(true)
+	poll(t, b, 30, 20).Settle(false)
+	poll(t, a, 40, 20).Settle(true)
+	if lease, err := b.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 20}, 35); lease != nil || err != nil {
+		t.Errorf("a poll that others had overtaken got %+v and %v", lease, err)
+	}
+}
+
+func TestTheEventsOfAGatewayThatDiedComeAgain(t *testing.T) {
+	_, a, b := apart(t)
+	dead := poll(t, a, 20, 10)
+	dead.stopRenewing()
+	poll(t, b, 30, 10).Settle(true)
+	if err := dead.Check(); !errors.Is(err, ErrLapsed) {
+		t.Errorf("the broken lease says %v", err)
+	}
+}
+
+func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {
+	_, a, b := apart(t)
+	slow := poll(t, a, 20, 10)
+	if lease, err := b.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 30); !errors.Is(err, ErrBusy) {
+		t.Fatalf("got %+v and %v", lease, err)
+	}
+	slow.Settle(true)
+	poll(t, b, 30, 20).Settle(true)
+}
+
+func TestAFilterIsGoneOnlyIfNobodyCanHaveIt(t *testing.T) {
+	c, _, b := apart(t)
+	restarted := New("gateway-0", c.Dial("gateway-0"), 8)
+	if _, err := restarted.Find(t.Context(), "f"); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("while its other keeper is silent, got %v", err)
+	}
+	if _, err := restarted.Find(t.Context(), "never made"); !errors.Is(err, ErrNotFound) {
+		t.Errorf("a filter that never was gave %v", err)
+	}
+
+	// The other answers at last, and a poll is not what has to bring the copy.
+	restarted.Restore(t.Context())
+	c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
+		b.Serve(env.Server)
+		<-ctx.Done()
+		return nil
+	})
+	for deadline := time.Now().Add(time.Minute); len(restarted.own.pageAfter("")) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the gateway never took its copy")
+		}
+	}
+
+	c.Stop("gateway-1")
+	if err := restarted.Remove(t.Context(), "f"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := b.Find(t.Context(), "f"); !errors.Is(err, ErrNotFound) {
+		t.Errorf("a keeper that missed the removal gave %v", err)
+	}
+}

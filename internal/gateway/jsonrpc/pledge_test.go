@@ -1,0 +1,77 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+type pledger struct{ settled chan bool }
+
+type testPledge struct {
+	pledger
+	lapsed bool
+}
+
+func (p testPledge) Settle(written bool) { p.settled <- written }
+
+func (p testPledge) Check() error {
+	if p.lapsed {
+		return errors.New("lapsed")
+	}
+	return nil
+}
+
+func (p pledger) Make(ctx context.Context, how string) (string, error) {
+	OnReply(ctx, testPledge{p, how == "lapses"})
+	switch how {
+	case "fails":
+		return "", errors.New("failed")
+	case "is too large":
+		return strings.Repeat("x", 1<<20), nil
+	}
+	return "events", nil
+}
+
+type brokenWriter struct{ *httptest.ResponseRecorder }
+
+func (brokenWriter) FlushError() error { return errors.New("broken pipe") }
+
+func TestAPledgeHoldsOnlyIfItsResultIsWritten(t *testing.T) {
+	s, p := newServer(t, cluster.Limits{ReplyBytes: 1 << 16}, nil), pledger{make(chan bool, 1)}
+	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
+		t.Fatal(err)
+	}
+	conn := dial(t, s)
+	ways := map[string]func(string) gjson.Result{
+		"HTTP":      func(body string) gjson.Result { _, reply := post(s, "/", body); return gjson.Parse(reply) },
+		"WebSocket": func(body string) gjson.Result { return exchangeOn(t, conn, body) },
+	}
+	for way, ask := range ways {
+		for _, how := range []string{"succeeds", "fails", "lapses", "is too large"} {
+			call := request(1, "pledge_make", `"`+how+`"`)
+			for path, body := range map[string]string{"result": call, "1.result": "[" + request(1, "test_echo", `"a"`) + "," + call + "]"} {
+				reply := ask(body)
+				if got, written := reply.Get(path).Exists(), <-p.settled; got != written || written != (how == "succeeds") {
+					t.Errorf("%s, a call that %s: settled as %v, with the reply %.200s", way, how, written, reply.Raw)
+				}
+			}
+		}
+	}
+
+	post(s, "/", `{"jsonrpc":"2.0","method":"pledge_make","params":[""]}`)
+	if <-p.settled {
+		t.Error("a notification counts as answered")
+	}
+	s.ServeHTTP(brokenWriter{httptest.NewRecorder()}, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(request(1, "pledge_make", `""`))))
+	if <-p.settled {
+		t.Error("a write that failed counts as made")
+	}
+}

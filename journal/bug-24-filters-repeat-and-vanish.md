@@ -1,0 +1,22 @@
+# Bug 24: filters repeated events, and were "not found", while their keepers ran
+
+## How it showed
+Two gateways that could not reach each other each gave every event. A gateway that restarted meanwhile said "filter not found", on which viem makes a new filter and misses events.
+
+## Cause
+Any one keeper could move a cursor, and one keeper's "I don't have it" outweighed any number of silent ones.
+
+## Fix
+- The log decides on the cursor, as [bug 23](bug-23-filters-skip-events.md) describes. So gateways need not reach each other to agree. A majority of the keepers would have done that too,
+  but a network of two gateways could then not be polled while one restarts.
+- "Not found" is said only if the log has no cursor for the filter, or every gateway on the newest list has answered that it has no copy. Every gateway is asked, since keepers change
+  when gateways are added. If one is silent, the poll is told to try again.
+- An uninstalled filter stays so, although a keeper has missed that.
+- A gateway that starts goes on asking a silent gateway for its copies, until it has them.
+
+## Tests
+`TestGatewaysThatAreApartAgreeOnTheCursor` and `TestAFilterIsGoneOnlyIfNobodyCanHaveIt`, in `internal/gateway/filters`. The two tests of filters in each of `lab/audit/reads`
+and `lab/audit/known` first showed the bug.
+
+## Cost
+That of bug 23. Besides, a filter whose every copy is lost says "try again", and not "not found", for as long as any gateway on the list is down. Uninstalling needs the sequencers.
