@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
@@ -128,6 +129,10 @@ func (w *world) Submit(attempts []*finish.Attempt) {
 			w.lane.finisher.Submit(a)
 		}
 	})
+}
+
+func (w *world) Reserve(keys []entry.Key) {
+	w.lane.finishing.Post(func() { w.lane.finisher.Reserve(keys) })
 }
 
 func (w *world) Report(gateway string, report *protocol.ReportRequest) {

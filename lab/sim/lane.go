@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/lane/serial"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -112,6 +113,7 @@ func (l *lane) addMarks() {
 	marks["lane runs an attempt again"] += int(c.Reruns)
 	marks["lane sets a transaction aside"] += int(c.StepsAside)
 	marks["lane holds for a transaction"] += int(c.Holds)
+	marks["lane reserves a transaction's keys"] += int(c.Reservations)
 	marks["lane has an attempt turned down"] += int(c.TurnedDown)
 	marks["lane misses a block"] += int(c.Late)
 	marks["lane retries a void attempt"] += int(c.Voids)
@@ -142,6 +144,11 @@ func (o laneWorld) Submit(attempts []*finish.Attempt) {
 			}
 		})
 	})
+}
+
+func (o laneWorld) Reserve(keys []entry.Key) {
+	l := o.lane
+	o.loop.later(func() { l.finishing.post(func() { l.finisher.Reserve(keys) }) })
 }
 
 func (o laneWorld) Lap(gas uint64) time.Duration {

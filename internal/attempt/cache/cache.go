@@ -25,6 +25,10 @@ const (
 	hotFor             = time.Second
 	misleadingFor      = 2 * time.Minute
 	misleadingPerShard = 64
+
+	// ReservedFor is how long a key counts as reserved after the last news of that. A shard has room for its part of several transactions' keys.
+	ReservedFor      = time.Second
+	reservedPerShard = 512
 )
 
 // Codes holds code by its hash. It must be safe for concurrent use.
@@ -42,6 +46,8 @@ type Cache struct {
 	horizon atomic.Uint64 // witnesses from before this position are of no more use
 	shards  [shards]shard
 	images  images
+
+	reservedUntil atomic.Int64 // after this time.Duration no key is
 }
 
 type shard struct {
@@ -50,7 +56,7 @@ type shard struct {
 	guesses         guessTable
 	sites           [sitesPerShard]siteRecord
 
-	misleadingUntil map[uint64]time.Duration // by tag
+	misleadingUntil, reservedUntil expiring
 }
 
 // generations is a map that forgets half of itself at a time.
@@ -193,23 +199,43 @@ func (c *Cache) Hear(updates []byte) {
 		case entry.Written:
 			g.learn(u.Value, u.Position)
 		case entry.Misleading:
-			s.noteMisleading(u.Tag, now)
+			s.misleadingUntil.note(u.Tag, now, misleadingFor, misleadingPerShard)
+		case entry.Reserved:
+			s.reservedUntil.note(u.Tag, now, ReservedFor, reservedPerShard)
+			c.reservedUntil.Store(int64(now + ReservedFor))
 		}
 		s.Unlock()
 	}
 }
 
-// noteMisleading keeps such keys apart from the guesses, which are soon pushed out.
-func (s *shard) noteMisleading(tag uint64, now time.Duration) {
-	if s.misleadingUntil == nil {
-		s.misleadingUntil = map[uint64]time.Duration{}
+// expiring says until when something holds of each tag. Those are kept apart from the guesses, which are soon pushed out.
+type expiring map[uint64]time.Duration
+
+func (e *expiring) note(tag uint64, now, lasts time.Duration, room int) {
+	if *e == nil {
+		*e = expiring{}
 	}
-	for other, until := range s.misleadingUntil {
-		if until <= now || len(s.misleadingUntil) >= misleadingPerShard {
-			delete(s.misleadingUntil, other)
+	if _, isRenewed := (*e)[tag]; !isRenewed {
+		for other, until := range *e {
+			if until <= now || len(*e) >= room {
+				delete(*e, other)
+			}
 		}
 	}
-	s.misleadingUntil[tag] = now + misleadingFor
+	(*e)[tag] = now + lasts
+}
+
+// IsReserved reports whether a lane has lately asked for the writers of a key.
+func (c *Cache) IsReserved(k *entry.Key) bool {
+	now := c.now.Load()
+	if c.reservedUntil.Load() <= now {
+		return false
+	}
+	tag := c.Tag(k)
+	s := &c.shards[tag%shards]
+	s.Lock()
+	defer s.Unlock()
+	return s.reservedUntil[tag] > time.Duration(now)
 }
 
 // NextNonce returns the nonce after a sender's last attempt, if that has been heard of, and else 0.

@@ -56,6 +56,12 @@ func (f *Finisher) AddCode(code [][]byte) {
 	f.sendWithin(0)
 }
 
+// Reserve has all gateways send the writers of these keys to the lane, for cache.ReservedFor.
+func (f *Finisher) Reserve(keys []entry.Key) {
+	f.next.Reserved = append(f.next.Reserved, keys...)
+	f.sendWithin(0)
+}
+
 // IsCongested reports whether the log is so slow to answer that more submissions would only wait.
 func (f *Finisher) IsCongested() bool {
 	return !f.log.Heard || f.inFlight.Len() > 0 && f.log.IsCongested(f.inFlight.Peek().news.SentAt)

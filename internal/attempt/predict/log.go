@@ -158,6 +158,11 @@ func (l *Log) Timing(r *Run, aim, sentAt time.Duration) Timing {
 	return Late
 }
 
+// BlockBegins returns from when a submission would reach the block that one which is sent at a time does.
+func (l *Log) BlockBegins(sentAt time.Duration) time.Duration {
+	return sentAt - (sentAt+l.offset)%entry.BlockInterval
+}
+
 // UntilNextBlock returns how long it is until a submission would reach the next block.
 func (l *Log) UntilNextBlock() time.Duration {
 	return entry.BlockInterval - (l.clock.Now()+l.offset)%entry.BlockInterval

@@ -40,7 +40,6 @@ func coreBumpAndChase(t *testing.T) (n *network, chase *submission) {
 
 // No node fails. The lane holds for the one call again and again, each time for longer, and nothing stops the heavy calls that move its keys.
 func TestAuditAHoldForOneTransactionDoesNotStopOtherHotContracts(t *testing.T) {
-	known.Bug(t, 59)
 	n, _ := coreBumpAndChase(t)
 	var mints []*submission
 	coreEvery(n, 100*ms, func() { mints = append(mints, n.gateways[0].takeFrom("others", n.newAccount().call(0, hot, nil))) })
@@ -58,7 +57,6 @@ func TestAuditAHoldForOneTransactionDoesNotStopOtherHotContracts(t *testing.T) {
 
 // "Saved" promises that the transaction will run. Until it has, its sender can't use the nonce for anything else.
 func TestAuditASavedTransactionRunsThoughHeavyOnesKeepMovingItsKeys(t *testing.T) {
-	known.Bug(t, 59)
 	n, chase := coreBumpAndChase(t)
 	if n.pass(2 * time.Minute); !chase.answered {
 		t.Errorf("two minutes after it was saved it has not run: %d attempts, and %d holds of the lane", len(chase.attempts()), n.lane.Counts.Holds)

@@ -3,6 +3,7 @@ package txpool
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,6 +29,25 @@ type cores struct {
 	fast, slow     fair.Queue[*job]
 	busy, busySlow int
 	idleFor        time.Duration // a core's usual wait between two batches
+
+	// A job whose keys follow the block needs several runs before one block. If each waited in a long queue, all jobs would be late, and
+	// the queue would stay long. So a few that have missed their blocks keep their turn until the next: their runs go before all others.
+	urgent []*job
+	ahead  fair.Queue[*job] // those of them that wait for a core
+}
+
+// urge lets a job whose runs are about to be aimed keep its turn, if there is room. That is for as many as the slow
+// class has cores, and a client rests after each slow run. So they leave half of that class to the others.
+func (p *Pool) urge(j *job) {
+	c := &p.cores
+	c.urgent = slices.DeleteFunc(c.urgent, func(other *job) bool {
+		s := &other.search
+		s.isUrgent = s.isUrgent && other.state >= queued && other.state <= awaitingWrite && p.clock.Now() < s.aim+entry.BlockInterval
+		return !s.isUrgent
+	})
+	if len(c.urgent) < max(p.config.Cores/2, 1) && !slices.ContainsFunc(c.urgent, func(other *job) bool { return other.client == j.client }) {
+		j.search.isUrgent, c.urgent = true, append(c.urgent, j)
+	}
 }
 
 // flowOf names a contract.
@@ -42,7 +62,9 @@ func (j *job) isSlow() bool { return j.nature.heavy || j.client.cost > fair.Slow
 
 func (p *Pool) awaitCore(j *job) {
 	q := &p.cores.fast
-	if j.sender != nil && j.isSlow() {
+	if j.search.isUrgent {
+		q = &p.cores.ahead
+	} else if j.sender != nil && j.isSlow() {
 		q = &p.cores.slow
 	}
 	// One that has waited for credit is older than those that have yet to find that they need it, and so goes before them.
@@ -58,6 +80,10 @@ func (p *Pool) startTasks() {
 	for c.busy < p.config.Cores && !p.finisher.IsCongested() {
 		maySlow := c.busySlow < p.config.Cores/2 || c.busySlow == 0 && !c.fast.Ready()
 		switch {
+		case c.busySlow < max(p.config.Cores/2, 1) && c.ahead.Ready():
+			j := dequeue(&c.ahead)
+			c.slow.Charge(j.client.id, int64(j.nature.cost))
+			p.startSlow(j)
 		case maySlow && c.slow.Ready():
 			p.startSlow(dequeue(&c.slow))
 		case c.fast.Ready():
@@ -170,6 +196,9 @@ type read struct {
 func (p *Pool) newTask(j *job) *Task {
 	j.search.queuedFor += p.clock.Now() - j.search.queuedAt
 	p.setState(j, running)
+	if s := &j.search; s.aim == 0 && s.misses >= missesToUrge {
+		p.urge(j)
+	}
 	t := &Task{job: j, tx: j.tx, checks: j.sender == nil, heavy: j.nature.heavy, rounds: j.search.rounds}
 	t.runs = !t.checks || !j.isSlow()
 	t.env = p.log.EnvAt(p.aim(j))

@@ -91,6 +91,7 @@ type nature struct {
 	group      entry.Group   // the last that it waited for
 	needsGroup bool          // and that is not in doubt
 	setbacks   int           // voids, and runs in the lane that went over the budget
+	reserved   bool          // its last run writes a key that the lane has reserved
 	exact      bool          // the sequencers take only an exact attempt
 	insists    bool          // see protocol.Offered
 	isCopy     bool          // the updates had named it before its signature was checked

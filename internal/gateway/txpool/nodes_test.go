@@ -396,6 +396,8 @@ func (l *lane) Submit(attempts []*finish.Attempt) {
 	}
 }
 
+func (l *lane) Reserve(keys []entry.Key) { l.finisher.Reserve(keys) }
+
 func (l *lane) Report(name string, report *protocol.ReportRequest) {
 	to := l.n.gateways[slices.IndexFunc(l.n.gateways, func(g *gateway) bool { return g.name == name })]
 	l.n.story.reported(l.name, report)

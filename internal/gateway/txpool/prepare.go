@@ -26,6 +26,8 @@ const (
 	blockMargin = 2 * time.Millisecond
 	// An aim allows for no more than mostQueued of waiting for a core. Otherwise a job would still wait for its block long after an overload.
 	mostQueued = time.Second
+	// After so many missed blocks a job may become urgent.
+	missesToUrge = 2
 	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
 	setbacksToLane = 2
 )
@@ -40,8 +42,10 @@ type search struct {
 	askedFor  common.Hash // the code that it last waited for
 
 	// Its keys may follow the block, so all its runs aim at one time while that is within reach.
-	aim, aimedAt        time.Duration
+	// That is chosen when the first of them gets its core, however long it has waited for that.
+	aim, aimedAt, lead  time.Duration
 	misses              int
+	isUrgent            bool          // see cores.urgent
 	queuedAt, queuedFor time.Duration // its last wait for a core began then, and all since aimedAt took so long
 }
 
@@ -56,7 +60,7 @@ type draft struct {
 func (p *Pool) aim(j *job) time.Duration {
 	s, now := &j.search, p.clock.Now()
 	if s.aim == 0 {
-		s.aim, s.aimedAt, s.queuedFor = now+blockMargin+2*j.nature.cost, now, 0
+		s.aim, s.aimedAt, s.queuedFor = now+max(s.lead, blockMargin+2*j.nature.cost), now, 0
 	}
 	return max(s.aim, now+blockMargin)
 }
@@ -65,12 +69,14 @@ func (p *Pool) aim(j *job) time.Duration {
 func (p *Pool) missedBlock(j *job) {
 	p.counts.Late++
 	s, now := &j.search, p.clock.Now()
-	lead := blockMargin + 2*j.nature.cost
-	if s.misses > 0 {
-		lead = max(lead, 2*(now-s.aimedAt-max(s.queuedFor-mostQueued, 0)))
+	if took := now - s.aimedAt; s.misses > 0 {
+		if !s.isUrgent {
+			took -= max(s.queuedFor-mostQueued, 0)
+		}
+		s.lead = min(2*took, time.Minute/2)
 	}
-	s.aim, s.aimedAt, s.misses = now+min(lead, time.Minute/2), now, s.misses+1
-	s.certain, s.reached, s.queuedFor = 0, 0, 0
+	s.aim, s.misses, s.isUrgent = 0, s.misses+1, false
+	s.certain, s.reached = 0, 0
 }
 
 // ran takes a job's new run.
@@ -152,13 +158,23 @@ func (p *Pool) mustReach(k *entry.Key, known *cache.Known) entry.Position {
 	return p.log.Renew
 }
 
-// isForLane reports whether the lane has to predict a job: it is hot, or follows a nonce that may not have its position yet.
+// writesReserved reports whether a run writes a key that the lane is keeping still for another transaction.
+func (p *Pool) writesReserved(run *predict.Run) bool {
+	for i := range run.Result.Accesses {
+		if access := &run.Result.Accesses[i]; predict.Writes(access) && p.cache.IsReserved(&access.Key) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(run.Extra, func(c entry.Claim) bool { return c.Write && p.cache.IsReserved(&c.Key) })
+}
+
+// isForLane reports whether the lane has to predict a job: it is hot, writes a reserved key, or follows a nonce that may not have its position yet.
 func (j *job) isForLane() bool {
 	n := &j.nature
 	if n.heavy {
-		return n.exact || n.setbacks >= setbacksToLane
+		return n.exact || n.reserved || n.setbacks >= setbacksToLane
 	}
-	return n.hot || j.sender.isChained(j)
+	return n.hot || n.reserved || j.sender.isChained(j)
 }
 
 // advancePrepared decides what a job that has a run does next.
@@ -170,6 +186,7 @@ func (p *Pool) advancePrepared(j *job) {
 	d, s := j.prepared, &j.search
 	f := p.inspect(d)
 	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened
+	j.nature.reserved = p.writesReserved(d.run)
 	forLane := j.isForLane()
 	if !forLane {
 		j.nature.flow = 0

@@ -142,8 +142,10 @@ func (p *Pool) pace(c *client) {
 	}
 	if c.isPaused || c.takesTurn {
 		p.cores.slow.Pause(c.id)
+		p.cores.ahead.Pause(c.id)
 	} else {
 		p.cores.slow.Resume(c.id)
+		p.cores.ahead.Resume(c.id)
 	}
 }
 

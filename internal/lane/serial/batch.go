@@ -23,7 +23,7 @@ const (
 	mostOfSender = 12
 	// A core begins no further run of a batch after aheadFor.
 	aheadFor = 2 * time.Millisecond
-	// After batchFor, jobs that have not been run go back to the queue. Nothing is sent meanwhile, so attempts would miss their block.
+	// After batchFor, jobs that have yet to be run go back to the queue. Nothing is sent meanwhile, so attempts would miss their block.
 	batchFor = 3 * aheadFor
 )
 
@@ -83,8 +83,11 @@ func (l *Lane) workOnBatch() time.Duration {
 		m := &b.members[i]
 		hasRun := m.ahead.Run != nil
 		switch j := m.job; {
-		case isLong && !hasRun: // others may be due first, by now
+		case isLong && (!hasRun || !m.ahead.stands()): // others may be due first, by now
 			l.admit(j)
+			if !hasRun {
+				l.queue.Charge(j.client.id, -int64(j.cost))
+			}
 		case l.takeTurn(j):
 			l.returnCredit(j)
 			l.repair()
@@ -105,7 +108,7 @@ func (l *Lane) fillBatch() {
 	b.number++
 	b.members = b.members[:0]
 	for len(b.members) < mostBatch && l.queue.Ready() && !l.queue.Peek().needsHold(l.clock.Now()) {
-		j := l.dequeue()
+		j := l.dequeue(len(b.members) > 0)
 		if j.sender.mark.batch != b.number && !l.takeTurn(j) {
 			continue
 		}

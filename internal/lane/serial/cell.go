@@ -30,6 +30,8 @@ type cell struct {
 	last  *attempt    // the last attempt in the chain that writes it
 	users int32       // the attempts in the chain that claim it
 	mark  mark
+	// reserved means that only the job that has the reservation may add a write of it to the chain.
+	reserved bool
 
 	witnessed bool
 	site      cache.Site // where base was guessed, until the witness has come
@@ -129,6 +131,9 @@ func (l *Lane) sweepCells() {
 	}
 	for _, s := range l.senders.byTag {
 		l.table.keep(s.cell)
+	}
+	for _, c := range l.reserved.cells {
+		l.table.keep(c)
 	}
 	l.table.rotate()
 	l.rotatedAt = now

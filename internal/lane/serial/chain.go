@@ -36,8 +36,11 @@ type chain struct {
 	// wrong means that an attempt may have other inputs than it was predicted on.
 	wrong   bool
 	culprit culprit
+	walked  time.Duration // what the last walk has spent on running unsent attempts again
 
-	aim      time.Duration // never goes back, so that no attempt has to wait for one that aims at a later block
+	// aim never goes back, so that no attempt has to wait for one that aims at a later block. So it must
+	// never be far ahead: by the lead, and one walk at most. No job's own aim moves it.
+	aim      time.Duration
 	lead     time.Duration
 	adjusted uint64 // the last block for which the lead shrank
 	missed   uint64 // and grew
@@ -120,28 +123,38 @@ func (c *chain) aimAt(now time.Duration) time.Duration {
 // It runs the job, unless p has a run that was made ahead, and that still stands.
 func (l *Lane) predict(j *job, p prediction) time.Duration {
 	c := &l.chain
-	if l.hold.job == j {
-		l.aimHeld(j)
-	}
 	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
+	isHeld, stands := l.hold.job == j, p.Run != nil && p.stands()
 	var gas uint64 // that the loop has run
 	var cost time.Duration
-	if p.Run != nil {
+	if p.Run != nil && !isHeld {
 		l.Counts.RunsAhead++
-		cost = p.Cost(p.took)
+		cost, j.took = p.Cost(p.took), p.took
 	}
-	if p.Run != nil && p.stands() {
-		l.Counts.Stood++
-	} else {
+	if isHeld {
+		if !stands {
+			l.aimHeld(j)
+		}
+		a.aim = j.aim
+	}
+	if !stands {
 		p = l.run(a)
 		gas = p.Gas
+	} else if !isHeld {
+		l.Counts.Stood++
+	}
+	if isHeld && p.IsWhole() {
+		p = j.keep(p)
+	}
+	if l.reserved.job == j {
+		l.reserve(p.cells)
 	}
 	l.noteStructure(j, p.cells)
 	j.Keys, j.cells = nil, nil
 
 	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
 	if l.adopt(a, p, mayGuess) {
-		j.stage, j.attempt = chained, a
+		j.stage, j.attempt, j.kept = chained, a, prediction{}
 		j.sender.unfinished++
 		j.sender.movedAt = l.clock.Now()
 		c.unsent = append(c.unsent, a)
@@ -151,7 +164,18 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 		}
 		l.wake(j.sender.at(j.Tx.Nonce + 1))
 	}
-	took := p.Cost(l.world.Lap(gas))
+	lap := l.world.Lap(gas)
+	took := p.Cost(lap)
+	if !stands {
+		j.took = lap
+	}
+	if isHeld && l.hold.job != j { // the clock has not moved, so the hold's end did not count its run
+		j.client.owe(l.clock.Now(), took)
+	}
+	if isHeld && stands {
+		l.queue.Charge(j.client.id, int64(took))
+		return took
+	}
 	cost += took
 	j.client.cost += (cost - j.client.cost) / 32
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
@@ -203,6 +227,10 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 		return false
 	}
 	cells := p.cells[:len(accesses)]
+	if l.writesReserved(j, p) {
+		l.makeWay(j)
+		return false
+	}
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
 		l.hold.hasRenewed = true
@@ -219,7 +247,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 		l.loadPages(j, cells)
 		l.awaitOrRetry(j, fetches)
 		return false
-	case j.Exact && l.awaitWriters(cells):
+	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run):
 		return false
 	case !l.isAdmitted(j, run, fetches):
 		return false
@@ -402,7 +430,7 @@ func (c *chain) wasLate(a *attempt) {
 
 func (l *Lane) send(a *attempt) *finish.Attempt {
 	j := a.job
-	j.ahead /= 2 // it was enough, so another hold should not build on it
+	j.aim, j.ahead = 0, j.ahead/2 // it was enough, so another hold should not build on it
 	if a.fetches != nil {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)

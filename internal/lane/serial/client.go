@@ -1,9 +1,11 @@
 package serial
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -29,10 +31,13 @@ const (
 
 	// The lane holds for a job whose keys have moved away from it in so many rounds, or it would never catch up with them.
 	roundsToHold = 3
-	// After maxHolds, one that is not saved is returned. One that is saved is held twice as long each time.
+	// After maxHolds, one that is not saved is returned. One that is saved waits for a reservation.
 	maxHolds = 8
-	// mostAhead bounds how far ahead the runs of a held job aim.
-	mostAhead = 30 * time.Second
+	// A hold lasts for longestHold at most, unless a few round trips or three of its job's runs take longer.
+	longestHold = 100 * time.Millisecond
+	// A client's holds take no more than one part in holdShare of the time, however idle the lane is, once they have taken holdBurst.
+	holdShare = 2
+	holdBurst = 100 * time.Millisecond
 )
 
 type clients struct {
@@ -51,6 +56,14 @@ type client struct {
 
 	guessWindow, guessing int
 	lapses                fair.Debt
+
+	repaidAt time.Duration // when its holds so far will have been only its share of the time
+	resting  []*job        // wait for their holds
+}
+
+// owe notes that the lane has served only this client, for so long from that time.
+func (c *client) owe(since, length time.Duration) {
+	c.repaidAt = max(c.repaidAt, since) + holdShare*length
 }
 
 func (all *clients) join(name string) *client {
@@ -100,7 +113,7 @@ type hold struct {
 }
 
 func (j *job) needsHold(now time.Duration) bool {
-	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.client.isDistrusted(now)
+	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.holds >= maxHolds || j.client.isDistrusted(now)
 }
 
 // mayGuessInHold reports whether a job is held only for being heavy, and has not guessed wrong yet.
@@ -109,15 +122,62 @@ func (j *job) mayGuessInHold(now time.Duration) bool {
 	return j.Heavy && j.rounds == 0 && !j.Exact && !j.client.isDistrusted(now)
 }
 
-func (l *Lane) beginHold(j *job) {
-	l.Counts.Holds++
-	patience, now := l.log.Overdue(), l.clock.Now()
-	if j.Replaces != 0 {
-		patience <<= min(j.holds, maxHolds)
+// takeHold begins a hold for a job, and is the only way to one. If the job
+// may not have one now it reports false, and has set the job aside or returned it.
+func (l *Lane) takeHold(j *job) bool {
+	now, length := l.clock.Now(), l.holdFor(j)
+	from := j.client.repaidAt - holdShare*holdBurst
+	if owner := l.reserved.job; owner != nil && owner.blockAt > now && owner.blockAt < now+length {
+		from = max(from, owner.blockAt) // or that would miss its block
 	}
+	switch {
+	case l.reserved.job == j:
+	case j.holds >= maxHolds && j.Replaces == 0:
+		l.giveBack(j, protocol.KeysMove, nil)
+		return false
+	case j.holds >= maxHolds:
+		l.awaitReservation(j)
+		return false
+	case from > now:
+		l.rest(j, from)
+		return false
+	}
+	l.Counts.Holds++
 	j.holds++
-	length := patience + max(3*j.cost, 2*j.ahead)
 	l.hold = hold{job: j, since: now, until: now + length, length: length}
+	return true
+}
+
+// holdFor returns how long a job's next hold may last.
+func (l *Lane) holdFor(j *job) time.Duration {
+	patience := l.log.Overdue()
+	wanted := patience + 2*j.ahead
+	if j.Replaces != 0 {
+		wanted += patience<<min(j.holds, maxHolds) - patience
+	}
+	return max(min(wanted, l.longestHold()), patience+3*j.runTime())
+}
+
+func (l *Lane) longestHold() time.Duration { return max(longestHold, 2*l.log.Overdue()) }
+
+// runTime returns how long to allow for a job's run. One that has lost its core once must not be taken for very long.
+func (j *job) runTime() time.Duration { return max(j.cost, min(j.took, 8*j.cost)) }
+
+// rest sets a job aside until about that time. It keeps its credit, so that its gateway keeps the rest of its flow.
+func (l *Lane) rest(j *job, until time.Duration) {
+	c := j.client
+	j.stage, c.resting = deferred, append(c.resting, j)
+	if len(c.resting) == 1 {
+		l.clock.After(max(until-l.clock.Now(), sweepEvery), func() { l.admitAll(&c.resting) })
+	}
+}
+
+func (l *Lane) admitAll(waiting *[]*job) {
+	jobs := *waiting
+	*waiting = nil
+	for _, j := range jobs {
+		l.admit(j)
+	}
 }
 
 // awaitsChain reports whether the held job has to wait until the chain has been sent. Its long run would make those attempts miss their block.
@@ -126,14 +186,58 @@ func (l *Lane) awaitsChain() bool {
 	return j != nil && j.Heavy && j.attempt == nil && len(l.chain.unsent) > 0
 }
 
-// aimHeld chooses a block for the runs of a held job. Its keys may follow its block, and take a few runs to find.
-// All who come after it wait for that block too, so the aim moves further out only when the last one has been reached.
+// aimHeld chooses a block for the next run of a held job. Its keys may follow its block, and take a few runs to find.
+// So the aim stays for as long as a run can reach it. The next is further out, but within the time for which its keys stand still.
 func (l *Lane) aimHeld(j *job) {
-	c, now := &l.chain, l.clock.Now()
-	if c.aim < now+c.lead {
-		j.ahead = min(max(j.ahead*3/2, 2*j.cost+l.log.RoundTrip), mostAhead)
-		c.aim = now + c.lead + j.ahead
+	now := l.clock.Now()
+	soonest := l.chain.aimAt(now)
+	if j.aim >= max(soonest, now+j.runTime()) {
+		return
 	}
+	least := max(2*j.cost, j.runTime()*5/4) + l.log.RoundTrip
+	if l.reserved.job == j {
+		j.ahead = max(min((l.reserved.until-now)/2, mostAhead), least)
+	} else {
+		j.ahead = max(min(j.ahead*3/2, l.longestHold()/2), least)
+	}
+	j.aim = soonest + j.ahead
+}
+
+// keep notes a held job's run, so that it need not be repeated after a wait. It returns the copy that lasts.
+func (j *job) keep(p prediction) prediction {
+	run := *p.Run
+	run.Result = new(*run.Result)
+	run.Result.Accesses = slices.Clone(run.Result.Accesses)
+	j.kept = prediction{Run: &run, cells: slices.Clone(p.cells[:len(run.Result.Accesses)])}
+	return j.kept
+}
+
+// keptRun returns the run that a job has kept, unless that is too late for the chain.
+func (l *Lane) keptRun(j *job) prediction {
+	p := j.kept
+	j.kept, j.blockAt = prediction{}, 0
+	if p.Run == nil || l.hold.job != j || l.log.Timing(p.Run, j.aim, l.clock.Now()) == predict.Late {
+		return prediction{}
+	}
+	for i, c := range p.cells { // they may have been dropped
+		p.cells[i] = l.table.cellOf(&c.key, nil)
+	}
+	return p
+}
+
+// awaitBlock reports true, and has a held job wait, if its run is for a later block than the chain aims at. All behind it would wait for that.
+func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
+	c, now := &l.chain, l.clock.Now()
+	at := l.log.BlockBegins(j.aim) - c.lead
+	if l.hold.job != j || at <= now || l.log.Timing(run, j.aim, c.aimAt(now)) != predict.Early {
+		return false
+	}
+	j.blockAt = at
+	if l.reserved.job == j {
+		l.endHold(j)
+		j.stage = deferred
+	}
+	return true
 }
 
 // continueHold returns the held job if that is to be predicted again, and reports whether the hold lasts.
@@ -157,7 +261,7 @@ func (l *Lane) continueHold() (_ *job, isHeld bool) {
 		l.retry(j, fetches)
 		return nil, false
 	}
-	if j.attempt != nil || anyOpen(h.fetches) || h.writer != nil && h.writer.phase != over {
+	if j.attempt != nil || anyOpen(h.fetches) || l.clock.Now() < j.blockAt || h.writer != nil && h.writer.phase != over {
 		return nil, true
 	}
 	if !l.takeTurn(j) {
@@ -170,7 +274,9 @@ func (l *Lane) continueHold() (_ *job, isHeld bool) {
 // endHold lets the lane go on, if it holds for this job.
 func (l *Lane) endHold(j *job) {
 	if l.hold.job == j {
-		l.queue.Charge(j.client.id, int64(l.clock.Now()-l.hold.since))
+		length := l.clock.Now() - l.hold.since
+		l.queue.Charge(j.client.id, int64(length))
+		j.client.owe(l.hold.since, length)
 		l.hold = hold{}
 	}
 }

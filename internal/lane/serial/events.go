@@ -41,6 +41,7 @@ func (l *Lane) placed(a *attempt, admission *protocol.Admission) {
 	if admission.Previous == 0 {
 		a.previous = nil
 	}
+	l.endReservation(a.job)
 	l.advanceSender(a.job.sender, a.job.Tx.Nonce+1)
 }
 

@@ -48,6 +48,7 @@ const (
 	early                 // the nonce before its own
 	queued                // the lane's core
 	fetching              // witnesses or code, outside the chain
+	deferred              // the end of a rest between holds, or of a reservation, or its own reservation or block
 	chained               // the end of its attempt
 )
 
@@ -59,7 +60,7 @@ type job struct {
 	sender  *sender
 
 	stage   stage
-	place   fair.Item[*job] // in the queue, if it is queued
+	place   fair.Item[*job] // in the queue, or among those that wait for a reservation
 	attempt *attempt        // if it is chained
 
 	credited  bool          // it holds some of its gateway's credit
@@ -68,11 +69,18 @@ type job struct {
 	offeredAt time.Duration
 	queuedAt  time.Duration
 	cost      time.Duration // of its last run
+	took      time.Duration // and how long that really took
 	rounds    int           // runs that needed witnesses which they could not guess, or which did not come
-	ahead     time.Duration // how far its last held runs aimed
 	holds     int
 	misses    int // of its block
 	voids     uint8
+
+	// While it goes alone, its runs have an aim of their own. It stays out of the chain until that is the chain's too.
+	aim, ahead time.Duration // and how far ahead that was when it was chosen
+	kept       prediction    // its last run, which may yet stand
+	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
+
+	outlasted uint8 // its reservations that were too short
 
 	structure *common.Address // see finish.Attempt
 	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.
@@ -113,7 +121,7 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 
 // admit queues a job that has no attempt, if it is its turn.
 func (l *Lane) admit(j *job) {
-	j.stage, j.attempt = atHand, nil
+	j.stage, j.attempt, j.blockAt = atHand, nil, 0
 	if l.takeTurn(j) {
 		l.enqueue(j)
 	}
@@ -126,8 +134,13 @@ func (l *Lane) enqueue(j *job) {
 	l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
 }
 
-func (l *Lane) dequeue() *job {
-	j := l.queue.Pop()
+// dequeue takes the next job out of the queue. One that is ahead of others which are in hand may have to go back.
+func (l *Lane) dequeue(isAhead bool) (j *job) {
+	if isAhead {
+		j = l.queue.PopAhead()
+	} else {
+		j = l.queue.Pop()
+	}
 	j.stage = atHand
 	j.gateway.queued--
 	j.client.queued--
@@ -137,10 +150,11 @@ func (l *Lane) dequeue() *job {
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.
 func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 	l.Counts.StepsAside++
-	if l.hold.job == j {
+	if l.hold.job == j && l.reserved.job != j {
 		l.hold.fetches = fetches
 		return
 	}
+	l.endHold(j)
 	j.stage, j.attempt = fetching, nil
 	l.fetcher.Await(fetches, func() { l.admit(j) })
 }
@@ -156,6 +170,7 @@ func (l *Lane) giveBack(j *job, reason protocol.Reason, code []protocol.CodeRef)
 func (l *Lane) forget(j *job) {
 	l.jobs--
 	l.endHold(j)
+	l.endReservation(j)
 	j.client.leave(l.clock.Now())
 	j.stage, j.attempt = atHand, nil
 	l.leaveSender(j)

@@ -7,6 +7,9 @@
 // There is one way to recover. Whenever the map turns out to be wrong, because of a guess, a write from outside the lane or an attempt
 // that was turned down, the lane walks the chain from its start, and runs again whatever has other inputs. See repair.go.
 //
+// No job stops the others for long. One that must go alone gets short holds (client.go), and if it is saved and those
+// are not enough, a reservation, which stops only the writers of its keys (reserve.go).
+//
 // Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
 //
 // A Lane is a step function. Its driver gives it offers, the finisher's events and the sequencers' updates. It calls
@@ -23,6 +26,7 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -40,6 +44,8 @@ type World interface {
 	fetch.Hosts
 	// Submit gives attempts to the lane's finisher.
 	Submit([]*finish.Attempt)
+	// Reserve is the finisher's.
+	Reserve(keys []entry.Key)
 	Report(gateway string, report *protocol.ReportRequest)
 	// Lap returns how long the lane's core has worked since the last call. It has run so much gas meanwhile.
 	Lap(gas uint64) time.Duration
@@ -68,6 +74,7 @@ type Counts struct {
 	Reruns           uint64 // of the runs, those made in walks
 	StepsAside       uint64 // waits outside the chain, for witnesses or code
 	Holds            uint64 // times that the lane served one transaction alone
+	Reservations     uint64 // times that it kept the keys of one transaction still
 	TurnedDown       uint64
 	Late             uint64 // predictions that missed their block
 	Voids            uint64
@@ -88,6 +95,7 @@ type Lane struct {
 	clients  clients
 	jobs     int
 	hold     hold
+	reserved reservations
 	gateways []*gateway
 
 	table table
@@ -119,12 +127,14 @@ func (l *Lane) Flush() time.Duration {
 		l.sweepCells()
 		l.chain.compact()
 		l.checkOnParticipants()
+		l.sweepReservation()
 	}
 	l.world.Lap(0)
 	unsent := len(l.chain.unsent)
 	due := l.sendReady()
 	// What a step sends may leave only at its end, and a held job's run can outlast the block of those attempts.
-	if l.hold.job != nil && len(l.chain.unsent) < unsent || l.work() {
+	// Nor is anything added to a chain that has just been aimed anew, and has yet to be sent.
+	if l.hold.job != nil && len(l.chain.unsent) < unsent || due <= now || l.work() {
 		due = now // to send its attempts, by a clock that has moved on
 	}
 	if l.jobs > 0 {
@@ -132,6 +142,12 @@ func (l *Lane) Flush() time.Duration {
 	}
 	if l.hold.job != nil {
 		due = min(due, l.hold.until)
+		if at := l.hold.job.blockAt; at > now {
+			due = min(due, at)
+		}
+	}
+	if j := l.reserved.job; j != nil && j.blockAt > now {
+		due = min(due, j.blockAt)
 	}
 	return min(due, l.fetcher.Flush(), l.flushReports())
 }
@@ -149,7 +165,7 @@ func (l *Lane) work() bool {
 			break
 		}
 		l.absorb(j.Offer)
-		spent += max(l.predict(j, prediction{}), time.Microsecond)
+		spent += max(l.predict(j, l.keptRun(j)), time.Microsecond)
 	}
 	return spent > 0
 }
@@ -162,17 +178,20 @@ func (l *Lane) nextJob() *job {
 			return j
 		}
 	}
-	for l.queue.Ready() && !l.isCongested() {
-		j := l.dequeue()
-		if !l.takeTurn(j) {
+	for !l.isCongested() {
+		j := l.reserved.due(l.clock.Now())
+		if j == nil && !l.queue.Ready() {
+			break
+		} else if j == nil {
+			j = l.dequeue(false)
+		}
+		needsHold := j.needsHold(l.clock.Now())
+		if !l.takeTurn(j) || needsHold && !l.takeHold(j) {
 			continue
 		}
 		l.returnCredit(j)
-		if j.needsHold(l.clock.Now()) {
-			l.beginHold(j)
-			if l.awaitsChain() {
-				return nil
-			}
+		if l.awaitsChain() {
+			return nil
 		}
 		return j
 	}

@@ -1,9 +1,15 @@
 package serial
 
 import (
+	"time"
+
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
 )
+
+// A walk runs unsent attempts again for about walkFor. It sends any others that no longer stand back to the queue, where they take turns with
+// everybody's. Nothing is sent during a walk, so one without a bound would make all behind it late, and cause a longer one.
+const walkFor = entry.BlockInterval / 4
 
 // A culprit is the client whose attempt was the first to go wrong since the last walk. It pays for the work that is thrown away.
 type culprit struct {
@@ -47,14 +53,17 @@ func (l *Lane) repair() {
 	for _, a := range c.sent {
 		gas += l.walkSent(a)
 	}
+	sentTook := l.world.Lap(gas)
+	c.walked = 0
+	l.aimPastWalk(sentTook)
 	for _, a := range c.unsent {
 		if a.phase != over {
-			gas += l.walkUnsent(a)
+			l.walkUnsent(a)
 		}
 	}
 	c.wrong = false
 
-	took, blamed := l.world.Lap(gas), c.culprit
+	took, blamed := sentTook+c.walked+l.world.Lap(0), c.culprit
 	c.culprit = culprit{}
 	switch client := blamed.client; {
 	case client == nil:
@@ -67,6 +76,28 @@ func (l *Lane) repair() {
 		client.lapse(l.clock.Now())
 	}
 	l.queue.Charge(blamed.client.id, int64(took))
+}
+
+// aimPastWalk has the attempts that are late aim at a block that they can still reach once all have been run again. The walk has taken so long already.
+func (l *Lane) aimPastWalk(took time.Duration) {
+	c, now := &l.chain, l.clock.Now()
+	var again time.Duration
+	for _, a := range c.unsent {
+		if again >= walkFor {
+			break
+		}
+		if j := a.job; a.phase != over && !j.needsHoldAfter(true) && l.log.Timing(a.run, a.aim, now) == predict.Late {
+			again += j.runTime()
+		}
+	}
+	if again > 0 {
+		c.aimAt(now + min(took, walkFor) + again)
+	}
+}
+
+// needsHoldAfter reports whether a job whose attempt no longer stands can't be run again in its place.
+func (j *job) needsHoldAfter(wasLate bool) bool {
+	return j.Exact || j.Heavy || wasLate && j.misses >= roundsToHold
 }
 
 // walkSent follows an attempt whose claims are fixed, as its hosts will run it. It returns the gas that this took.
@@ -129,12 +160,12 @@ func (a *attempt) setOutputs(o *entry.Outcome) (changed bool) {
 	return changed
 }
 
-// walkUnsent predicts an attempt again, in its place, unless it still stands. It returns the gas that this took.
-func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
+// walkUnsent predicts an attempt again, in its place, unless it still stands.
+func (l *Lane) walkUnsent(a *attempt) {
 	c, j := &l.chain, a.job
 	if previous := a.previous; previous != nil && (previous.void || previous.hasNoPlace()) {
 		l.withdraw(a)
-		return 0
+		return
 	}
 	changed, misled := false, (*cell)(nil)
 	for i := range a.uses {
@@ -150,14 +181,14 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 	late := l.log.Timing(a.run, a.aim, l.clock.Now()) == predict.Late
 	if !late && (!changed || j.Exact) { // an exact one is to be turned down: see hold
 		a.apply()
-		return 0
+		return
 	}
-	if j.Exact || j.Heavy || late && j.misses >= roundsToHold { // it needs a hold
+	if j.needsHoldAfter(late) {
 		if misled != nil {
 			j.rounds++
 		}
 		l.withdraw(a)
-		return 0
+		return
 	}
 	if late {
 		a.aim = c.aimAt(l.clock.Now())
@@ -168,6 +199,13 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 	} else if changed {
 		c.culprit.spoil(a)
 	}
+	if c.walked >= walkFor {
+		if late {
+			j.misses++
+		}
+		l.withdraw(a)
+		return
+	}
 
 	// If its own guess was wrong, it may not hold up the chain with another.
 	l.Counts.Reruns++
@@ -177,5 +215,9 @@ func (l *Lane) walkUnsent(a *attempt) (gas uint64) {
 	if !l.adopt(a, run, misled == nil) {
 		l.remove(a)
 	}
-	return run.Gas
+	j.took = l.world.Lap(run.Gas)
+	c.walked += j.took
+	if c.culprit.client == nil { // its own dependence on the block, or on a key that others write, has cost this
+		l.queue.Charge(j.client.id, int64(run.Cost(j.took)))
+	}
 }

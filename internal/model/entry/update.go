@@ -23,8 +23,11 @@ const (
 	ClaimedHot             // likewise, and the key is written very often
 	Written                // the entry is settled, and has left a value
 	Misleading             // a write of the key has spoiled a prediction
+	Reserved               // the lane keeps the key still for one transaction, so its writers are to go there
 
 	newsBits = 2
+	// The last two kinds have no position, so they share their bits, and differ in its place.
+	packedReserved = 1<<newsBits | uint64(Misleading)
 )
 
 // Tag hashes a key, and is never zero. Whoever knows the seed can make keys collide, so clients must not learn it.
@@ -46,6 +49,9 @@ func Mix(h, word uint64) uint64 {
 // Append adds the update to those that are packed already.
 func (u *Update) Append(packed []byte) []byte {
 	packed = binary.LittleEndian.AppendUint64(packed, u.Tag)
+	if u.News == Reserved {
+		return binary.AppendUvarint(packed, packedReserved)
+	}
 	packed = binary.AppendUvarint(packed, uint64(u.Position)<<newsBits|uint64(u.News))
 	if u.News == Written {
 		packed = appendWord(packed, &u.Value)
@@ -61,6 +67,8 @@ func Updates(packed []byte) iter.Seq[Update] {
 			u := Update{Tag: tag, Position: Position(n >> newsBits), News: News(n % (1 << newsBits))}
 			if u.News == Written {
 				r.word(&u.Value)
+			} else if n == packedReserved {
+				u.Position, u.News = 0, Reserved
 			}
 			if r.failed || !yield(u) {
 				return

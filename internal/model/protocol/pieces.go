@@ -28,6 +28,10 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 		p := pieceFor(key.Msgsize())
 		p.Misleading = append(p.Misleading, key)
 	}
+	for _, key := range r.Reserved {
+		p := pieceFor(key.Msgsize())
+		p.Reserved = append(p.Reserved, key)
+	}
 	for _, submission := range r.Submissions {
 		p := pieceFor(submission.Msgsize())
 		p.Submissions = append(p.Submissions, submission)

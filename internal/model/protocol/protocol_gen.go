@@ -12233,8 +12233,8 @@ func (z *SubmitReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -12257,11 +12257,19 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
-	for za0004 := range z.Submissions {
-		o, err = z.Submissions[za0004].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
+	for za0004 := range z.Reserved {
+		o, err = z.Reserved[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0004)
+			err = msgp.WrapError(err, "Reserved", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
+	for za0005 := range z.Submissions {
+		o, err = z.Submissions[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Submissions", za0005)
 			return
 		}
 	}
@@ -12308,8 +12316,8 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Trust.Roster)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Trust.Vouchers)))
-		for za0005 := range z.Trust.Vouchers {
-			o = msgp.AppendString(o, z.Trust.Vouchers[za0005])
+		for za0006 := range z.Trust.Vouchers {
+			o = msgp.AppendString(o, z.Trust.Vouchers[za0006])
 		}
 	}
 	return
@@ -12323,8 +12331,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -12394,18 +12402,36 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Reserved")
+		return
+	}
+	if cap(z.Reserved) >= int(zb0005) {
+		z.Reserved = (z.Reserved)[:zb0005]
+	} else {
+		z.Reserved = make([]entry.Key, zb0005)
+	}
+	for za0004 := range z.Reserved {
+		bts, err = z.Reserved[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved", za0004)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Submissions")
 		return
 	}
-	if cap(z.Submissions) >= int(zb0005) {
-		z.Submissions = (z.Submissions)[:zb0005]
+	if cap(z.Submissions) >= int(zb0006) {
+		z.Submissions = (z.Submissions)[:zb0006]
 	} else {
-		z.Submissions = make([]Submission, zb0005)
+		z.Submissions = make([]Submission, zb0006)
 	}
-	for za0004 := range z.Submissions {
-		bts, err = z.Submissions[za0004].UnmarshalMsg(bts)
+	for za0005 := range z.Submissions {
+		bts, err = z.Submissions[za0005].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0004)
+			err = msgp.WrapError(err, "Submissions", za0005)
 			return
 		}
 	}
@@ -12483,14 +12509,14 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Trust == nil {
 			z.Trust = new(Trust)
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Trust")
 			return
 		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 			return
 		}
 		z.Trust.Roster, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12498,21 +12524,21 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Trust", "Roster")
 			return
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Trust", "Vouchers")
 			return
 		}
-		if cap(z.Trust.Vouchers) >= int(zb0007) {
-			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0007]
+		if cap(z.Trust.Vouchers) >= int(zb0008) {
+			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0008]
 		} else {
-			z.Trust.Vouchers = make([]string, zb0007)
+			z.Trust.Vouchers = make([]string, zb0008)
 		}
-		for za0005 := range z.Trust.Vouchers {
-			z.Trust.Vouchers[za0005], bts, err = msgp.ReadStringBytes(bts)
+		for za0006 := range z.Trust.Vouchers {
+			z.Trust.Vouchers[za0006], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Trust", "Vouchers", za0005)
+				err = msgp.WrapError(err, "Trust", "Vouchers", za0006)
 				return
 			}
 		}
@@ -12536,8 +12562,12 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += z.Misleading[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Submissions {
-		s += z.Submissions[za0004].Msgsize()
+	for za0004 := range z.Reserved {
+		s += z.Reserved[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Submissions {
+		s += z.Submissions[za0005].Msgsize()
 	}
 	if z.Move == nil {
 		s += msgp.NilSize
@@ -12563,8 +12593,8 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0005 := range z.Trust.Vouchers {
-			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0005])
+		for za0006 := range z.Trust.Vouchers {
+			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0006])
 		}
 	}
 	return

@@ -56,6 +56,7 @@ type SubmitRequest struct {
 	Code        [][]byte
 	Settled     []entry.Settlement
 	Misleading  []entry.Key // whose writers have spoiled a prediction. They are passed on in updates
+	Reserved    []entry.Key // whose writers are to go to the lane for a moment. Likewise
 	Submissions []Submission
 	Move        *MoveRequest  // comes alone, and not from a gateway
 	Team        *TeamChange   // likewise

@@ -163,9 +163,14 @@ func (q *Queue[T]) next() *Item[T] { return q.ready.children[0].children[0].chil
 
 // Pop removes the item that is next, and charges its cost. The queue must be ready.
 func (q *Queue[T]) Pop() T {
+	q.served = max(q.served, q.ready.children[0].order)
+	return q.PopAhead()
+}
+
+// PopAhead is Pop for an item that may yet be put back, after its cost has been refunded. Its client then stands where it stood.
+func (q *Queue[T]) PopAhead() T {
 	item := q.next()
 	flow, client := item.parent, item.parent.parent
-	q.served = max(q.served, client.order)
 	flow.charge(item.cost)
 	client.charge(item.cost)
 	q.Remove(item)

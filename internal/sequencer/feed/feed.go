@@ -58,6 +58,9 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(e
 		for _, key := range request.Misleading {
 			f.push(update{key: key, news: entry.Misleading})
 		}
+		for _, key := range request.Reserved {
+			f.push(update{key: key, news: entry.Reserved})
+		}
 	}
 	for _, e := range batch.Entries {
 		f.addEntry(e, isHot)

@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // Forty-five calls come at once from one client, to fifteen contracts, and then nothing more. No node fails. Each hashes for 15M gas, which takes
@@ -19,7 +18,6 @@ import (
 //
 // See TestAuditABurstOfLongRunsThatReadTheBlockDrains in gateway/txpool. This one needs a machine on which the run takes over 100 ms.
 func TestAuditABurstOfLongRunsThatReadTheBlockEnds(t *testing.T) {
-	known.Bug(t, 61)
 	for name, op := range map[string]vm.OpCode{"control": vm.CHAINID, "block.number": vm.NUMBER} {
 		t.Run(name, func(t *testing.T) {
 			const calls, contracts = 45, 15

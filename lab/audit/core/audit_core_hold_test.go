@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // coreRatchet is a contract with two functions, both heavy. With calldata it adds one to slot 0.
@@ -33,7 +32,6 @@ func coreRatchet() []byte {
 // That call is heavy and void twice, so the lane holds for it. But the heavy calls which move its keys never go to the lane, so no hold stops them.
 // Each hold is longer than the last, and the next begins as soon as the lane's queue is empty.
 func TestAuditOneSavedTransactionDoesNotFreezeTheLane(t *testing.T) {
-	known.Bug(t, 59)
 	nft, ratchet := coreAddressIn(0, "nft"), coreAddressIn(1, "ratchet")
 	n := coreStart(t, cluster.Shape{Gateways: 2, Lanes: 1, Replicas: 1}, map[common.Address]cluster.Account{nft: {Code: coreMint().Bytes()}, ratchet: {Code: coreRatchet()}}, false)
 	mints := n.dial(0, 1).stream(t, 10*time.Millisecond, func() string { return coreCall(nft, nil) })

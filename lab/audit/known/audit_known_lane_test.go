@@ -18,7 +18,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/known"
 )
 
 // This is txpool's TestAuditKnownCallsThatReadTheBlockDoNotStopTheLane on real processes, with eight addresses.
@@ -28,7 +27,6 @@ import (
 // a queue, so the calls are cheap until a flag is set, and wait in the lane for their senders' first nonces. Then each takes 1.4M gas.
 // After that burst, four calls a second come for 30 s. A sender's quick nonces go to the lane.
 func TestAuditKnownCallsThatReadTheBlockDoNotStopARealLane(t *testing.T) {
-	known.Bug(t, 60)
 	const gas, number = 0x5a, 0x43 // opcodes
 	for name, seed := range map[string]byte{"control": gas, "NUMBER": number} {
 		t.Run(name, func(t *testing.T) {

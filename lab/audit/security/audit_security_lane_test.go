@@ -13,8 +13,6 @@ import (
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
-
-	"weft.dev/weft/lab/known"
 )
 
 // secWrongProof is a well-formed input of the point evaluation precompile whose proof does not hold.
@@ -50,7 +48,6 @@ func secRestless(accounts []*ecdsa.PrivateKey) []byte {
 // One client without a key, funds or a contract sends one heavy transaction, and ten empty ones a second.
 // Another client's calls of a busy contract, which have nothing to do with those, must not be held up for long.
 func TestAuditOneHeavyTransactionDoesNotStopTheLane(t *testing.T) {
-	known.Bug(t, 59)
 	const lasts, allowed = 60 * time.Second, 5 * time.Second
 	n := secStart(t, "--gateways", "2", "--lanes", "1")
 	team := n.client(0, secBystanderIP, n.weft("team", "add", "exchange"))

@@ -1,0 +1,106 @@
+package txpool_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/lane/serial"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// In these tests many runs read their block, and miss it. Running them again must not make the next ones late too.
+
+// spareCores are a lane's serial.Cores. Its loop waits for the one that has most to do.
+type spareCores struct {
+	lane   *lane
+	worked []time.Duration
+}
+
+func (c *spareCores) Count() int { return len(c.worked) }
+
+func (c *spareCores) Each(n int, do func(core, i int)) {
+	clear(c.worked)
+	for i := range n {
+		do(slices.Index(c.worked, slices.Min(c.worked)), i)
+	}
+	c.lane.freeAt += slices.Max(c.worked)
+}
+
+func (c *spareCores) Lap(core int, gas uint64) time.Duration {
+	took := time.Duration(gas) * c.lane.n.perGas
+	c.worked[core] += took
+	return took
+}
+
+// The whole burst is in the lane's queue at once, and the calls turn dear only there.
+func TestABurstOfDearCallsThatReadTheBlockPassesTheLane(t *testing.T) {
+	const calls, clients, gas = 200, 4, 1_350_000
+	for _, op := range []vm.OpCode{vm.NUMBER, vm.TIMESTAMP} {
+		for _, c := range []struct {
+			cores, slots int
+			takes        time.Duration
+		}{{1, 32, 27 * ms}, {6, 32, 13 * ms}, {6, 32, 27 * ms}, {6, 1, 27 * ms}, {6, 32, 80 * ms}, {32, calls, 27 * ms}} {
+			t.Run(fmt.Sprintf("%v, %d cores, %d slots, %v each", op, c.cores, c.slots, c.takes), func(t *testing.T) {
+				tally := addressIn(1, "tally")
+				code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP1, vm.SLOAD).Push(1).Op(vm.ADD, vm.SWAP1, vm.SSTORE).Push(800_000).Op(vm.MLOAD, op)
+				n := startHot(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{tally: {Code: code.Bytes()}}})
+				l := n.lane
+				l.Lane = serial.New(serial.Config{ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Cores: &spareCores{l, make([]time.Duration, c.cores)}}, &l.clock, l)
+				n.perGas = 0
+				n.gateways[0].take(n.newAccount().call(0, tally, nil)).runs(time.Second)
+				n.heat(entry.Key{Address: tally, Kind: entry.Code})
+				n.pass(200 * ms)
+
+				l.freeAt = n.now + 50*ms
+				var burst []*submission
+				for i := range calls {
+					burst = append(burst, n.gateways[i/clients%len(n.gateways)].takeFrom(fmt.Sprint("client ", i%clients), n.newAccount().call(0, tally, word(i%c.slots).Bytes())))
+				}
+				n.pass(45 * ms)
+				n.perGas = c.takes / gas
+				stop, began := n.stream(50*ms, hot, nil), n.now
+				for _, s := range burst {
+					s.runs(began + 3*calls*c.takes - n.now)
+				}
+				atMost(n, "runs that walks repeated", l.Counts.Reruns, calls)
+				_, longest := stop()
+				atMost(n, "a mint's wait", longest, 300*ms+15*c.takes)
+			})
+		}
+	}
+}
+
+// Each call's slot is named by a slot of its block, so it takes two runs for one block. The queue for a core is far longer than any aim allows for.
+func TestABurstOfLongRunsWhoseSlotsFollowTheBlockDrains(t *testing.T) {
+	const takes, calls = 150 * ms, 60
+	table := map[common.Hash]common.Hash{}
+	for block := range 5000 {
+		table[word(block)] = word(1_000_000 + block)
+	}
+	for _, clients := range []int{1, calls} {
+		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
+			contracts := map[common.Address]cluster.Account{}
+			for i := range 15 {
+				contracts[addressIn(0, i)] = cluster.Account{Code: burn(program.New()).Op(vm.NUMBER, vm.SLOAD, vm.SLOAD).Bytes(), Storage: table}
+			}
+			n := start(t, setup{contracts: contracts})
+			n.perGas, n.noPages = takes/burnt, true
+			g := n.gateways[0]
+			var all []*submission
+			for i := range calls {
+				all = append(all, g.takeFrom(fmt.Sprint("client ", i%clients), n.newAccount().call(0, addressIn(0, i%15), nil)))
+			}
+			for _, s := range all {
+				s.runs(5*time.Minute - n.now)
+			}
+			t.Logf("all have ended after %v, and %d runs were late", n.now, g.Counts().Late)
+		})
+	}
+}

@@ -1,0 +1,37 @@
+# Bug 60: a burst of dear calls that read `block.number` stopped the lane
+
+## How it showed
+
+Four clients sent 200 calls of 13 ms each, once. The lane finished 8 transactions in the next 40 s, and no mint of another client. Seed 144 of the simulation was a mild case.
+
+## Cause
+
+When the first unsent attempt had missed its block, a walk ran every late one again, for a block at most 60 ms after the walk began. A walk of more than 160 ms
+always ended too late. The same step then added another batch, so the next walk was longer.
+
+The exact test for this showed a second cause, which needs no block. A batch takes up to 96 jobs from the fair queue, and puts back those that it has had no time for.
+Taking them had moved the queue's virtual time on, so a client whose job was put back lost its place. Behind dear jobs, a light one was put back for as long as the burst lasted: over 5 s.
+
+## Fix
+
+- A walk runs unsent attempts again for about 25 ms. Any others that no longer stand go back to the queue, where they take turns and can use all cores. This holds for every walk, whatever caused it.
+- Late attempts aim at a block past the time that the walk will take, and that step adds no new work. Each is charged to its own client.
+- A batch that has run for long repeats no run on the loop: a job whose run ahead does not stand goes back too.
+- `fair.Queue.PopAhead` takes a job without moving the virtual time, and a job that is put back is refunded. So its client stands where it stood.
+
+## Tests
+
+- `TestABurstOfDearCallsThatReadTheBlockPassesTheLane`, in `gateway/txpool`, is exact: on a fake clock the whole burst is in the lane's queue at once, and turns dear only there.
+  It has 1, 6 and 32 cores, runs of 13 to 80 ms, and both `NUMBER` and `TIMESTAMP`. Eleven of its twelve cases fail without the fix.
+- `TestBurstThatReadsTheBlockEndsWhileTheLoadGoesOn`, in `lab/sim`. Its cases in the lane fail without the fix. Seed 144 passes, with the seeds' traffic unchanged.
+- The reviewers' `TestAuditKnownCallsThatReadTheBlockDoNotStopTheLane` and, on real processes, `TestAuditKnownCallsThatReadTheBlockDoNotStopARealLane`. The last depends on timing, and can pass without the fix.
+
+## Cost
+
+After a wrong guess early in a long chain, the attempts beyond 25 ms of runs pass through the queue again, and their nonces with them. Not measured on real processes. No format changes.
+
+A walk still follows all attempts that have been sent, and those runs have no bound but the number in flight.
+
+## Attempts that failed
+
+With only the bounded walk the burst ended, but another client's mint waited for up to 6 s. That was the second cause.
