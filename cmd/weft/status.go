@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
-	"errors"
+	"context"
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,11 +15,14 @@ import (
 	"weft.dev/weft/internal/platform/node"
 )
 
+// listTime outlasts an ordinary change of leader.
+const listTime = 3 * time.Second
+
 func statusCommand() *cobra.Command {
 	var target checkedNetwork
 	cmd := &cobra.Command{
 		Use:   "status [--dir DIR | --cluster FILE]",
-		Short: "Show a network's health, and fail if transactions are held up",
+		Short: "Show a network's health, and fail if transactions are held up, sealing trails the log or a node is down",
 		Args:  cobra.NoArgs,
 	}
 	target.addFlags(cmd)
@@ -29,11 +34,19 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		defer n.Close()
+		listing, cancel := context.WithTimeout(cmd.Context(), listTime)
+		defer cancel()
+		unlisted := n.UpdateNodes(listing) // the file may be from before a change of nodes
 		monitor := health.NewMonitor(n)
 		second := time.After(time.Second)
 		monitor.Look() // latency is measured from one look to the next
 		<-second
-		report := monitor.Look()
+		report := *monitor.Look()
+		if unlisted != nil {
+			text := fmt.Sprintf("The log's list of nodes could not be had, so this report has only those of the cluster file: %v", unlisted)
+			report.Problems = append(slices.Clip(report.Problems), health.Problem{Severe: true, Text: text})
+			slices.SortStableFunc(report.Problems, health.WorstFirst)
+		}
 		switch {
 		case *asJSON:
 			err = printJSON(report)
@@ -42,10 +55,7 @@ func statusCommand() *cobra.Command {
 		default:
 			report.Print(cmd.OutOrStdout(), 16)
 		}
-		if len(report.Problems) > 0 && report.Problems[0].Severe {
-			return errors.New("the network is not healthy")
-		}
-		return err
+		return cmp.Or(report.Err(), err)
 	}
 	return cmd
 }

@@ -42,6 +42,11 @@ func (n *checkedNetwork) audit(ctx context.Context) (*verify.Audit, error) {
 		return nil, err
 	}
 	defer net.Close()
+	listing, cancel := context.WithTimeout(ctx, 10*listTime)
+	defer cancel()
+	if err := net.UpdateNodes(listing); err != nil { // the file may be from before a change of nodes
+		return nil, fmt.Errorf("asking the sequencers for the list of nodes: %w", err)
+	}
 	return verify.Network(ctx, file, net)
 }
 

@@ -53,8 +53,7 @@ const (
 	scrubStep = 100 * time.Millisecond
 )
 
-// sealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
-func sealInterval(file *cluster.File) time.Duration { return min(file.Retention()/4, time.Minute) }
+func sealInterval(file *cluster.File) time.Duration { return file.SealInterval() }
 
 // relistInterval is how often the whole store is listed, to notice what has been deleted or put back.
 // A new segment that is lost is thus noticed while the relays still have its blocks.

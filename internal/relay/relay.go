@@ -37,6 +37,7 @@ type Relay struct {
 	durable    atomic.Uint64
 	flushDue   chan struct{}
 	full       atomic.Pointer[string]
+	unsealedMs atomic.Int64 // as in protocol.HealthReply
 
 	disk    sync.RWMutex      // held for reading while the archive is in use
 	archive *logstore.Archive // nil while it is being replaced

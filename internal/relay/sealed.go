@@ -22,6 +22,8 @@ const (
 	sealedInterval = 500 * time.Millisecond
 	// sealLife bounds the use of history's answers by a relay that has been held up since it asked.
 	sealLife = 3 * time.Second
+	// takeOverTime is about how long it takes until another history node writes in place of one that has failed.
+	takeOverTime = 20 * time.Second
 	// Sealing is overdue once it trails the log by the retention, or by this long.
 	longestSealing = 10 * time.Minute
 	// A disk counts as full with less than a hundredth free, or this much. While sealing is overdue the
@@ -73,6 +75,7 @@ func (r *Relay) watchHistory(ctx context.Context) {
 			return
 		}
 		r.full.Store(new(r.whyFull()))
+		r.unsealedMs.Store(r.stalledSealing().Milliseconds())
 	}
 }
 
@@ -148,6 +151,15 @@ func (r *Relay) unsealed() (blocks, bytes uint64) {
 		return nil
 	})
 	return blocks, bytes
+}
+
+// stalledSealing returns how far history trails the log, if two segments and a change of writer don't explain that.
+func (r *Relay) stalledSealing() time.Duration {
+	blocks, _ := r.unsealed()
+	if behind := time.Duration(blocks) * entry.BlockInterval; behind > 2*r.env.Cluster.SealInterval()+takeOverTime {
+		return behind
+	}
+	return 0
 }
 
 func (r *Relay) whyFull() string {

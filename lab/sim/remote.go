@@ -142,6 +142,11 @@ func (o gatewayWorld) Nonces(senders []common.Address, confirmed bool, done func
 	}, done)
 }
 
+// FindRecent is Find, since nothing is pruned here.
+func (o gatewayWorld) FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
+	o.Find(hash, seq, done)
+}
+
 func (o gatewayWorld) Find(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
 	fallible(o.remote, func() (*entry.Place, error) {
 		return insist(o.node, o.w.sequencers, func(s *sequencer) (*entry.Place, status) {

@@ -115,7 +115,7 @@ func (s *stats) describeSteps(_ context.Context, request *protocol.FindRequest) 
 func (s *stats) describe(health *protocol.HealthReply) {
 	status, _ := s.pipeline.Status()
 	health.InFlight, health.States, health.Waiting = status.Jobs, status.InState, status.Waiting
-	health.Backlog = status.Backlog
+	health.Backlog, health.HeldUp = status.Backlog, s.pipeline.heldUp()
 	for i := range s.waits {
 		health.Waits = append(health.Waits, protocol.Bucket{UpToMs: shortestWaitMs * math.Exp2(float64(i)/bucketsToTwice), Count: s.waits[i].Load()})
 	}

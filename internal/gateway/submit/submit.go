@@ -158,3 +158,8 @@ func (p *Pipeline) Status() (status txpool.Status, counts txpool.Counts) {
 	p.world.Await(func() { status, counts = p.pool.Status(), p.pool.Counts() })
 	return status, counts
 }
+
+func (p *Pipeline) heldUp() (held map[string]int) {
+	p.world.Await(func() { held = p.pool.HeldUp() })
+	return held
+}

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
 )
@@ -94,12 +95,26 @@ func (w *world) Nonces(senders []common.Address, confirmed bool, done func(*prot
 
 func (w *world) Find(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
 	remote.Background(w.World, func() (*entry.Place, error) {
-		attempts, err := w.env.Network.Find(w.ctx, seq, hash)
-		if len(attempts) == 0 {
-			return nil, err
-		}
-		return &attempts[len(attempts)-1].Place, nil
+		return lastPlace(w.env.Network.Find(w.ctx, seq, hash))
 	}, done)
+}
+
+func (w *world) FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
+	remote.Background(w.World, func() (*entry.Place, error) {
+		return lastPlace(w.env.Network.FindVia(seq, hash, func(old bool, ask peers.Lookup) (*protocol.EntriesReply, error) {
+			if old {
+				return new(protocol.EntriesReply), nil
+			}
+			return ask(w.ctx)
+		}))
+	}, done)
+}
+
+func lastPlace(attempts []*entry.Entry, err error) (*entry.Place, error) {
+	if len(attempts) == 0 {
+		return nil, err
+	}
+	return &attempts[len(attempts)-1].Place, nil
 }
 
 func (w *world) Balance(address common.Address, done func(entry.Witness, error)) {

@@ -79,6 +79,7 @@ type job struct {
 	footprint  footprint
 	isOverdue  bool // it was under way at backlogAge, and has yet to be given room to stay
 	timeline   Timeline
+	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
 }
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
@@ -110,6 +111,11 @@ type Timeline struct {
 
 func (p *Pool) age(j *job) time.Duration { return p.clock.Now() - j.timeline.Arrived }
 
+// waitsForSender reports whether the job's wait may be its client's doing, as when a nonce has been left out.
+func (j *job) waitsForSender() bool {
+	return j.sender != nil && (j.state == awaitingNonce || j.state == resting && j.sender.known && j.tx.Nonce > j.sender.next)
+}
+
 // A jobRef is a job for as long as that stays in its state.
 type jobRef struct {
 	j     *job
@@ -132,6 +138,9 @@ func (p *Pool) setState(j *job, next state) {
 		j.queue = nil
 	}
 	wasWaiting := j.state.isWaiting()
+	if j.waitsForSender() {
+		j.freedAt = p.clock.Now()
+	}
 	p.count(j, -1)
 	j.state = next
 	j.epoch++

@@ -321,6 +321,15 @@ func (g *gateway) Nonces(senders []common.Address, _ bool, done func(*protocol.N
 }
 
 func (g *gateway) Find(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
+	g.FindRecent(hash, seq, func(place *entry.Place, err error) {
+		if place == nil && g.n.noHistory {
+			err = errors.New("history is unavailable for now")
+		}
+		done(place, err)
+	})
+}
+
+func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
 	reach := func() uint64 { return cmp.Or(g.n.relaySeq, g.n.rules.Head().Seq) }
 	g.ask(others, func() bool { return reach() < seq }, func() func() {
 		var place *entry.Place

@@ -49,6 +49,8 @@ type World interface {
 	Nonces(senders []common.Address, confirmed bool, done func(*protocol.NoncesReply, error))
 	// Find returns the place of a transaction's last attempt in a log that reaches seq, or nil.
 	Find(hash common.Hash, seq uint64, done func(*entry.Place, error))
+	// FindRecent is Find in only as much of the log as the relays have, so it needs no history, and nil proves nothing.
+	FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error))
 	// Balance reads an account's balance at the end of the log.
 	Balance(address common.Address, done func(entry.Witness, error))
 }
@@ -223,6 +225,27 @@ type Status struct {
 	Backlog int           // of those, how many have waited for over a second
 	Bytes   int           // of the transactions, without their runs and offers
 	Lane    protocol.Lane // as the sequencers name it
+}
+
+// heldUpSample bounds the time that HeldUp takes.
+const heldUpSample = 4096
+
+// HeldUp counts the transactions that have had no outcome for over protocol.HeldUpAfter through no fault of their senders,
+// by what they wait for. If the pool holds very many, it estimates that from a sample.
+func (p *Pool) HeldUp() map[string]int {
+	held, seen := map[string]int{}, 0
+	for _, j := range p.jobs {
+		if !j.waitsForSender() && p.clock.Now()-max(j.timeline.Arrived, j.freedAt) > protocol.HeldUpAfter {
+			held[stateNames[j.state]]++
+		}
+		if seen++; seen == heldUpSample {
+			break
+		}
+	}
+	for state := range held {
+		held[state] = held[state] * len(p.jobs) / seen
+	}
+	return held
 }
 
 // Status describes the pool.

@@ -3,6 +3,7 @@ package txpool
 import (
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
@@ -49,8 +50,8 @@ func (p *Pool) findOriginal(j *job) {
 	}
 	p.setState(j, checking)
 	ref, s := j.ref(), j.sender
-	find := func(otherwise func()) {
-		p.world.Find(j.tx.Hash, max(p.probes.seq, p.log.Head.Seq), func(place *entry.Place, err error) {
+	find := func(search func(common.Hash, uint64, func(*entry.Place, error)), otherwise func()) {
+		search(j.tx.Hash, max(p.probes.seq, p.log.Head.Seq), func(place *entry.Place, err error) {
 			switch {
 			case ref.job() == nil:
 			case err != nil:
@@ -64,17 +65,18 @@ func (p *Pool) findOriginal(j *job) {
 	}
 	// The news of the nonce may be wrong, or ahead of all that this gateway has heard from
 	// the log. So a refusal needs the leader's word, and a search that reaches as far.
-	find(func() {
+	// Only that one goes on to history: the original may be too new for the first, and must not wait for history then.
+	find(p.world.FindRecent, func() {
 		p.probes.confirmed.add(s, func(err error) {
 			switch {
 			case ref.job() == nil:
 			case err != nil:
-				p.end(j, err)
+				find(p.world.Find, func() { p.end(j, err) })
 			case s.free <= j.tx.Nonce:
 				j.nature.insists = true
 				p.wake(j)
 			default:
-				find(func() { p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, s.free)) })
+				find(p.world.Find, func() { p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, s.free)) })
 			}
 		})
 	})

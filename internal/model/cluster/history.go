@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // HistorySettings say where history nodes keep the past. A network without such nodes keeps only its retention.
@@ -19,6 +20,9 @@ type HistorySettings struct {
 
 // BacklogBytes is BacklogMiB, or its default: about half an hour at 25,000 transactions a second.
 func (h HistorySettings) BacklogBytes() uint64 { return cmp.Or(h.BacklogMiB, 32<<10) << 20 }
+
+// SealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
+func (f *File) SealInterval() time.Duration { return min(f.Retention()/4, time.Minute) }
 
 // HistoryStore returns the address of the shared store, or nothing if there is none.
 func (f *File) HistoryStore() string {

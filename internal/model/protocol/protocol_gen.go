@@ -3214,9 +3214,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 26
+	// map header, size 28
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x1a, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x1c, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -3289,6 +3289,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Full"
 	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendString(o, z.Full)
+	// string "UnsealedMs"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.UnsealedMs)
 	// string "Largest"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
@@ -3361,6 +3364,13 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendInt(o, z.Waiting[za0008].Count)
+	}
+	// string "HeldUp"
+	o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
+	o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
+	for za0009, za0010 := range z.HeldUp {
+		o = msgp.AppendString(o, za0009)
+		o = msgp.AppendInt(o, za0010)
 	}
 	return
 }
@@ -3511,6 +3521,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Full, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Full")
+				return
+			}
+		case "UnsealedMs":
+			z.UnsealedMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnsealedMs")
 				return
 			}
 		case "Largest":
@@ -3743,6 +3759,34 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "HeldUp":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeldUp")
+				return
+			}
+			if z.HeldUp == nil {
+				z.HeldUp = make(map[string]int, zb0013)
+			} else if len(z.HeldUp) > 0 {
+				clear(z.HeldUp)
+			}
+			for zb0013 > 0 {
+				var za0010 int
+				zb0013--
+				var za0009 string
+				za0009, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HeldUp")
+					return
+				}
+				za0010, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HeldUp", za0009)
+					return
+				}
+				z.HeldUp[za0009] = za0010
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3767,7 +3811,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0001 := range z.Quarantined {
 		s += z.Quarantined[za0001].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
+	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
 	for za0004 := range z.Objections {
 		s += z.Objections[za0004].Msgsize()
 	}
@@ -3784,7 +3828,13 @@ func (z *HealthReply) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0006) + msgp.IntSize
 		}
 	}
-	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize))
+	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
+	if z.HeldUp != nil {
+		for za0009, za0010 := range z.HeldUp {
+			_ = za0010
+			s += msgp.StringPrefixSize + len(za0009) + msgp.IntSize
+		}
+	}
 	return
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/compat"
@@ -38,6 +40,7 @@ type HealthReply struct {
 	Log         *LogHealth   // sequencers only
 	Quarantined []Quarantine // likewise
 	Full        string       // why a relay, if its sequencer leads, has new transactions refused
+	UnsealedMs  int64        // how far history trails a relay's log, if that is much more than a segment
 
 	// Hosts only.
 	Largest    []ContractSize // as measured lately, largest first
@@ -54,7 +57,12 @@ type HealthReply struct {
 	States  map[string]int
 	Backlog int          // transactions that have waited for over a second
 	Waiting []GroupCount // transactions that a group holds up
+	// HeldUp is like States, for those that have had no outcome for HeldUpAfter, apart from any wait for an earlier nonce.
+	HeldUp map[string]int
 }
+
+// HeldUpAfter is when a transaction counts as held up.
+const HeldUpAfter = 5 * time.Second
 
 // A LaneHealth is a lane's account of its work.
 type LaneHealth struct {

@@ -42,6 +42,7 @@ type Editor struct {
 	network  *peers.Network
 	dev      *launch.Control // nil unless a launcher here runs every node
 	reserved node.Ports
+	retired  []string // the names of nodes that have been removed
 }
 
 // Open connects to the network of a cluster file, and tells out what happens.
@@ -77,7 +78,7 @@ func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, 
 
 // Remove takes a node off the list, unless the network needs it.
 func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
-	if _, err := e.File.Node(name); err != nil {
+	if _, err := e.File.Node(name); err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
 		return err
 	}
 	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
@@ -94,7 +95,9 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 // and removes the old one. With the same name, it gives the node other addresses.
 func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, machine string, force bool) error {
 	old, err := e.File.Node(name)
-	if err != nil {
+	if _, absent := e.File.Node(heir.Name); err != nil && absent == nil && slices.Contains(e.retired, name) {
+		return e.Remove(ctx, name, force) // the command is being repeated, and only the files may be left to do
+	} else if err != nil {
 		return err
 	}
 	heir.Role, heir.Group, heir.Archive = old.Role, old.Group, old.Archive
@@ -202,8 +205,13 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 		}
 	}
 	roster, err := ask(ctx, e, protocol.ChangeNodes, request)
-	if err != nil || roster.Version <= e.File.Version {
+	if err != nil {
 		return err
+	}
+	// A change that is in effect already may have been interrupted after it saved the cluster file, and before it made the others.
+	asksNothing := request.Add == nil && request.Remove == ""
+	if e.retired = roster.Retired; roster.Version < e.File.Version || roster.Version == e.File.Version && asksNothing {
+		return nil
 	}
 	if e.dev != nil {
 		for _, n := range e.File.Nodes { // while the launcher still knows them

@@ -170,7 +170,11 @@ func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate)
 	if err := os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644)
+	// The certificate comes last, and whole: once it is there, Make leaves the pair alone.
+	if err := os.WriteFile(base+".crt.new", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(base+".crt.new", base+".crt")
 }
 
 func loadPair(dir, name string) (tls.Certificate, error) {

@@ -12,6 +12,9 @@ import (
 
 var severity = map[bool]int{true: 1}
 
+// WorstFirst is the order of a report's problems.
+func WorstFirst(a, b Problem) int { return severity[b.Severe] - severity[a.Severe] }
+
 // report judges a survey.
 func (s *survey) report() *Report {
 	r := &Report{Rate: max(0, s.activity.Rate-s.activity.VoidRate), VoidRate: s.activity.VoidRate}
@@ -62,11 +65,12 @@ func (s *survey) report() *Report {
 	r.findProblems()
 	s.judgeSettlements(r)
 	s.judgeProgress(r)
+	s.judgeWaits(r)
 	r.Lanes, r.Waits = s.lanes(), s.waits()
 	r.Versions = s.versions()
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)
-	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return severity[b.Severe] - severity[a.Severe] })
+	slices.SortStableFunc(r.Problems, WorstFirst)
 	return r
 }
 

@@ -2,7 +2,9 @@ package health
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -78,6 +80,49 @@ func (s *survey) judgeProgress(r *Report) {
 			r.add(false, "The clock of %s is %v %s the log's time", n.Name, seconds(own.ClockErrorMs).Abs(), side)
 		}
 	}
+}
+
+// judgeWaits reports the work that stands still outside the log, which it may although every node answers the operator.
+func (s *survey) judgeWaits(r *Report) {
+	for _, member := range s.members {
+		reply := s.replies[member.Name]
+		if reply == nil || len(reply.HeldUp) == 0 {
+			continue
+		}
+		count, commonest := 0, ""
+		for _, state := range slices.Sorted(maps.Keys(reply.HeldUp)) {
+			if count += reply.HeldUp[state]; reply.HeldUp[state] > reply.HeldUp[commonest] {
+				commonest = state
+			}
+		}
+		what := cmp.Or(waitsInWords[commonest], commonest)
+		if commonest == "group" && len(reply.Waiting) > 0 {
+			g := slices.MaxFunc(reply.Waiting, func(a, b protocol.GroupCount) int { return a.Count - b.Count }).Group
+			if state := r.group(g).State; state == Down || state == Lagging {
+				continue // that has been said
+			}
+			what = fmt.Sprintf("group %d, which answers the operator: see the gateway's links to its hosts", g)
+		}
+		r.add(true, "%d transactions have been held up at %s for over %v. Most wait for %s", count, member.Name, protocol.HeldUpAfter, what)
+	}
+	if leader := s.replies[r.Leader]; leader != nil && leader.UnsealedMs > 0 {
+		r.add(true, "Sealing trails the log by %v, so nothing more is pruned: see the history nodes", seconds(leader.UnsealedMs))
+	}
+}
+
+// Err is nil if nothing is held up or may be wrong, and every node on the list answers.
+func (r *Report) Err() error {
+	if slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Severe }) {
+		return errors.New("the network is not healthy")
+	}
+	nodes := slices.Clone(r.Nodes)
+	for _, g := range r.Groups {
+		nodes = append(nodes, g.Hosts...)
+	}
+	if i := slices.IndexFunc(nodes, func(n Node) bool { return n.State == Down }); i >= 0 {
+		return fmt.Errorf("the network works, but %s is down", nodes[i].Name)
+	}
+	return nil
 }
 
 func (r *Report) whyUnfinished(u *protocol.Unfinished) string {

@@ -72,7 +72,7 @@ type Latency struct {
 
 // A Problem is something that an operator should know.
 type Problem struct {
-	Severe bool   `json:"severe"` // transactions are held up, or results may be wrong
+	Severe bool   `json:"severe"` // transactions or sealing are held up, or results may be wrong
 	Text   string `json:"text"`
 }
 

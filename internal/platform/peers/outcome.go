@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // OutcomeOverdue is how long a group may take over an outcome before the caller looks for it elsewhere too.
@@ -49,6 +50,7 @@ type search struct {
 	request       protocol.AwaitRequest
 	done          func(*entry.Outcome, error)
 	widened, over atomic.Bool
+	asksHistory   atomic.Bool
 	began         time.Time
 }
 
@@ -81,8 +83,25 @@ func (s *search) askOthers(final bool, suspected []entry.Group) {
 	Go(s.ctx, s.network.Participants(s.place.Groups[1:]), protocol.Await, request, Patience, func(outcome *entry.Outcome, err error) {
 		if err == nil || final {
 			s.end(outcome, err)
+		} else {
+			s.askHistoryIfPruned(err)
 		}
 	})
+}
+
+// askHistoryIfPruned has history asked beside the lead, which may never answer, once another host has pruned the entry.
+// The search goes on if history fails: a host that was rebuilt lately says so of entries that are not sealed yet.
+func (s *search) askHistoryIfPruned(err error) {
+	if rpc.CodeOf(err) != rpc.Pruned || len(s.network.History()) == 0 || s.asksHistory.Swap(true) {
+		return
+	}
+	go func() {
+		for ; s.ctx.Err() == nil; wait.For(s.caller, historyPatience) {
+			if outcome, err := AskHistory(s.caller, s.network, protocol.Await, &protocol.AwaitRequest{Position: s.place.Position}); err == nil {
+				s.end(outcome, nil)
+			}
+		}
+	}()
 }
 
 // widen asks more groups as others come to be suspected or overdue. To do so sooner would only spread a busy group's work.
@@ -107,6 +126,7 @@ func (s *search) widen() {
 			if err == nil {
 				s.end(outcome, nil)
 			}
+			s.askHistoryIfPruned(err)
 		})
 		return
 	}

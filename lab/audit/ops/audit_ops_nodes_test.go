@@ -45,7 +45,6 @@ func TestAuditReplaceKeepsTheLastCopyOfHistory(t *testing.T) {
 
 // docs/nodes.md: "An interrupted command can be run again."
 func TestAuditAnInterruptedNodeAddCanBeRunAgain(t *testing.T) {
-	known.Bug(t, 56)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	add := []string{"node", "add", "relay-0", "--role", "relay", "--wait=false", "--dir", n.dir}
 	// This ends the command after it has saved the cluster file, as a kill or a full disk would.
@@ -64,7 +63,6 @@ func TestAuditAnInterruptedNodeAddCanBeRunAgain(t *testing.T) {
 
 // docs/nodes.md lets other copies of the cluster file "stay as they are". The tools that check a network go by such a copy alone.
 func TestAuditVerifyAndStatusSeeNodesThatWereAdded(t *testing.T) {
-	known.Bug(t, 27)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	n.count(n.deployCounter())
 	older := t.TempDir()
@@ -161,7 +159,6 @@ func TestAuditTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn(t *testing.T) {
 // docs/operators.md: weft status "exits 1 if transactions are held up". Here the only gateway can't reach the only group,
 // as behind a wrong firewall rule, so no transaction gets through. The operator reaches every node.
 func TestAuditStatusFailsWhileNoTransactionGetsThrough(t *testing.T) {
-	known.Bug(t, 27)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	counter, etc, astray := n.deployCounter(), t.TempDir(), *n.File
 	astray.Nodes = slices.Clone(astray.Nodes)

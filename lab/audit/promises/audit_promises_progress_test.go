@@ -26,7 +26,6 @@ import (
 // A transaction writes to groups 0 and 1, and another only to group 0. Then group 0 is paused, and both receipts are asked for again and
 // again while they pass out of the retention and into history. Every answer should come, though the group stays paused.
 func TestAuditReceiptsOutliveTheirGroupWhileTheyArePruned(t *testing.T) {
-	known.Bug(t, 42)
 	const groups, retention = 3, 4 * time.Second
 	both, second := promAddressIn("both", 0, groups), promAddressIn("second", 1, groups)
 	alone, other := promAddressIn("alone", 0, groups), promAddressIn("other", 1, groups)
@@ -129,7 +128,6 @@ func TestAuditMintsGoOnWhileTheLaneCannotReachTheHosts(t *testing.T) {
 //
 // Each transaction is new, and goes to three gateways at once, as from a client that hedges or a load balancer that retries.
 func TestAuditANewTransactionAtSeveralGatewaysNeedsNoHistory(t *testing.T) {
-	known.Bug(t, 45)
 	const gateways = 3
 	mint := promAddressIn("mint", 0, 1)
 	n := promStart(t, devnet.Config{

@@ -1,0 +1,21 @@
+# Bug 27: `weft status` and `weft verify` passed for what they had not checked
+
+## How it showed
+The only gateway could not reach the only group, so no transaction got through, and `weft status` said that every node was healthy. It said the same while sealing had stopped.
+With a cluster file from before a `weft node add`, both commands left the new host out.
+
+## Cause
+Status judged groups by the operator's own links, and transactions only once they were in the log. Nothing compared history with the log. Both commands took the nodes from the file.
+
+## Fix
+- Each gateway reports the transactions that have had no outcome for 5 s, by what they wait for. Time spent waiting for an earlier nonce does not count, since that may be the client's doing. Any such transaction is a severe problem.
+- The leader's relay reports when its seal trails by more than two segments and 20 s. That is severe too.
+- Both commands take the list of nodes from the leader, and fail if they can't.
+- `weft status` also exits 1 while any node on that list is down. That is not marked as severe in the report, since the network works.
+
+## Tests
+`TestAuditStatusFailsWhileNoTransactionGetsThrough`, `TestAuditVerifyAndStatusSeeNodesThatWereAdded`, `TestStatusFailsWhileANodeIsDownAndSaysWhenSealingTrails`, `TestWhatWaitsForAGroupIsHeldUpButNotWhatWaitsForItsSender`.
+
+## Cost
+A script that runs `weft status` now sees a failure for one dead replica, and for an overload that keeps transactions for over 5 s. With no leader, the command takes 3 s longer.
+A gateway's loop looks at up to 4,096 transactions for each report; with more in flight the count is an estimate, and a few that are held up among very many may be missed. `HealthReply` has two more fields. Speed was not measured.
