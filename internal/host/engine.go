@@ -64,10 +64,12 @@ type engine struct {
 	storeNow    signal
 	shared      atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
-	mu       sync.Mutex
-	graph    *schedule.Graph
-	watchers schedule.Watchers // one is told nil if its outcome takes too long
-	advanced chan struct{}     // closed when the watermark or the store moves; nil if nobody waits
+	mu        sync.Mutex
+	graph     *schedule.Graph
+	lightRuns runQueue
+	heavyRuns runQueue
+	watchers  schedule.Watchers // one is told nil if its outcome takes too long
+	advanced  chan struct{}     // closed when the watermark or the store moves; nil if nobody waits
 }
 
 // A signal wakes one goroutine, and never blocks.
@@ -120,7 +122,7 @@ func (e *engine) change(f func()) {
 }
 
 func (e *engine) unlockAndStart() {
-	ready, needs, urged := e.graph.Ready(nil), e.graph.Needs(), e.graph.Urged()
+	ready, needs, urged := e.takeReady(nil), e.graph.Needs(), e.graph.Urged()
 	e.mu.Unlock()
 	for _, t := range urged {
 		e.askLead(t)
@@ -185,15 +187,18 @@ func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 		}
 
 		e.lockEagerly()
-		e.graph.Finish(t, outcome)
+		e.finish(t, outcome)
 		watchers := e.watchers.AnsweredBy(t)
-		ready = e.graph.Ready(ready[:0])
+		ready = e.takeReady(ready)
 		t = nil
 		chains := 0
 		for _, r := range ready {
 			if chains += min(r.Waiters(), 1); t == nil || r.Waiters() > t.Waiters() {
 				t = r
 			}
+		}
+		if chains == 0 && len(later) > 0 { // or a long queue would keep those earlier tasks waiting
+			t = nil
 		}
 		e.mu.Unlock()
 
@@ -316,9 +321,10 @@ func (e *engine) storeResults() error {
 			e.mu.Unlock()
 		}
 		e.mu.Lock()
+		e.graph.Shed()
 		e.announce()
 		e.metrics.backlog.Set(float64(e.graph.Backlog()))
-		e.mu.Unlock()
+		e.unlockAndStart()
 		e.metrics.stored.Set(float64(through))
 		if len(tasks) >= fewEntries {
 			time.Sleep(storeEvery)

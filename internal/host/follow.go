@@ -32,9 +32,10 @@ const (
 	// deafAfter is how long all relays may take over a position that is known to be saved.
 	deafAfter = 150 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
-	maxBacklog   = 50_000
-	maxCreations = 4096 // of at most 24 KB each
-	maxUnsettled = 1024
+	maxBacklog      = 50_000
+	maxBacklogBytes = 64 << 20
+	maxCreations    = 4096 // of at most 24 KB each
+	maxUnsettled    = 1024
 )
 
 // A pace says how long a host that stands by rests between two requests for entries: for about as long as a batch takes to gather.
@@ -172,7 +173,7 @@ func (e *engine) watermark() entry.Position {
 
 func (e *engine) followRequest() *protocol.FollowRequest {
 	e.mu.Lock()
-	for (e.graph.Backlog() > maxBacklog || e.graph.Creations() > maxCreations) && e.ctx.Err() == nil {
+	for (e.graph.Backlog() > maxBacklog || e.graph.BacklogBytes() > maxBacklogBytes || e.graph.Creations() > maxCreations) && e.ctx.Err() == nil {
 		e.mu.Unlock()
 		time.Sleep(storeEvery / 4)
 		e.mu.Lock()

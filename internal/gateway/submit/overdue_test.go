@@ -2,6 +2,7 @@ package submit_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,13 +20,17 @@ import (
 // The group answers pings and gives witnesses, so nobody suspects it. It only never gives an outcome.
 func TestAnOutcomeThatIsOverdueIsFoundElsewhere(t *testing.T) {
 	app := addressIn(1)
-	code := program.New().Push(1_000_000).Op(vm.MLOAD, vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()
-	ctx, c, p := start(t, map[common.Address]cluster.Account{app: {Code: code}})
+	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Push(200_000)
+	_, loop := code.Jumpdest() // so heavy that the gateway leaves it to the hosts
+	code.Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(loop).Op(vm.JUMPI)
+	ctx, c, p := start(t, map[common.Address]cluster.Account{app: {Code: code.Bytes()}})
 	env := c.Start("host-1-0", host.Run)
 	if _, err := p.Send(ctx, call(addressIn(1), nil)); err != nil { // so the host has its own handlers
 		t.Fatal(err)
 	}
-	protocol.Await.Handle(env.Server, func(context.Context, *protocol.AwaitRequest) (*entry.Outcome, error) {
+	var asked sync.Map
+	protocol.Await.Handle(env.Server, func(_ context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		asked.Store(request.Position, true)
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
@@ -35,8 +40,12 @@ func TestAnOutcomeThatIsOverdueIsFoundElsewhere(t *testing.T) {
 		for placement.ByHash(senderOf(t, raw), 2) != g {
 			raw = call(app, nil)
 		}
-		if result, err := p.Send(ctx, raw); err != nil || result.Outcome.Verdict != entry.Committed {
+		result, err := p.Send(ctx, raw)
+		if err != nil || result.Outcome.Verdict != entry.Committed {
 			t.Fatalf("from a sender of group %d: %v, %+v", g, err, result.Outcome)
+		}
+		if _, ok := asked.Load(result.Place.Position); !ok {
+			t.Logf("the group was not asked for position %d", result.Place.Position)
 		}
 	}
 }

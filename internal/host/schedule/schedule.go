@@ -6,7 +6,8 @@
 // A Graph does no I/O. Its caller adds the group's entries in log order, and
 // after each call takes Ready, Needs and Urged. It runs each ready task, on any core,
 // and calls Finish. It meets each need with Learn or, if nobody answers, with
-// Recompute, and calls Abandon if it can do neither. Now and then it stores Prefix and calls Stored and Forget.
+// Recompute, and calls Abandon if it can do neither. Now and then it stores Prefix and calls Stored, Shed and Forget.
+// It bounds its memory by leaving ready tasks until they are Runnable.
 //
 // Only one host has to Start an entry and collect its inputs: the one in the lead
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
@@ -36,6 +37,7 @@ type Task struct {
 	missing int
 	stage   stage
 	noted   bool // its settlement has come, and has decided Doomed
+	bytes   int  // what it takes beyond the ordinary, once it is finished
 	since   int  // the generation in which it came
 }
 
@@ -86,6 +88,8 @@ type Graph struct {
 	published  map[entry.Key][]entry.Witness
 	generation int
 	recomputed int // the last generation in which anything was
+
+	memory memory
 
 	ready []*Task
 	urged []*Task
@@ -244,6 +248,7 @@ func (g *Graph) Finish(t *Task, o *entry.Outcome) {
 	t.Outcome, t.Inputs, t.Code, t.Data = o, nil, nil, nil
 	t.slot.used = g.generation
 	g.offer(t.slot, o)
+	g.count(t)
 }
 
 // Learn takes an outcome, or a part of one, that another host has told.

@@ -31,6 +31,7 @@ func (g *Graph) Hold(e *entry.Entry, data any) *Task {
 	t := &Task{Work: entry.Work{Entry: e}, Data: data, slot: g.slot(e.Position), since: g.generation}
 	t.slot.task = t
 	g.own = append(g.own, t)
+	g.memory.entries += excess(entryBytes(e))
 	for i := range e.Claims {
 		if c := &e.Claims[i]; c.Write && c.Group == g.group {
 			g.versions[c.Key] = append(g.versions[c.Key], t)

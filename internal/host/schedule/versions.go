@@ -76,6 +76,7 @@ func (g *Graph) Creations() int { return g.creations }
 // unfinished one before them, and the position that they reach.
 func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	for g.executed < len(g.own) && g.own[g.executed].Outcome != nil {
+		g.memory.prefix += g.own[g.executed].bytes
 		g.executed++
 	}
 	through = g.watermark
@@ -85,9 +86,11 @@ func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	return g.own[:g.executed:g.executed], through
 }
 
-// Stored notes that the store has the first n tasks of Prefix.
+// Stored notes that the store has the first n tasks of Prefix, and takes them out of the list that it returned.
 func (g *Graph) Stored(n int) {
 	for _, t := range g.own[:n] {
+		g.memory.entries -= excess(entryBytes(t.Entry))
+		g.memory.prefix -= t.bytes
 		for i := range t.Entry.Claims {
 			c := &t.Entry.Claims[i]
 			if !c.Write || c.Group != g.group {
@@ -103,6 +106,7 @@ func (g *Graph) Stored(n int) {
 			}
 		}
 	}
+	clear(g.own[:n]) // or the array would keep their outcomes
 	g.own, g.executed = g.own[n:], g.executed-n
 }
 
@@ -124,6 +128,7 @@ func (g *Graph) Forget() {
 			g.recomputed = g.generation
 		}
 	}
+	g.Shed()
 	if g.recomputed < g.generation-1 {
 		clear(g.published)
 	}

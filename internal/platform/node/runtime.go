@@ -36,8 +36,9 @@ var mostGarbageBytes = map[cluster.Role]float64{
 }
 
 // memoryGoalBytes is what a role tries to keep Go's memory within, by collecting more often as it gets near.
-// With its relay's cache, which is not Go's, a sequencer then stays within 2 GiB. Setting GOMEMLIMIT replaces it.
-var memoryGoalBytes = map[cluster.Role]float64{cluster.Sequencer: 1500 << 20}
+// With its relay's cache, which is not Go's, a sequencer then stays within 2 GiB, and a host with its store's within 1 GiB.
+// Setting GOMEMLIMIT replaces it.
+var memoryGoalBytes = map[cluster.Role]float64{cluster.Sequencer: 1500 << 20, cluster.Host: 640 << 20}
 
 // paceCollector lets garbage grow with the rate at which it is made. No fixed
 // GOGC suits both a busy node with a small heap, which would collect every few

@@ -16,8 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-
-	"weft.dev/weft/lab/known"
 )
 
 // hostsMemoryLimit is three times what docs/operators.md gives for a host at 25,000 tx/s.
@@ -27,7 +25,6 @@ const hostsMemoryLimit = 3 << 29
 // 100 bytes that each revert with 450 KB. They need no witness, so they are ordered. The group must then come back.
 // The test kills a host that passes hostsMemoryLimit, as the kernel would on a small machine.
 func TestAuditAGroupCatchesUpInBoundedMemory(t *testing.T) {
-	known.Bug(t, 64)
 	t.Run("control: they revert with 32 bytes", func(t *testing.T) { hostsCatchUpOnReverts(t, 32) })
 	t.Run("they revert with 450 KB", func(t *testing.T) { hostsCatchUpOnReverts(t, 450_000) })
 }
