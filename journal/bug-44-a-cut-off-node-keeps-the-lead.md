@@ -9,9 +9,10 @@ Time alone made a node able again, and a writer that lost the lead threw its wor
 ## Fix
 After a failure a node is able only once a relay has given it a batch that is not sealed yet. If no node is able, each still tries after its rest.
 And a writer that gives way seals its draft first, so nodes that take turns, for whatever reason, still get on.
+A node whose writer fails again and again for another reason, as when only its uploads hang, rests twice as long each time, up to about eight minutes, while another is able.
 
 ## Tests
-`TestAuditAHistoryNodeThatIsCutOffLetsAnotherFinishASegment`.
+`TestAuditAHistoryNodeThatIsCutOffLetsAnotherFinishASegment`, `TestAWriterThatGivesWaySealsItsDraft`, `TestANodeThatKeepsFailingLeavesTheLeadForLonger`.
 
 ## Cost
 A change of writer leaves a short segment. Not measured.

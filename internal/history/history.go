@@ -49,6 +49,8 @@ const (
 	longestStall = longestSilence + 5*time.Second
 	// A node whose writer has failed lets another try for this many rounds.
 	restRounds = 4
+	// While another writes, the rest doubles with each failure, so often. A node whose uploads hang would otherwise keep the lead most of the time.
+	mostDoublings = 6
 	// A scrub reads a megabyte at each step. Between passes it rests for the relistInterval.
 	scrubStep = 100 * time.Millisecond
 )
@@ -80,6 +82,7 @@ type historian struct {
 	failure   error // the last writer's, until something is sealed again
 	failedAt  time.Time
 	failedEnd uint64
+	relapses  int  // failures that have each come soon after another
 	cutOff    bool // a writer has failed, and no relay has given this node the log since
 }
 
@@ -159,7 +162,7 @@ func (h *historian) step(ctx context.Context) error {
 		return m.Name == h.env.Self.Name && able || others[m.Name] != nil && others[m.Name].Able
 	})
 	// If no node is able, each tries when it has rested.
-	writes := first >= 0 && nodes[first].Name == h.env.Self.Name || first < 0 && err == nil && !h.rests()
+	writes := first >= 0 && nodes[first].Name == h.env.Self.Name || first < 0 && err == nil && !h.rests(0)
 	if err != nil || h.hasNewGap() {
 		h.stopWriting()
 	} else if !writes && h.writer != nil {
@@ -178,7 +181,7 @@ func (h *historian) couldWrite(ctx context.Context) bool {
 	switch {
 	case h.writer != nil:
 		return time.Since(*h.writer.movedAt.Load()) < longestStall
-	case h.rests():
+	case h.rests(h.relapses):
 		return false
 	case h.cutOff:
 		h.cutOff = !h.reachesLog(ctx)
@@ -186,7 +189,9 @@ func (h *historian) couldWrite(ctx context.Context) bool {
 	return !h.cutOff
 }
 
-func (h *historian) rests() bool { return time.Since(h.failedAt) <= restRounds*h.round }
+func (h *historian) rests(doublings int) bool {
+	return time.Since(h.failedAt) <= restRounds*h.round<<min(doublings, mostDoublings)
+}
 
 // reachesLog reports whether a relay gives a batch that is not sealed yet.
 func (h *historian) reachesLog(ctx context.Context) bool {
@@ -335,6 +340,9 @@ func (h *historian) noteFailure() {
 	}
 	h.writer.stop()
 	if err := <-h.writer.done; !errors.Is(err, errOvertaken) && !errors.Is(err, errGaveWay) {
+		if h.relapses++; time.Since(h.failedAt) > 2*restRounds*longestRound<<mostDoublings {
+			h.relapses = 0
+		}
 		h.failure, h.failedAt, h.failedEnd = fmt.Errorf("sealing: %w", err), time.Now(), h.catalog.End().LastBlock
 		h.cutOff = true
 	}

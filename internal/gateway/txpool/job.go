@@ -113,7 +113,7 @@ func (p *Pool) age(j *job) time.Duration { return p.clock.Now() - j.timeline.Arr
 
 // waitsForSender reports whether the job's wait may be its client's doing, as when a nonce has been left out.
 func (j *job) waitsForSender() bool {
-	return j.sender != nil && (j.state == awaitingNonce || j.state == resting && j.sender.known && j.tx.Nonce > j.sender.next)
+	return j.sender != nil && (j.state == awaitingNonce || j.sender.known && j.tx.Nonce > j.sender.next)
 }
 
 // A jobRef is a job for as long as that stays in its state.
