@@ -124,10 +124,10 @@ groups:
           summary: "{{ $labels.node }} did not get some settlements, and so could not check those receipts."
 
       - alert: WeftDamagedDisk
-        expr: increase(weft_host_corrupt_total[1h]) > 0
+        expr: increase(weft_host_corrupt_total[1h]) > 0 or max_over_time(weft_relay_damaged[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} found its store damaged, and rebuilds it."
+          summary: "{{ $labels.node }} found its store or archive damaged, and replaces it."
 
       - alert: WeftNodeNotReady
         expr: weft:ready == 0

@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -15,8 +16,10 @@ import (
 const (
 	// StateFolder is the store in use.
 	StateFolder = "state"
-	// copyFolder is a whole store that replaces it at the next start.
+	// copyFolder is a whole store, which has been read through. It replaces that one at the next start.
 	copyFolder = "state.copy"
+	// mendFolder is a copy that is made while a damaged store is in use.
+	mendFolder = "state.mend"
 	// AsideFolder is the last store that could not be trusted. Nothing reads it.
 	AsideFolder = "state.aside"
 )
@@ -31,6 +34,12 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	if err := h.move(copyFolder, StateFolder); err != nil {
 		return err
 	}
+	scrubber := database.NewScrubber(h.env.FS, h.path(StateFolder), h.env.Log)
+	if scrubber.Damage() == nil {
+		if err := errors.Join(snapshot.Abandon(h.env, h.path(mendFolder)), h.env.FS.RemoveAll(h.path(mendFolder))); err != nil {
+			return err
+		}
+	}
 	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
 		Log:          h.env.Log,
 		Group:        h.env.Self.Group,
@@ -43,7 +52,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
 	}
 	if err == nil {
-		err = (&replica{host: h, store: s, copied: copied}).run(ctx)
+		err = (&replica{host: h, store: s, scrubber: scrubber, copied: copied}).run(ctx)
 	}
 	if unsynced := s.Close(); unsynced != nil && s.Err() == nil {
 		h.env.Log.Warn("the store did not close cleanly", "error", unsynced)

@@ -39,6 +39,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.life = newLifeMetrics(h)
 	h.serve()
 	env.OnHealth(h.describe)
+	env.ReadyUnless(h.notWhole)
+	snapshot.OnDoubt(env, h.doubtStore)
 	h.reportLargest()
 	h.servePeers()
 	ctx, cancel := context.WithCancel(ctx)
@@ -50,7 +52,11 @@ func Run(ctx context.Context, env *node.Env) error {
 	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
 
 	for err := error(nil); ; {
-		switch err = h.useStore(ctx, errors.Is(err, errCopied)); {
+		switch err = h.useStore(ctx, errors.Is(err, errCopied) || errors.Is(err, errMended)); {
+		case errors.Is(err, errMended):
+			if err := h.adoptMended(); err != nil {
+				return err
+			}
 		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged):
 			if err := h.setAside(err); err != nil {
 				return err

@@ -57,7 +57,7 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 
 func (h *host) checkpoint(dir string) error {
 	r := h.replica.Load()
-	if r == nil || r.disputed.Load() {
+	if r == nil || r.disputed.Load() || r.scrubber.Damage() != nil {
 		return h.notReady()
 	}
 	return r.store.Checkpoint(dir)

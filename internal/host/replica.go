@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -35,6 +36,7 @@ var (
 type replica struct {
 	*host
 	store    *store.Store
+	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
 	stranded atomic.Bool // when last asked, the log did not reach back to the store
@@ -44,12 +46,12 @@ type replica struct {
 	historyLacks error // why the last replay of history failed
 }
 
-// run returns errCopied, the store's failure or the context's.
+// run returns errCopied, errMended, the store's failure or the context's.
 func (r *replica) run(ctx context.Context) error {
 	r.replica.Store(r)
 	defer r.replica.Store(nil)
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub} {
+	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	tasks.Go(func() error {
@@ -88,6 +90,12 @@ func (r *replica) advance(ctx context.Context) error {
 			}
 		}
 		r.stranded.Store(false)
+		// The log may not give again what has come from elsewhere, so that is durable before the host is ready.
+		if r.store.Count() > 0 && r.position() > r.store.Durable() {
+			if err := r.store.Sync(); err != nil {
+				return err
+			}
+		}
 		err := r.followUntilBehind(ctx)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			r.stranded.Store(true)

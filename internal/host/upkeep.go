@@ -22,10 +22,6 @@ const (
 	prunesPerRetention = 8
 	holdAfterUse       = 5 * time.Second
 	longestHold        = time.Hour
-
-	// A scrub reads a megabyte at each step, and then rests.
-	scrubStep = 250 * time.Millisecond
-	scrubRest = 10 * time.Minute
 )
 
 func (r *replica) sync(ctx context.Context) error {
@@ -111,17 +107,4 @@ func (r *replica) oldMilestones() (milestones []milestone) {
 		milestones = append(milestones, milestone{record.Position, time.Now().Add(time.Second - age)}) // with a second to spare
 	}
 	return milestones
-}
-
-// scrub finds damage in what is never read, while other replicas still have it whole.
-func (r *replica) scrub(ctx context.Context) (err error) {
-	var place []byte
-	for pause := rand.N(scrubRest); err == nil && wait.For(ctx, pause); {
-		if place, err = r.store.Scrub(place); place == nil {
-			pause = scrubRest
-		} else {
-			pause = scrubStep
-		}
-	}
-	return err
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -18,48 +20,59 @@ const (
 	writeInterval = 100 * time.Millisecond
 	// Under load the archive flushes by itself, well before this.
 	flushInterval = 5 * time.Second
+	flushOverdue  = 6 * flushInterval
 	pruneInterval = time.Second
 )
 
 // The archive's folder has these beside it at times.
 const (
-	damaged = ".damaged"
-	copied  = ".copy"
+	damaged = ".damaged" // the last archive that was given up for damage; nothing reads it
+	copied  = ".copy"    // another's archive, which may yet be turned down
+	next    = ".next"    // a copy that replaces the archive when that is next opened
 )
 
 func (r *Relay) path(suffix string) string { return r.env.FS.PathJoin(r.env.Dir, "relay"+suffix) }
 
-// open opens the archive, or an empty one in place of a damaged one. The channel reports later damage.
-func (r *Relay) open() (<-chan error, error) {
-	a, damage, err := r.openArchive()
+// open opens the archive, or an empty one in place of one that is too damaged to open.
+func (r *Relay) open() error {
+	err := r.move(next, "")
+	if err == nil {
+		err = r.env.FS.RemoveAll(r.path(copied))
+	}
+	if err != nil {
+		return fmt.Errorf("replacing the relay's archive: %w", err)
+	}
+	scrubber := database.NewScrubber(r.env.FS, r.path(""), r.env.Log)
+	a, err := r.openArchive("", scrubber.Report)
 	if database.IsDamage(err) {
 		r.env.Log.Warn("the relay sets its damaged archive aside", "error", err.Error())
 		if err = r.setAside(); err == nil {
-			a, damage, err = r.openArchive()
+			scrubber = database.NewScrubber(r.env.FS, r.path(""), r.env.Log)
+			a, err = r.openArchive("", scrubber.Report)
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("opening the relay's archive: %w", err)
+		return fmt.Errorf("opening the relay's archive: %w", err)
 	}
 	r.disk.Lock()
 	defer r.disk.Unlock()
 	r.archive = a
 	r.durable.Store(a.Head().Seq)
+	r.flushedAt.Store(new(time.Now()))
 	r.recent.restart(a.Head(), a.Placements())
-	return damage, nil
+	r.scrubber.Store(scrubber)
+	return nil
 }
 
-func (r *Relay) openArchive() (*logstore.Archive, <-chan error, error) {
-	damage := make(chan error, 1)
-	a, err := logstore.Open(logstore.Options{
+func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archive, error) {
+	return logstore.Open(logstore.Options{
 		FS:        r.env.FS,
-		Dir:       r.path(""),
+		Dir:       r.path(suffix),
 		Retention: r.env.Cluster.Retention(),
 		Nonces:    r.env.Cluster.GenesisNonces(),
 		Log:       r.env.Log,
-		Damaged:   func(err error) { offer(damage, err) },
+		Damaged:   damaged,
 	})
-	return a, damage, err
 }
 
 // close ends the use of the archive, after saving what is only in memory if asked to.
@@ -75,16 +88,23 @@ func (r *Relay) close(save bool) (err error) {
 }
 
 // setAside keeps a closed, damaged archive for an operator to look at, until the next.
-func (r *Relay) setAside() error {
-	return errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.path(damaged)), r.env.FS.Rename(r.path(""), r.path(damaged)))
-}
+func (r *Relay) setAside() error { return errors.Join(snapshot.Withdraw(r.env), r.move("", damaged)) }
 
-// adoptCopy puts the copy of another's archive in place of the closed one.
-func (r *Relay) adoptCopy() error {
-	if err := errors.Join(r.env.FS.RemoveAll(r.path("")), r.env.FS.Rename(r.path(copied), r.path(""))); err != nil {
+// move puts one of the archive's folders, if it exists, in the place of another.
+func (r *Relay) move(from, to string) error {
+	disk := r.env.FS
+	if _, err := disk.Stat(r.path(from)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return snapshot.SyncFolder(r.env.FS, r.env.Dir)
+	if err := disk.RemoveAll(r.path(to)); err != nil {
+		return err
+	}
+	if err := disk.Rename(r.path(from), r.path(to)); err != nil {
+		return err
+	}
+	return snapshot.SyncFolder(disk, r.env.Dir)
 }
 
 // write moves batches from memory to the archive.
@@ -103,6 +123,9 @@ func (r *Relay) write(ctx context.Context) error {
 				return err
 			}
 			r.recent.wrote(batches)
+			if needed := r.needed.Load(); r.Durable() < needed && batches[len(batches)-1].Seq >= needed {
+				offer(r.flushDue, struct{}{}) // the node's readiness waits for it
+			}
 		}
 	}
 }
@@ -135,6 +158,7 @@ func (r *Relay) flush(ctx context.Context) error {
 	seq, err := r.archive.Flush(ctx)
 	if err == nil {
 		r.durable.Store(seq)
+		r.flushedAt.Store(new(time.Now()))
 	}
 	return err
 }
@@ -160,11 +184,20 @@ func (r *Relay) withArchive(use func(*logstore.Archive) error) error {
 	return use(r.archive)
 }
 
+// checkpoint freezes all that the relay has now, unless it is known to be damaged.
 func (r *Relay) checkpoint(dir string) error {
+	if r.scrubber.Load().Damage() != nil {
+		return rpc.Errorf(rpc.NotReady, "the archive of %s is damaged", r.env.Self.Name)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), flushInterval)
+	defer cancel()
+	if err := r.recent.reach(ctx, func(*protocol.Head) bool { return true }, true); err != nil {
+		return err
+	}
 	return r.withArchive(func(a *logstore.Archive) error { return a.Checkpoint(dir) })
 }
 
-// read answers from the archive as it is.
+// read answers from the archive as it is. If that fails, the caller is to ask another relay.
 func read[Reply any](r *Relay, answer func(*logstore.View) (*Reply, error)) (reply *Reply, err error) {
 	err = r.withArchive(func(a *logstore.Archive) error {
 		return a.Read(func(v *logstore.View) (err error) {
@@ -172,6 +205,12 @@ func read[Reply any](r *Relay, answer func(*logstore.View) (*Reply, error)) (rep
 			return err
 		})
 	})
+	if rpc.CodeOf(err) == rpc.Failed {
+		if scrubber := r.scrubber.Load(); scrubber.Damage() == nil {
+			scrubber.Hurry() // a bad sector is no corruption to Pebble
+		}
+		return nil, rpc.Errorf(rpc.NotReady, "the relay can't read its archive: %v", err)
+	}
 	return reply, err
 }
 

@@ -39,7 +39,7 @@ type recent struct {
 	written    uint64                               // the archive's Seq
 	backlog    int                                  // unwritten bytes
 	ahead      queue                                // consecutive, after a gap
-	lost       uint64                               // the Seq that an archive had reached before it was replaced
+	lost       uint64                               // the log is known to reach this Seq: an earlier archive did, or a snapshot does
 	sealed     seal
 	closed     bool
 	changed    chan struct{} // if not nil, closed when the head or written moves
@@ -82,19 +82,33 @@ func newRecent() *recent {
 	}
 }
 
-// restart forgets the batches in memory, and goes on from a new archive's head.
+// restart goes on from a new archive's head, with those batches in memory that continue it.
 func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.followRules(head.Rules)
+	earlier := m.batches.list
 	m.lost = max(m.lost, m.head.Seq)
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
 	m.batches, m.groups, m.placements = queue{}, map[entry.Group][]*entry.Entry{}, slices.Clip(placements)
 	m.settled = map[entry.Position]*entry.Settlement{}
 	m.polls.wakeAll()
+	for _, b := range earlier {
+		if b.Seq == m.head.Seq+1 {
+			m.grow(b)
+		}
+	}
 	m.closeGap()
 	m.announce()
 	offer(m.grew, struct{}{})
+}
+
+// expect has the batches up to a Seq fetched, even if no later one comes.
+func (m *recent) expect(seq uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lost = max(m.lost, seq)
+	offer(m.gap, struct{}{})
 }
 
 func (m *recent) end() protocol.Head {

@@ -4,13 +4,16 @@
 // The newest batches are in memory, and Follow is answered from there. They are
 // written to the archive in the background; a lookup first waits for that.
 //
-// A relay holds nothing that others lack. If its disk is damaged it starts
-// again from nothing, and fills itself from the other relays.
+// The relays' archives are the only copies of the log's code and nonces, and of
+// whatever history has not sealed. So a relay is ready only while its own is whole
+// and durable. A damaged one stays in use, for all that can still be read, until
+// another relay's has been copied and read through: see mend.go.
 package relay
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,8 +42,14 @@ type Relay struct {
 	full       atomic.Pointer[string]
 	unsealedMs atomic.Int64 // as in protocol.HealthReply
 
+	// needed is the Seq up to which this node has the log nowhere but in its archive. See Need.
+	needed    atomic.Uint64
+	flushedAt atomic.Pointer[time.Time]
+	scrubber  atomic.Pointer[database.Scrubber] // of the latest archive
+
 	disk    sync.RWMutex      // held for reading while the archive is in use
 	archive *logstore.Archive // nil while it is being replaced
+	copying chan struct{}     // holds a value while a copy is under way, or waits to be adopted
 
 	stopped chan struct{}
 	failure error
@@ -63,11 +72,35 @@ func Embed(ctx context.Context, env *node.Env) (*Relay, error) { return start(ct
 // disk has fallen far behind.
 func (r *Relay) Append(b *entry.Batch) { r.recent.append(b) }
 
-// Durable returns the Seq up to which the log would survive a crash. It goes back if the disk is damaged.
-func (r *Relay) Durable() uint64 { return r.durable.Load() }
+// Need says that Append will never bring the batches up to a Seq, as when a sequencer has restored a snapshot.
+// The relay fetches those that it lacks, and its node is not ready until they are durable.
+func (r *Relay) Need(seq uint64) {
+	for old := r.needed.Load(); old < seq && !r.needed.CompareAndSwap(old, seq); {
+		old = r.needed.Load()
+	}
+	r.recent.expect(seq)
+	offer(r.flushDue, struct{}{})
+}
 
-// Has reports whether the relay has every batch up to a Seq, if only in memory.
-func (r *Relay) Has(seq uint64) bool { return r.recent.end().Seq >= seq }
+// notWhole says why this relay could not stand in for all the others, or nothing if it could.
+func (r *Relay) notWhole() string {
+	if damage := r.scrubber.Load().Damage(); damage != nil {
+		return fmt.Sprintf("its relay's archive is damaged, and serves what it can until another relay gives a whole copy: %v", damage)
+	}
+	if end := r.recent.end().Seq; r.recent.hasGap() {
+		return fmt.Sprintf("its relay lacks the log after batch %d, until another relay gives it", end)
+	}
+	if durable, needed := r.Durable(), r.needed.Load(); durable < needed {
+		return fmt.Sprintf("its relay has saved %d of %d batches", durable, needed)
+	}
+	if since := time.Since(*r.flushedAt.Load()); since > flushOverdue {
+		return fmt.Sprintf("its relay has not been able to save its archive for %v", since.Round(time.Second))
+	}
+	return ""
+}
+
+// Durable returns the Seq up to which the log would survive a crash. It may go back when the archive is replaced.
+func (r *Relay) Durable() uint64 { return r.durable.Load() }
 
 // PrunedBlock returns the last block that only history has. While the relay has no archive, that may be any.
 func (r *Relay) PrunedBlock() uint64 {
@@ -100,13 +133,14 @@ func (r *Relay) Wait() error {
 
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
 	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
-	r.flushDue = make(chan struct{}, 1)
+	r.flushDue, r.copying = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
 	r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
-	damage, err := r.open()
-	if err != nil {
+	if err := r.open(); err != nil {
 		return nil, err
 	}
+	env.ReadyUnless(r.notWhole)
+	snapshot.OnDoubt(env, func() { r.scrubber.Load().Hurry() })
 	r.serve()
 	r.measure()
 	go func() {
@@ -116,7 +150,7 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 		servers.Go(func() { r.recent.deliver(ctx) })
 		servers.Go(func() { r.watchHistory(ctx) })
 		servers.Go(func() { snapshot.Serve(ctx, env, r.checkpoint) })
-		r.failure = r.run(ctx, damage)
+		r.failure = r.run(ctx)
 		cancel()
 		servers.Wait()
 	}()
@@ -124,42 +158,29 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 }
 
 // run uses one archive after another, until the context ends or no archive can be had.
-func (r *Relay) run(ctx context.Context, damage <-chan error) error {
+func (r *Relay) run(ctx context.Context) error {
 	for {
-		why := r.use(ctx, damage)
+		why := r.use(ctx)
 		if ctx.Err() != nil {
 			// If its sequencer has failed, the disk may be full, and saving would never end.
 			return r.close(errors.Is(context.Cause(ctx), context.Canceled))
 		}
-		r.env.Log.Warn("the relay replaces its archive", "why", why.Error())
-		r.durable.Store(0)
-		_ = r.close(false) // it is given up anyway
-		replace := r.setAside
-		if errors.Is(why, errCopied) {
-			replace = r.adoptCopy
+		if !errors.Is(why, errCopied) {
+			return errors.Join(fmt.Errorf("the relay's archive: %w", why), r.close(false))
 		}
-		err := replace()
-		if err == nil {
-			damage, err = r.open()
-		}
-		if err != nil {
+		if err := r.adoptCopy(ctx); err != nil {
 			return err
 		}
 	}
 }
 
 // use keeps the archive up to date, and returns the reason for stopping.
-func (r *Relay) use(ctx context.Context, damage <-chan error) error {
+func (r *Relay) use(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail} {
+	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail, r.scrub, r.mend} {
 		workers.Go(func() { stop(work(ctx)) })
-	}
-	select {
-	case err := <-damage:
-		stop(err)
-	case <-ctx.Done():
 	}
 	workers.Wait()
 	return context.Cause(ctx)
@@ -172,6 +193,12 @@ func (r *Relay) measure() {
 	gauge("position", "The end of the relay's log.", func() uint64 { return uint64(r.recent.end().Position) })
 	gauge("seq", "The relay's newest batch.", func() uint64 { return r.recent.end().Seq })
 	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
+	gauge("damaged", "Whether the relay's archive is known to be damaged.", func() uint64 {
+		if r.scrubber.Load().Damage() != nil {
+			return 1
+		}
+		return 0
+	})
 	gauge("unsealed_blocks", "The blocks that wait for history to seal them.", func() uint64 {
 		blocks, _ := r.unsealed()
 		return blocks

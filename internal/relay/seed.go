@@ -11,10 +11,10 @@ import (
 // Seed replaces a stopped node's archive with one that has pruned the whole log up to the end of a ledger.
 func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger) error {
 	r := &Relay{env: own.Env}
-	if err := r.env.FS.RemoveAll(r.path("")); err != nil {
+	if err := errors.Join(r.env.FS.RemoveAll(r.path(next)), r.env.FS.RemoveAll(r.path(""))); err != nil {
 		return err
 	}
-	archive, _, err := r.openArchive()
+	archive, err := r.openArchive("", func(error) {})
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -25,8 +23,6 @@ const (
 	retryPause   = 10 * time.Millisecond
 	headInterval = 250 * time.Millisecond
 )
-
-var errCopied = errors.New("the others had pruned the batches that it lacked, so it has copied an archive")
 
 // A tailer fetches batches from whichever source has failed least lately.
 type tailer struct {
@@ -91,25 +87,16 @@ func (t *tailer) fetch(ctx context.Context) error {
 	if t.failures++; t.failures < len(sources) {
 		return nil
 	}
-	if len(t.ahead) > 0 && t.copyArchive(ctx) {
-		return errCopied
+	if ahead := t.ahead; len(ahead) > 0 {
+		t.env.Log.Warn("the relay is too far behind, and copies an archive", "from", ahead[0].Name)
+		if t.copyArchive(ctx, ahead) {
+			return errCopied
+		}
+		t.failures, t.ahead = 0, nil
+		wait.For(ctx, time.Second)
 	}
 	wait.For(ctx, retryPause)
 	return nil
-}
-
-// copyArchive fetches the whole archive of a relay that has pruned what this one lacks.
-func (t *tailer) copyArchive(ctx context.Context) bool {
-	t.env.Log.Warn("the relay is too far behind, and copies an archive", "from", t.ahead[0].Name)
-	err := t.env.FS.RemoveAll(t.path(copied))
-	if err == nil {
-		err = snapshot.Fetch(ctx, t.env, t.ahead, t.path(copied), nil)
-	}
-	if t.failures, t.ahead = 0, nil; err != nil {
-		t.env.Log.Warn("the relay could not copy an archive", "error", err)
-		wait.For(ctx, time.Second)
-	}
-	return err == nil
 }
 
 // shunned returns when the source failed, or zero if that was not lately.
@@ -122,8 +109,8 @@ func (t *tailer) shunned(source *peers.Member) time.Time {
 
 // sources returns the other relays, best first: following sequencers, so that
 // the leader's work does not grow with the network, then the leader, then the rest.
-func (t *tailer) sources() []*peers.Member {
-	leader := t.env.Network.Leader()
+func (r *Relay) sources() []*peers.Member {
+	leader := r.env.Network.Leader()
 	rank := func(m *peers.Member) int {
 		switch {
 		case m.Role != cluster.Sequencer:
@@ -133,14 +120,15 @@ func (t *tailer) sources() []*peers.Member {
 		}
 		return 0
 	}
-	sources := t.env.Network.Others(t.env.Network.Relays())
+	sources := r.env.Network.Others(r.env.Network.Relays())
 	slices.SortStableFunc(sources, func(a, b *peers.Member) int { return rank(a) - rank(b) })
 	return sources
 }
 
 // watchHead learns who leads and how long the log is, and tells the operator whether the relay keeps up.
+// Each time that it has caught up, it is ready only once that is durable.
 func (t *tailer) watchHead(ctx context.Context) {
-	for ctx.Err() == nil {
+	for keepsUp := false; ctx.Err() == nil; {
 		head, err := t.env.Network.Latest(ctx)
 		wait.For(ctx, headInterval)
 		if err != nil {
@@ -149,8 +137,13 @@ func (t *tailer) watchHead(ctx context.Context) {
 		}
 		t.due.Store(head.Seq)
 		if seq := t.recent.end().Seq; seq < head.Seq {
+			keepsUp = false
 			t.env.SetNotReady(fmt.Sprintf("catching up: at batch %d of %d", seq, head.Seq))
 		} else {
+			if !keepsUp {
+				keepsUp = true
+				t.Need(seq)
+			}
 			t.env.SetReady()
 		}
 	}

@@ -27,7 +27,12 @@ type compaction struct {
 	// catchUpBytes are kept instead while a follower fetches a snapshot. Otherwise, on a busy
 	// log, the records after each snapshot would be gone by the time that it had arrived.
 	catchUpBytes int
+	unsavedBytes int // if not mostUnsavedBytes
 }
+
+// No snapshot can be saved while the relay fetches a gap, which may take minutes. Until one is, the records stay in memory:
+// a follower may need them, and they may be the only source of their batches. Beyond this many the node takes no more.
+const mostUnsavedBytes = 512 << 20
 
 var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20, catchUpBytes: 256 << 20}
 
@@ -75,7 +80,9 @@ type applier struct {
 	tasks     chan task
 	snapshots chan snapshot
 	saving    atomic.Bool
-	moving    atomic.Bool // a move is under way
+	overfull  atomic.Bool  // too much has been applied while saving: see mostUnsavedBytes
+	moving    atomic.Bool  // a move is under way
+	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
 	index      uint64 // of the last record. The next must follow it, or be a snapshot
 	machine    *order.Machine
@@ -116,6 +123,7 @@ func (a *applier) do(t task) error {
 			read(a.machine, nil)
 		}
 	case t.record.Kind == consensus.Restored:
+		defer a.restoring.Add(-1)
 		return a.restore(t.record.Data)
 	case len(t.record.Data) == 0:
 	case t.record.Kind == consensus.Changed:
@@ -126,8 +134,16 @@ func (a *applier) do(t task) error {
 	return nil
 }
 
+func (a *applier) notRestored() string {
+	if a.restoring.Load() > 0 {
+		return "restoring a snapshot of the Raft log"
+	}
+	return ""
+}
+
 func (a *applier) restore(data []byte) (err error) {
 	a.snapshotAt, a.bytes, a.roster = time.Now(), 0, protocol.Roster{}
+	a.overfull.Store(false)
 	if len(data) == 0 {
 		a.machine = order.New(a.s.env.Cluster)
 		a.advance()
@@ -144,6 +160,7 @@ func (a *applier) restore(data []byte) (err error) {
 		return err
 	}
 	a.advance()
+	a.relay.Need(a.machine.Head().Seq) // no record of this node's gives those batches again
 	return cmp.Or(a.useTable(files), a.applyRoster(roster))
 }
 
@@ -215,19 +232,18 @@ func proposalOf(record consensus.Record, r *round) (*protocol.Proposal, error) {
 	return proposal, err
 }
 
+// takesRecords reports whether the Raft log in memory may grow.
+func (a *applier) takesRecords() bool { return !a.saving.Load() || !a.overfull.Load() }
+
 func (a *applier) maybeSnapshot(after consensus.Record) {
-	if a.saving.Load() && a.bytes >= a.afterBytes && !a.relay.Has(a.machine.Head().Seq) {
-		// No snapshot can be saved until the relay has fetched its gap, which may take minutes. The records stay
-		// on the disk, but must not pile up in memory. A follower that needs them has to wait for the next snapshot.
-		after.Data = nil
-		if a.s.offer(func() { a.s.raft.Compact(after, a.keepBytes) }) == nil {
-			a.bytes = 0
-		}
+	if a.saving.Load() && a.bytes > cmp.Or(a.unsavedBytes, mostUnsavedBytes) {
+		a.overfull.Store(true)
 	}
 	if a.saving.Load() || a.bytes < a.afterBytes && time.Since(a.snapshotAt) < a.after {
 		return
 	}
 	if encode := a.machine.Snapshot(); encode != nil {
+		a.overfull.Store(false)
 		a.saving.Store(true)
 		a.snapshotAt, a.bytes, after.Data = time.Now(), 0, nil
 		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode, a.s.table.Freeze(), a.roster}

@@ -98,6 +98,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	}
 	s.clock = clock.New(s.moment(time.Now()))
 	s.applier = newApplier(s, embedded, c)
+	env.ReadyUnless(s.applier.notRestored)
 	s.reportTable()
 	s.watchProgress()
 	s.serveClients()
@@ -106,7 +107,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.servePeers()
 	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, embedded.Wait} {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })
@@ -174,6 +175,9 @@ func (s *sequencer) flush() {
 		s.send(m)
 	}
 	for _, record := range out.Committed {
+		if record.Kind == consensus.Restored {
+			s.applier.restoring.Add(1)
+		}
 		put(s.ctx, s.applier.tasks, task{record: record, round: s.lead.take(record)})
 	}
 	for _, token := range out.Reads {

@@ -151,6 +151,9 @@ func (s *sequencer) receive(connection context.Context, m consensus.Message, wal
 			})
 		})
 	}
+	if len(m.Raft.GetEntries()) > 0 && !s.applier.takesRecords() {
+		return // as if it were lost: the leader sends it again, or a snapshot
+	}
 	s.raft.Step(m)
 }
 

@@ -60,7 +60,8 @@ type Store struct {
 	group          entry.Group
 	head           atomic.Pointer[head]
 	durable        atomic.Uint64
-	gets           atomic.Uint64 // since idleness was last watched for
+	syncingSince   atomic.Pointer[time.Time] // nil unless a sync is under way
+	gets           atomic.Uint64             // since idleness was last watched for
 	idleness       atomic.Pointer[time.Timer]
 	broken         context.Context
 	fail           context.CancelCauseFunc
@@ -162,6 +163,9 @@ func (s *Store) Sync() error {
 	}
 	defer s.leave()
 	s.watchForIdleness()
+	if s.syncingSince.CompareAndSwap(nil, new(time.Now())) {
+		defer s.syncingSince.Store(nil)
+	}
 	position, err := s.save()
 	if err != nil {
 		return err
@@ -179,6 +183,19 @@ func (s *Store) Sync() error {
 		old = s.durable.Load()
 	}
 	return nil
+}
+
+// SyncingFor returns how long the sync that is under way has taken, or 0.
+func (s *Store) SyncingFor() time.Duration {
+	if since := s.syncingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// RunScrubber has the store's files scrubbed until the context ends, which must be before Close.
+func (s *Store) RunScrubber(ctx context.Context, scrubber *database.Scrubber) {
+	scrubber.Run(ctx, s.db)
 }
 
 // save spills the buffer, and returns the position that the database has then reached.

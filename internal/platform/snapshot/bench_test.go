@@ -2,12 +2,12 @@ package snapshot_test
 
 import (
 	"context"
-	"io"
+	"encoding/binary"
 	"math/rand/v2"
-	"strconv"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -17,35 +17,40 @@ import (
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
-// BenchmarkFetch copies 24 files of 16 MiB from disk to disk, over loopback.
+// BenchmarkFetch copies a database of 24 tables of 16 MiB from disk to disk, over loopback, and reads it through.
 func BenchmarkFetch(b *testing.B) {
-	const files, fileBytes = 24, 16 << 20
+	const files, fileBytes, valueBytes = 24, 16 << 20, 256
 	dir, disk := b.TempDir(), vfs.Default
-	original := dir + "/original"
-	if err := snapshot.WriteFile(disk, original, func(w io.Writer) error {
-		_, err := io.CopyN(w, rand.NewChaCha8([32]byte{}), fileBytes)
-		return err
-	}); err != nil {
+	options := &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 1000, MemTableSize: 4 * fileBytes}
+	options.TargetFileSizes[0] = 2 * fileBytes
+	db, err := pebble.Open(dir+"/original", options)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+	for i := uint64(1); i <= files*fileBytes/valueBytes && err == nil; i++ {
+		random.Read(value)
+		if err = db.Set(binary.BigEndian.AppendUint64(nil, i), value, pebble.NoSync); err == nil && i%(fileBytes/valueBytes) == 0 {
+			err = db.Flush()
+		}
+	}
+	if err != nil {
 		b.Fatal(err)
 	}
+	defer db.Close()
 	c := nodetest.New(b, cluster.Shape{})
 	c.Start("host-0-0", func(ctx context.Context, env *node.Env) error {
-		snapshot.Serve(ctx, &node.Env{FS: disk, Dir: dir, Server: env.Server, Log: env.Log}, func(to string) error {
-			err := disk.MkdirAll(to, 0o755)
-			for i := 0; i < files && err == nil; i++ {
-				err = disk.Link(original, to+"/"+strconv.Itoa(i))
-			}
-			return err
-		})
+		snapshot.Serve(ctx, &node.Env{FS: disk, Dir: dir, Server: env.Server, Log: env.Log}, func(to string) error { return db.Checkpoint(to) })
 		return nil
 	})
 	time.Sleep(100 * time.Millisecond)
 	sources := c.Dial(certs.Operator).Hosts(0)
 	b.SetBytes(files * fileBytes)
+	var checking time.Duration
 	for b.Loop() {
-		if err := snapshot.Fetch(b.Context(), &node.Env{FS: disk}, sources, dir+"/copy", nil); err != nil {
+		var arrived time.Time
+		if err := snapshot.Fetch(b.Context(), &node.Env{FS: disk}, sources, dir+"/copy", func(snapshot.Progress) { arrived = time.Now() }); err != nil {
 			b.Fatal(err)
 		}
+		checking += time.Since(arrived)
 		_ = disk.RemoveAll(dir + "/copy")
 	}
+	b.ReportMetric(float64(checking)/float64(b.N), "checking-ns/op")
 }

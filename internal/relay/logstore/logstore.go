@@ -16,6 +16,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"math"
 	"sort"
 	"sync"
 	"time"
@@ -42,7 +43,7 @@ type Options struct {
 	Retention time.Duration // 0 keeps everything
 	Nonces    map[common.Address]uint64
 	Log       *slog.Logger
-	// Damaged is told, from any goroutine, that the files can no longer be trusted.
+	// Damaged is told, from any goroutine, that some of the files are damaged. Reads of those parts fail.
 	Damaged func(error)
 }
 
@@ -98,6 +99,8 @@ func Open(options Options) (*Archive, error) {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
 	}
 	tuning.Levels[0].BlockSize = 16 << 10
+	// A damaged archive stays in use, though a compaction may fail for ever. Its writes must not wait for that.
+	tuning.L0StopWritesThreshold = math.MaxInt32
 	db, err := database.Open(options.Dir, compat.Archive, tuning)
 	if err != nil {
 		return nil, err

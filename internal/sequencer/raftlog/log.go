@@ -53,7 +53,10 @@ type Log struct {
 
 	mu       sync.Mutex
 	segments []segment
-	covered  uint64               // the latest snapshot's index
+	covered  uint64 // the latest snapshot's index
+	// newest is that snapshot's file, in parts. Peers get it from here: were the file damaged, the log might
+	// stand still for lack of that peer, and then no later snapshot would come.
+	newest   [][]byte
 	servedAt map[uint64]time.Time // when a peer last read each snapshot
 }
 

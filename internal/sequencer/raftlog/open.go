@@ -65,7 +65,7 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 	switch {
 	case errors.Is(err, ErrDamaged):
 		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder || format.Parse(name) != 0 })
-		l.segments, l.covered, stored.Snapshot = nil, 0, nil
+		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
 	case err != nil:
 		return stored, err
 	default:

@@ -53,7 +53,7 @@ func (l *Log) SaveSnapshot(s *pb.Snapshot) error {
 	if err := l.writeFile(l.path(snapshotName(index)), s.Data, trailer); err != nil {
 		return fmt.Errorf("save a snapshot: %w", err)
 	}
-	return l.trim(index)
+	return l.trim(index, [][]byte{s.Data, trailer})
 }
 
 func (l *Log) writeFile(path string, data, trailer []byte) error {
@@ -78,9 +78,9 @@ func (l *Log) writeFile(path string, data, trailer []byte) error {
 	return l.folder.Sync()
 }
 
-func (l *Log) trim(index uint64) error {
+func (l *Log) trim(index uint64, file [][]byte) error {
 	l.mu.Lock()
-	l.covered = index
+	l.covered, l.newest = index, file
 	var needless []string
 	for n := l.spares(); n > spareSegments; n-- {
 		needless, l.segments = append(needless, l.segments[0].name()), l.segments[1:]
@@ -108,7 +108,17 @@ func (l *Log) ReadSnapshot(index uint64, offset int64) ([]byte, error) {
 	}
 	l.mu.Lock()
 	l.servedAt[index] = time.Now()
+	covered, newest := l.covered, l.newest
 	l.mu.Unlock()
+	if index == covered && newest != nil {
+		var piece []byte
+		for _, part := range newest {
+			skip := min(offset, int64(len(part)))
+			part, offset = part[skip:], offset-skip
+			piece = append(piece, part[:min(len(part), pieceBytes-len(piece))]...)
+		}
+		return piece, nil
+	}
 	f, err := l.fs.Open(l.path(snapshotName(index)))
 	if err != nil {
 		return nil, err
@@ -127,6 +137,7 @@ func (l *Log) loadSnapshot(index uint64) (*pb.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.newest = [][]byte{file}
 	return Decode(file)
 }
 

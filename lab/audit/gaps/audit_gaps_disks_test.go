@@ -129,7 +129,6 @@ func TestAuditASequencerWhoseDiskHangsIsNotCalledHealthy(t *testing.T) {
 
 // A host returns with an empty disk, and copies a replica's snapshot. That replica's disk hangs meanwhile. The third is healthy.
 func TestAuditARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
-	known.Bug(t, 39)
 	counter := gapsAddressIn(1, "counter")
 	n := gapsStart(t, devnet.Config{Genesis: map[common.Address]cluster.Account{counter: {Code: gapsCounter()}}})
 	n.mustSend(gapsSign(gapsNewKey(0), 0, &counter, nil))
@@ -148,7 +147,6 @@ func TestAuditARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 
 // The same for a backup, which takes one group after another.
 func TestAuditABackupLeavesASourceWhoseDiskHangs(t *testing.T) {
-	known.Bug(t, 39)
 	n := gapsStart(t, devnet.Config{})
 	n.mustSend(gapsSign(gapsNewKey(0), 0, &common.Address{1}, nil))
 	hung := n.hangTheNextSource()

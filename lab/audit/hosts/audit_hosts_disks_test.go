@@ -19,7 +19,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 )
 
 // hostsLargeCounter is hostsCounter with 8 KB of padding. Like all code of over 2 KB, it is stored in a blob file.
@@ -93,7 +92,6 @@ var hostsPanic = regexp.MustCompile(`(?m)^panic: .*`)
 
 // A host that lacks one of its blob files must set its store aside and rebuild it, as it does for any other damage.
 func TestAuditAHostThatLacksABlobFileRebuilds(t *testing.T) {
-	known.Bug(t, 35)
 	const name = "host-0-0"
 	n := hostsStart(t, "--groups", "1", "--sequencers", "1")
 	counter := n.deploy(hostsLargeCounter)
@@ -116,7 +114,6 @@ func TestAuditAHostThatLacksABlobFileRebuilds(t *testing.T) {
 
 // The relay inside a sequencer opens its archive with the same guard, so there the missing file ends the sequencer.
 func TestAuditASequencerThatLacksABlobFileGoesOn(t *testing.T) {
-	known.Bug(t, 35)
 	const name = "sequencer-0"
 	n := hostsStart(t, "--groups", "1")
 	n.deploy(hostsLargeCounter)
@@ -147,7 +144,6 @@ func TestAuditASequencerThatLacksABlobFileGoesOn(t *testing.T) {
 // One bit flips on one host. The disks of the other two are then replaced, one after the other, each time until /readyz.
 // No two hosts are ever out at once, and each rebuild has an undamaged replica to copy.
 func TestAuditOneFlippedBitIsNotCopiedToEveryReplica(t *testing.T) {
-	known.Bug(t, 1)
 	t.Run("control: no bit flips", func(t *testing.T) { hostsReplaceTwoDisks(t, 0) })
 	t.Run("one bit flips", func(t *testing.T) { hostsReplaceTwoDisks(t, 1) })
 }

@@ -17,12 +17,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/known"
 )
 
 // As TestAuditOneFlippedBitIsNotCopiedToEveryReplica, but for the archives of the relays inside three sequencers.
 func TestAuditOneFlippedBitIsNotCopiedToEveryRelay(t *testing.T) {
-	known.Bug(t, 1)
 	t.Run("control: no bit flips", func(t *testing.T) { hostsReplaceTwoSequencersDisks(t, 0) })
 	t.Run("one bit flips", func(t *testing.T) { hostsReplaceTwoSequencersDisks(t, 1) })
 }

@@ -21,7 +21,6 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // logFind returns each place in a relay's files that has the bytes.
@@ -40,7 +39,6 @@ func logFind(folder string, wanted []byte) (paths []string, offsets []int) {
 // The only fault here is one flipped bit on one of three sequencers, in the code of a contract that is seldom called.
 // Afterwards the two healthy machines are retired with "weft node replace", as on any change of hardware.
 func TestAuditOneFlippedBitSpreadsToEveryRelay(t *testing.T) {
-	known.Bug(t, 1)
 	for _, flip := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "flipped"}[flip], func(t *testing.T) {
 			t.Parallel()

@@ -17,7 +17,6 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/known"
 )
 
 // fill makes the log long: so many transactions of 120 KB, from eight accounts.
@@ -55,7 +54,6 @@ func (n *logNet) relayed(name string) uint64 {
 // The sequencers' disks are replaced as docs/nodes.md says: "nothing but start the node", "one node at a time,
 // each time waiting for /readyz". So at no time is more than one of them not ready.
 func TestAuditReplacingEachSequencersDiskInTurn(t *testing.T) {
-	known.Bug(t, 2)
 	n := logStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}, RTT: 20 * time.Millisecond})
 	var saved logSaved
 	saved.bump(n, 2)
@@ -101,7 +99,6 @@ func TestAuditReplacingEachSequencersDiskInTurn(t *testing.T) {
 // A network's one sequencer is moved to another machine, and the new process is killed just after the command has
 // said "Its folder is no longer needed". No disk fails. The new relay had the old log only in its memory.
 func TestAuditCrashJustAfterReplacingTheSequencer(t *testing.T) {
-	known.Bug(t, 2)
 	for name, wait := range map[string]time.Duration{"at once": 0, "control, 7 s later": 7 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

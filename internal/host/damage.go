@@ -1,0 +1,117 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+// Damage that a scrub finds is in what nothing has needed so far, and the store may be its group's last.
+// So it stays in use until a whole one has arrived. Meanwhile the host is not ready, and gives no snapshots.
+
+const (
+	longestMendPause = 15 * time.Second
+	// A host whose sync has taken this long can't be counted on to keep anything.
+	syncOverdue = 30 * time.Second
+)
+
+var errMended = errors.New("a peer's store has been copied, to replace a damaged one")
+
+// notWhole says why this host's disk could not stand in for its replicas', or nothing if it could.
+func (h *host) notWhole() string {
+	r := h.replica.Load()
+	if r == nil {
+		return "opening its store"
+	}
+	if damage := r.scrubber.Damage(); damage != nil {
+		return fmt.Sprintf("its store is damaged, and serves what it can until a replica gives a whole copy: %v", damage)
+	}
+	if since := r.store.SyncingFor(); since > syncOverdue {
+		return fmt.Sprintf("it has not been able to save its store for %v", since.Round(time.Second))
+	}
+	return ""
+}
+
+func (h *host) doubtStore() {
+	if r := h.replica.Load(); r != nil {
+		r.scrubber.Hurry()
+	}
+}
+
+func (r *replica) scrub(ctx context.Context) error {
+	r.store.RunScrubber(ctx, r.scrubber)
+	return ctx.Err()
+}
+
+// mend returns errMended once the store is damaged and has a replacement, or store.ErrCorrupt if the host can do without it.
+func (r *replica) mend(ctx context.Context) error {
+	for pause := watchEvery; ; pause = min(2*pause, longestMendPause) {
+		damage := r.scrubber.AwaitDamage(ctx)
+		if damage == nil {
+			return ctx.Err()
+		}
+		r.env.Log.Error("the host's store is damaged, so it asks for a replica's", "why", damage)
+		if err := errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.path(mendFolder))); err != nil {
+			return err
+		}
+		standIns := r.standIns(ctx)
+		err := snapshot.Fetch(ctx, r.env, standIns, r.path(mendFolder), nil)
+		if err == nil {
+			return errMended
+		}
+		r.env.Log.Warn("can't copy a snapshot", "error", err)
+		if r.canStartOver(ctx, standIns) {
+			return fmt.Errorf("%w: %w", store.ErrCorrupt, damage)
+		}
+		wait.For(ctx, pause)
+	}
+}
+
+// standIns returns the replicas whose stores hold all that this one's is sure to keep.
+func (r *replica) standIns(ctx context.Context) (sources []*peers.Member) {
+	durable := r.store.Durable()
+	replicas := slices.DeleteFunc(r.survey(ctx, durable), func(p peer) bool {
+		return !p.usable() || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > 0)
+	})
+	for _, archive := range []bool{false, true} { // an archive host's store is far larger
+		for _, p := range replicas {
+			if p.Archive == archive {
+				sources = append(sources, p.Member)
+			}
+		}
+	}
+	return sources
+}
+
+// canStartOver reports whether the store could be built again from nothing. From history that may take long, so another
+// replica must serve meanwhile. Those that are there but give no copy are damaged too, and the first by name goes first.
+func (r *replica) canStartOver(ctx context.Context, standIns []*peers.Member) bool {
+	isFirst := len(standIns) > 0 && !slices.ContainsFunc(standIns, func(m *peers.Member) bool { return m.Name < r.env.Self.Name })
+	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
+	defer cancel()
+	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, &protocol.FollowRequest{Group: r.env.Self.Group, Need: 1}, busyPatience)
+	if err != nil && (isFirst || r.env.Self.Archive) {
+		_, err = peers.AskHistory(ctx, r.env.Network, protocol.Replay, &protocol.ReplayRequest{Group: r.env.Self.Group})
+	}
+	return err == nil
+}
+
+// adoptMended puts the copy in the place of the closed store, and keeps that for an operator to look at.
+func (h *host) adoptMended() error {
+	h.env.SetNotReady("replacing its damaged store with a copy")
+	h.env.Log.Warn("the host replaces its damaged store with a copy", "aside", h.path(AsideFolder))
+	h.life.corrupt.Inc()
+	h.life.copied.Inc()
+	if err := h.move(mendFolder, copyFolder); err != nil {
+		return err
+	}
+	return h.move(StateFolder, AsideFolder)
+}

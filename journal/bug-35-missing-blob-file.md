@@ -1,0 +1,23 @@
+# Bug 35: one missing blob file crashed a node at every start
+
+## How it showed
+
+A host or a sequencer came back without one `*.blob` file. Its database opened, and the first read of a value in that file ended the process with a panic in Pebble. So did every later start.
+
+## Cause
+
+Pebble lists its folder when it opens, checks only that its tables are there, and panics on a blob file that it has not seen listed. Our guard sat in `Open`, which Pebble never calls for such a file.
+
+## Fix
+
+`database.Open` first opens the database to read only, when nothing runs in the background, and compares the files that its catalog names with the folder. It reports a missing one as damage.
+The guard then lists it all the same, so that a read of it gets to the guard, and fails with an error. A host sets its store aside and rebuilds. A relay serves the rest until it has a whole copy ([bug 1](bug-01-copies-spread-damage.md)).
+
+## Tests
+
+`TestAuditAHostThatLacksABlobFileRebuilds` and `TestAuditASequencerThatLacksABlobFileGoesOn` in `lab/audit/hosts`; `TestAMissingBlobFileIsReportedAndTheRestCanBeRead` in `internal/platform/database`;
+the case `missing` of `TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives` in `internal/relay`.
+
+## Cost
+
+Each start reads the catalog twice, at most 4 MiB. Not measured. The list of blob files comes from a method that Pebble offers for debugging, so an upgrade of Pebble must keep those tests passing.

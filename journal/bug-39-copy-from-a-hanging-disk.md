@@ -1,0 +1,22 @@
+# Bug 39: a copy waited for ever for a source whose disk hung
+
+## How it showed
+
+One host's disk began to hang while its snapshot was being copied. A rebuilding host never turned to the third replica, and a backup took no more snapshots of any group.
+
+## Cause
+
+The call for a chunk had no time-out, and the connection stayed up, since the source still answered pings.
+
+## Fix
+
+Each such call has 10 s, and up to 30 s once so much has arrived that beginning again would cost more. Then the next source is tried. A source with which an interrupted copy could not be resumed is tried last.
+Hosts, relays and backups all copy through that one function. A sequencer's own snapshots had a time-out already.
+
+## Tests
+
+`TestAuditARebuildLeavesASourceWhoseDiskHangs` and `TestAuditABackupLeavesASourceWhoseDiskHangs` in `lab/audit/gaps`; `TestLeavesASourceWhoseDiskHangs` in `internal/platform/snapshot`.
+
+## Cost
+
+A source that pauses for longer than that is left, and its part is copied again. By arithmetic, a link of under 0.25 MB/s can no longer carry a copy.

@@ -1,0 +1,24 @@
+# Bug 48: a leader whose relay had a gap stranded its follower
+
+## How it showed
+
+A rebuilt sequencer was elected while its relay still copied an archive, and its one living follower was behind. Nothing committed, though the two held the whole log.
+
+## Cause
+
+No snapshot can be saved while the relay has a gap. To bound its memory, the sequencer dropped records all the same, as if it had saved one. It then offered its follower a snapshot that did not exist.
+The same records were the only source of the batches that its relay lacked.
+
+## Fix
+
+Records leave memory only behind a snapshot that has been saved. Memory is bounded in another way: after 512 MiB beyond the snapshot that waits, a follower ignores further records, as if they were lost,
+and a leader refuses new transactions. Either still votes, and serves the records that it has. So the other sequencer catches up, its relay fills the gap, and the snapshot is saved.
+
+## Tests
+
+In `internal/sequencer`: `TestAuditALeaderWithAGapStrandsItsFollower`, and for the bound `TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords`.
+
+## Cost
+
+While its relay copies an archive under load, a sequencer holds up to 512 MiB of records in place of about 160. Beyond that it acknowledges nothing until the gap is filled or the leader sends it a snapshot,
+so if it is needed for the quorum, the log waits. Not measured at full load.
