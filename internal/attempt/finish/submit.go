@@ -121,6 +121,7 @@ func (f *Finisher) sendRequest() {
 		a.After = nil // or it would keep a whole chain in memory
 		request.Submissions, c.attempts = append(request.Submissions, s), append(c.attempts, a)
 	}
+	c.news.Unloaded = !slices.ContainsFunc(f.inFlight.All(), func(before *call) bool { return before.attempts != nil })
 	f.inFlight.Push(c)
 	f.world.Submit(request, func(reply *protocol.SubmitReply, ambiguous bool, err error) {
 		c.answered, c.ambiguous, c.err = true, ambiguous, err

@@ -25,6 +25,8 @@ const (
 	// overdueAfter, with a few round trips, is how long an answer may take before its absence is acted on.
 	overdueAfter = 15 * time.Millisecond
 
+	leastFor = time.Second
+
 	// maxAhead bounds the blocks that a run aims past the last one heard of.
 	maxAhead = 600
 )
@@ -43,11 +45,33 @@ type Log struct {
 	heads    step.FIFO[headAt]
 	quickest time.Duration // of the recent round trips
 	heardAt  time.Duration
+	unloaded least // of the round trips that no attempts of this node were ahead of
 
 	// offset, added to the clock, gives the leader's time when a request that is sent now reaches it, at the soonest.
-	offset time.Duration
-	wall   time.Duration // the leader's time when it last answered
-	envs   []evm.Env     // of the head's block, and of those after it that have been needed
+	offset  time.Duration
+	offsets least         // of those that requests have had
+	wall    time.Duration // the leader's time when it last answered
+	envs    []evm.Env     // of the head's block, and of those after it that have been needed
+}
+
+// A least is the lowest sample of the last one or two leastFor. So it follows a lasting rise within that time, however large.
+// It ages only as samples come, so the first after a stall does not count alone.
+type least struct {
+	young, old time.Duration
+	since      time.Duration
+	hasAny     bool
+}
+
+func (m *least) add(sample, now time.Duration) time.Duration {
+	switch {
+	case !m.hasAny:
+		*m = least{sample, sample, now, true}
+	case now-m.since >= leastFor:
+		m.young, m.old, m.since = sample, m.young, now
+	default:
+		m.young = min(m.young, sample)
+	}
+	return min(m.young, m.old)
 }
 
 type headAt struct {
@@ -59,6 +83,8 @@ type headAt struct {
 type News struct {
 	Reply              *protocol.SubmitReply
 	SentAt, AnsweredAt time.Duration
+	// Unloaded means that the node had no attempts in flight when it sent the request.
+	Unloaded bool
 }
 
 // NewLog returns a log of which nothing has been heard.
@@ -73,6 +99,9 @@ func (l *Log) Hear(news News) {
 	// One stall must not pass for the usual, nor one lucky trip be remembered for ever.
 	l.RoundTrip += (min(took, 2*l.RoundTrip+time.Millisecond) - l.RoundTrip) / 16
 	l.quickest, l.heardAt = min(took, l.quickest+(now-l.heardAt)/256), now
+	if news.Unloaded { // to hold back work would not have made these any quicker
+		l.quickest = max(l.quickest, l.unloaded.add(took, now))
+	}
 	if reply.Head.Seq >= l.Head.Seq {
 		l.hearClock(news)
 		l.Heard, l.Head, l.Lane = true, reply.Head, reply.Lane
@@ -104,8 +133,8 @@ func (l *Log) ageHeads(now time.Duration) {
 func (l *Log) hearClock(news News) {
 	head := &news.Reply.Head
 	l.wall = time.Duration(news.Reply.WallMs) * time.Millisecond
-	// It creeps up, so that one lucky trip is forgotten. The leader's clock may also jump either way.
-	l.offset = min(l.wall-news.SentAt, max(l.offset+20*time.Microsecond, l.wall-news.AnsweredAt))
+	// The leader's clock may jump either way, but it read this time before the answer came.
+	l.offset = max(l.offsets.add(l.wall-news.SentAt, news.AnsweredAt), l.wall-news.AnsweredAt)
 	if len(l.envs) == 0 || l.envs[0].Block != head.Block {
 		l.envs = append(l.envs[:0], evm.Env{Block: head.Block, Time: head.Time, Ancestry: head.Ancestry})
 	}

@@ -65,7 +65,6 @@ func TestAuditASavedTransactionRunsThoughHeavyOnesKeepMovingItsKeys(t *testing.T
 
 // The log comes to take 400 ms for a submission, as when a quorum now needs a sequencer with a slow disk. It goes on answering.
 func TestAuditTransactionsGoOnWhenTheLogBecomesSlower(t *testing.T) {
-	known.Bug(t, 51)
 	n := start(t, setup{})
 	g := n.gateways[0]
 	g.take(n.newAccount().into(0, 0)).runs(promptly)
@@ -136,7 +135,6 @@ func TestAuditRivalsThatWaitForAGroupDoNotKeepOutOneThatAvoidsIt(t *testing.T) {
 // A node's first estimate of when its submissions reach the leader is a whole round trip too early, and each reply adds only 20 µs to it.
 // So for minutes every attempt names a block that has passed, and is turned down.
 func TestAuditATransactionThatReadsTheBlockNumberRunsWhenTheLogIsFarAway(t *testing.T) {
-	known.Bug(t, 50)
 	for name, op := range map[string]vm.OpCode{"control": vm.CHAINID, "block.number": vm.NUMBER} {
 		t.Run(name, func(t *testing.T) {
 			diary := addressIn(0, "diary")

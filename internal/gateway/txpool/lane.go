@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -20,6 +23,10 @@ const (
 	bypassFor   = 2 * time.Second
 	// An offer is made again after reportWithin, since a report can be lost.
 	reportWithin = 2 * time.Second
+	// A lane that takes offers may still not do its work, if it has lost some of its links. The sequencers go on naming it. So when it
+	// has kept falling short for bypassAfter, the gateway uses its own for passFor. Cases count together if they are within shortfallLife.
+	passFor       = 8 * time.Second
+	shortfallLife = 2*reportWithin + bypassAfter
 )
 
 // A laneLink is what a gateway has sent to the lane.
@@ -35,6 +42,10 @@ type laneLink struct {
 	sentAt     time.Duration
 
 	failingSince, bypassUntil time.Duration // 0 unless it is so
+
+	reportedAt          time.Duration
+	shortSince, shortAt time.Duration // the first and the last time that it fell short. See fellShort
+	checksGroup         bool          // a question is open about one that the lane calls absent
 }
 
 type sentOffer struct {
@@ -143,7 +154,7 @@ func (p *Pool) followLane() {
 
 func (p *Pool) switchLane(node string) {
 	l := &p.lane
-	l.node, l.failingSince = node, 0
+	l.node, l.failingSince, l.shortSince = node, 0, 0
 	p.recallAll()
 }
 
@@ -160,19 +171,58 @@ func (p *Pool) laneFailed(since time.Duration) {
 	p.switchLane(p.config.Name)
 }
 
+// fellShort notes that the lane has not done what this gateway can: report, hear a group, or get an outcome from hosts.
+func (p *Pool) fellShort() {
+	l, now := &p.lane, p.clock.Now()
+	if l.shortSince == 0 || now-l.shortAt > shortfallLife {
+		l.shortSince = now
+	}
+	l.shortAt = now
+}
+
+// checkGroup asks a group that the lane calls absent for a witness.
+func (p *Pool) checkGroup(address common.Address) {
+	l, asked := &p.lane, p.clock.Now()
+	if _, isAbsent := p.fetcher.Absent(address); isAbsent || l.checksGroup {
+		return
+	}
+	l.checksGroup = true
+	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&entry.Key{Address: address, Kind: entry.Nonce}, 0)}, func() {
+		l.checksGroup = false
+		if _, isAbsent := p.fetcher.Absent(address); !isAbsent && p.clock.Now()-asked < 2*p.log.Overdue() {
+			p.fellShort()
+		}
+	})
+}
+
 func (p *Pool) watchLane() {
 	l, now := &p.lane, p.clock.Now()
 	switch {
 	case l.bypassUntil != 0 && now >= l.bypassUntil: // what its own lane has, that can finish
-		l.node, l.bypassUntil = l.named.Node, 0
+		l.node, l.bypassUntil, l.shortSince = l.named.Node, 0, 0
 	case l.unanswered.Len() > 0 && now-l.unanswered.Peek().sentAt > silentAfter:
 		p.laneFailed(l.unanswered.Peek().sentAt)
+	case l.shortSince != 0 && l.shortAt-l.shortSince >= bypassAfter && l.node != p.config.Name:
+		l.bypassUntil = now + passFor
+		p.switchLane(p.config.Name)
 	}
 	for l.sent.Len() > 0 && (l.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
-		if j := l.offers[l.sent.Pop().ticket]; j != nil {
-			if j.offer.Next >= j.tx.Nonce { // or else the lane may have been right to keep it, for the nonces before it
-				p.counts.Reoffered++
-			}
+		sent := l.sent.Pop()
+		j := l.offers[sent.ticket]
+		if j == nil {
+			continue
+		}
+		if j.offer.Next >= j.tx.Nonce { // or else the lane may have been right to keep it, for the nonces before it
+			p.counts.Reoffered++
+		}
+		if l.reportedAt < sent.at { // an offer that is repeated is reported on at once
+			p.fellShort()
+		}
+		if j.sender.hasPassed(j) && j.offer.Next > j.tx.Nonce { // it has been in the log for all that time, so its hosts are asked
+			j.noteUnanswered()
+			j.leftLaneAt = now
+			p.findOriginal(j)
+		} else {
 			p.recall(j)
 		}
 	}
@@ -204,6 +254,7 @@ func (p *Pool) recall(j *job) {
 // Report takes a lane's news.
 func (p *Pool) Report(report *protocol.ReportRequest) {
 	l := &p.lane
+	l.reportedAt = p.clock.Now()
 	for _, taken := range report.Taken {
 		if j := l.offers[taken.Ticket]; j != nil {
 			p.taken(j, micros(taken.WaitMicros))
@@ -265,6 +316,9 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.NotAdmitted:
 		j.noteNeeds(r.Needs)
 		p.tryAgain(j)
+	case protocol.GroupAbsent:
+		p.checkGroup(r.Absent)
+		p.rest(j)
 	case protocol.LogFull:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.KeysMove:

@@ -50,6 +50,8 @@ type node struct {
 	holdQuestions, holdAnswers [topics]bool
 	// repeats makes each submission ambiguous, as if a copy had gone unanswered.
 	repeats bool
+
+	losesReports bool // of its lane
 }
 
 func (n *network) newNode(name string, number int) *node {
@@ -409,6 +411,9 @@ func (l *lane) Reserve(keys []entry.Key) { l.finisher.Reserve(keys) }
 
 func (l *lane) Report(name string, report *protocol.ReportRequest) {
 	to := l.n.gateways[slices.IndexFunc(l.n.gateways, func(g *gateway) bool { return g.name == name })]
+	if l.losesReports {
+		return
+	}
 	l.n.story.reported(l.name, report)
 	to.answer(reports, func() { to.Report(report) })
 }

@@ -237,7 +237,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 	}
 	switch {
 	case group == absent && fetches == nil:
-		l.giveBack(j, protocol.GroupAbsent, nil)
+		l.giveBackForGroup(j, cells[slices.IndexFunc(cells, l.isAbsent)].key.Address)
 		return false
 	case run.Lacks != protocol.CodeRef{} && fetches == nil:
 		l.awaitCode(j, run.Lacks)
@@ -312,7 +312,7 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 		if c.witnessed && c.witness.AsOf >= after {
 			continue
 		}
-		if _, down := l.fetcher.Absent(c.key.Address); down {
+		if l.isAbsent(c) {
 			return fetches, absent
 		}
 		if l.fetcher.IsOverdue(c.key.Address) {
@@ -323,6 +323,18 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 		}
 	}
 	return fetches, worst
+}
+
+func (l *Lane) isAbsent(c *cell) bool {
+	_, down := l.fetcher.Absent(c.key.Address)
+	return down
+}
+
+// giveBackForGroup tells the gateway which group that is, since it may be only this lane that can't reach it.
+func (l *Lane) giveBackForGroup(j *job, address common.Address) {
+	l.giveBack(j, protocol.GroupAbsent, nil)
+	returned := j.gateway.report.Returned
+	returned[len(returned)-1].Absent = address
 }
 
 // loadPages has a page fetched of each contract in which a job still meets new slots after several rounds.
@@ -344,7 +356,7 @@ func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
 		fetches = append(fetches, f)
 	}
 	if _, down := l.fetcher.Absent(code.Address); down && fetches != nil {
-		l.giveBack(j, protocol.GroupAbsent, nil)
+		l.giveBackForGroup(j, code.Address)
 	} else {
 		l.awaitOrRetry(j, fetches)
 	}

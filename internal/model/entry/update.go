@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/dchest/siphash"
 	"github.com/ethereum/go-ethereum/common"
 )
 
@@ -30,16 +31,17 @@ const (
 	packedReserved = 1<<newsBits | uint64(Misleading)
 )
 
-// Tag hashes a key, and is never zero. Whoever knows the seed can make keys collide, so clients must not learn it.
+// Tag hashes a key with SipHash-2-4, and is never zero. Caches keep one key for each tag, and
+// clients choose keys. Only whoever knows the seed can make two collide, so clients must not learn it.
 func (k *Key) Tag(seed uint64) uint64 {
-	h := Mix(seed, uint64(k.Kind)<<32|uint64(binary.LittleEndian.Uint32(k.Address[:])))
-	for _, word := range [...][]byte{k.Address[4:], k.Address[12:], k.Slot[:], k.Slot[8:], k.Slot[16:], k.Slot[24:]} {
-		h = Mix(h, binary.LittleEndian.Uint64(word))
-	}
-	return h | 1<<63
+	var packed [common.HashLength + common.AddressLength + 1]byte
+	copy(packed[:], k.Slot[:])
+	copy(packed[common.HashLength:], k.Address[:])
+	packed[len(packed)-1] = byte(k.Kind)
+	return siphash.Hash(seed, ^seed, packed[:]) | 1<<63
 }
 
-// Mix adds a word to a hash.
+// Mix adds a word to a hash. Words can be chosen to collide whatever the hash was, so it is only for uses in which that does no harm.
 func Mix(h, word uint64) uint64 {
 	h = (h ^ word) * 0x9e3779b97f4a7c15
 	h = (h ^ h>>32) * 0xd6e8feb86659fd93

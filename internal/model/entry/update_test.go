@@ -2,6 +2,8 @@ package entry
 
 import (
 	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -66,5 +68,35 @@ func TestATagDependsOnEveryByteOfItsKey(t *testing.T) {
 			}
 			tags[k.Tag(1)], part[i] = k, 0
 		}
+	}
+}
+
+// With a hash that only mixed the words in turn, one pair in 7,800 of these collided, whatever the seed.
+func TestNoDifferenceBetweenKeysMakesTheirTagsCollide(t *testing.T) {
+	var mask common.Hash
+	binary.LittleEndian.PutUint64(mask[16:], 1<<63)
+	binary.LittleEndian.PutUint64(mask[24:], 0xd553014955530149)
+	for i := range uint64(200_000) {
+		var one Key
+		binary.BigEndian.PutUint64(one.Slot[:], i)
+		other := one
+		subtle.XORBytes(other.Slot[:], one.Slot[:], mask[:])
+		if seed := i % 4; one.Tag(seed) == other.Tag(seed) {
+			t.Fatalf("%v and %v share a tag", one, other)
+		}
+	}
+}
+
+func TestNewsOfAReservationIsNotTakenForOther(t *testing.T) {
+	want := []Update{{Tag: 1 << 63, News: Reserved}, {Tag: 1 << 63, News: Misleading}}
+	if got := slices.Collect(Updates(want[1].Append(want[0].Append(nil)))); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func BenchmarkTag(b *testing.B) {
+	var k Key
+	for b.Loop() {
+		k.Slot[0] = byte(k.Tag(1))
 	}
 }

@@ -113,6 +113,7 @@ type Returned struct {
 	Ambiguous bool           // a submission of it went unanswered, and may yet be applied
 	Code      []CodeRef      // for CodeMissing
 	Needs     Addition       // for NotAdmitted
+	Absent    common.Address // for GroupAbsent: one of that group's
 }
 
 // A CodeRef names a contract's code.

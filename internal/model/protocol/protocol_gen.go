@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0040, za0041 := range z.StateByIP {
-		o = msgp.AppendString(o, za0040)
-		o = msgp.AppendInt64(o, za0041)
+	for za0041, za0042 := range z.StateByIP {
+		o = msgp.AppendString(o, za0041)
+		o = msgp.AppendInt64(o, za0042)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0041 int64
+		var za0042 int64
 		zb0002--
-		var za0040 string
-		za0040, bts, err = msgp.ReadStringBytes(bts)
+		var za0041 string
+		za0041, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0041, bts, err = msgp.ReadInt64Bytes(bts)
+		za0042, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0040)
+			err = msgp.WrapError(err, "StateByIP", za0041)
 			return
 		}
-		z.StateByIP[za0040] = za0041
+		z.StateByIP[za0041] = za0042
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0040, za0041 := range z.StateByIP {
-			_ = za0041
-			s += msgp.StringPrefixSize + len(za0040) + msgp.Int64Size
+		for za0041, za0042 := range z.StateByIP {
+			_ = za0042
+			s += msgp.StringPrefixSize + len(za0041) + msgp.Int64Size
 		}
 	}
 	return
@@ -9379,8 +9379,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendUint8(o, uint8(z.Reason))
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
@@ -9397,6 +9397,7 @@ func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Needs.StateBytes)
 	o = msgp.AppendBool(o, z.Needs.Deploys)
+	o = msgp.AppendBytes(o, (z.Absent)[:])
 	return
 }
 
@@ -9408,8 +9409,8 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9478,6 +9479,11 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Needs", "Deploys")
 		return
 	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Absent)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Absent")
+		return
+	}
 	o = bts
 	return
 }
@@ -9488,7 +9494,7 @@ func (z *Returned) Msgsize() (s int) {
 	for za0001 := range z.Code {
 		s += z.Code[za0001].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + msgp.BoolSize
+	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
 	return
 }
 

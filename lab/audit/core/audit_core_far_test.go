@@ -11,13 +11,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // The gateway is far from the other nodes, with a round trip of 150 ms, and nothing else is wrong.
 // See TestAuditATransactionThatReadsTheBlockNumberRunsWhenTheLogIsFarAway in gateway/txpool.
 func TestAuditATransactionThatReadsTheBlockNumberRunsAtADistantGateway(t *testing.T) {
-	known.Bug(t, 50)
 	control, diary := coreAddressIn(0, "control"), coreAddressIn(0, "diary")
 	n := coreStart(t, cluster.Shape{Replicas: 1}, map[common.Address]cluster.Account{
 		control: {Code: program.New().Op(vm.CHAINID, vm.CALLER, vm.SSTORE).Bytes()},

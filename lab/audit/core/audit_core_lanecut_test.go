@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // coreMintsOutlastCut has 300 mints a second go on while the named lane has lost some of its links. It still reaches the sequencers,
@@ -34,13 +33,11 @@ func coreMintsOutlastCut(t *testing.T, cut func(n *coreNet, blocked bool)) {
 }
 
 func TestAuditALaneThatIsCutOffFromTheHostsIsPassed(t *testing.T) {
-	known.Bug(t, 40)
 	coreMintsOutlastCut(t, func(n *coreNet, blocked bool) { n.board.part(n.role(cluster.Lane), n.role(cluster.Host), blocked) })
 }
 
 // Offers are acknowledged on the gateway's own connection, but reports need one that the lane makes.
 func TestAuditALaneWhoseReportsDoNotArriveIsPassed(t *testing.T) {
-	known.Bug(t, 40)
 	coreMintsOutlastCut(t, func(n *coreNet, blocked bool) { n.board.block(n.role(cluster.Lane), n.role(cluster.Gateway), blocked) })
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // coreAppendPairs appends code that takes three words: a start, a count and a mask. For so many numbers from the start, it reads the slot number<<192, and that slot xor the mask.
@@ -45,7 +44,6 @@ func corePairsCall(start, count int, mask common.Hash) []byte {
 //
 // The cache keeps one witness for each tag. A transaction with two keys of one tag never has both witnesses, so it fetches for ever.
 func TestAuditATransactionWhoseKeysShareATagEnds(t *testing.T) {
-	known.Bug(t, 66)
 	for name, mask := range map[string]common.Hash{"control": {31: 1}, "crafted": coreCollidingMask()} {
 		t.Run(name, func(t *testing.T) {
 			const clients, each, pairs = 8, 8, 3400

@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // "While a group is down, … everything else goes on, its logs and receipts included" (docs/developers.md).
@@ -85,7 +84,6 @@ func TestAuditReceiptsOutliveTheirGroupWhileTheyArePruned(t *testing.T) {
 //
 // The lane can reach the sequencers and the gateway, but no host. The gateway can reach everybody.
 func TestAuditMintsGoOnWhileTheLaneCannotReachTheHosts(t *testing.T) {
-	known.Bug(t, 40)
 	const groups, mints = 2, 300
 	mint := promAddressIn("mint", 0, groups)
 	n := promStart(t, devnet.Config{

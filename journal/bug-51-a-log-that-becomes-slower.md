@@ -1,0 +1,23 @@
+# Bug 51: when the log became slower, gateways stopped for a hundred times the delay
+
+## How it showed
+
+The log's answers came to take 400 ms. A gateway's only transaction then took 31 s.
+
+## Cause
+
+The log counts as congested while a request has waited for twice the quickest round trip and 50 ms, and no prediction begins then. The quickest trip was forgotten at 4 ms a second.
+Heartbeats leave every 100 ms, so one was always too old.
+
+## Fix
+
+A request that is sent while the node has no attempts in flight shows the delay that holding back cannot cure. The quickest trip is now at least the least of those in the last one or two seconds.
+A congested node soon has nothing in flight, so it learns the new delay within two seconds. Trips behind the node's own attempts do not count, or its own queue would pass for the usual.
+
+## Tests
+
+`TestCallsThatReadTheBlockGoOnWhateverTheLogsDelayBecomes` and the reviewers' `TestAuditTransactionsGoOnWhenTheLogBecomesSlower`, both in `gateway/txpool`.
+
+## Cost
+
+If other nodes keep the log slow for seconds, a node now takes that for the usual delay, and submits again. What it has under way stays bounded by its room for active bytes. This was not measured under overload. No format changes.
