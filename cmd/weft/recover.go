@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/history/objects"
@@ -17,20 +19,24 @@ import (
 
 const recoverHelp = `Begin to bring back a whole network, after most of its sequencers have lost their disks.
 
-It ends the old log where history does, and says which position that is. The backup and history's
-store then belong to a new log that goes on from there, and --out gets a cluster file with new
-certificates, so that no node of the old network can join. Then run "weft restore" on each machine.
-docs/recovery.md has every step.`
+It ends the old log after all that history and the survivors have, and says which position that is.
+Name every relay's and sequencer's folder that is left with --log: they have what history had not sealed.
+The backup and history's store then belong to a new log that goes on from there, and --out gets a
+cluster file with new certificates, so that no node of the old network can join.
+Then run "weft restore" on each machine. docs/recovery.md has every step.`
 
 func recoverCommand() *cobra.Command {
 	var from, out, machinesFile string
-	var folders []string
+	var folders, logs []string
+	var options backup.RecoverOptions
 	var ports deploy.Ports
 	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network from a backup", Long: recoverHelp, Args: cobra.NoArgs}
 	requiredFlag(cmd, &from, "from", "the backup's folder")
 	requiredFlag(cmd, &out, "out", "a new folder for the cluster file and the certificates")
 	cmd.Flags().StringVar(&machinesFile, "machines", "", `a list of other machines, as for "weft init" (default: the old names, addresses and ports)`)
 	cmd.Flags().StringSliceVar(&folders, "history", nil, "a history node's store that has survived, and may be further than the backup; may be repeated")
+	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a relay or a sequencer that has survived, or of its machine; may be repeated")
+	cmd.Flags().BoolVar(&options.UntilGap, "until-gap", false, "if blocks are missing or damaged everywhere, recover up to them and give up all that follows")
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -43,32 +49,58 @@ func recoverCommand() *cobra.Command {
 			if next.Nodes, err = placeAgain(b.Cluster, machinesFile, ports); err != nil {
 				return err
 			}
+			options.Nodes = next.Nodes
 		}
-		var surviving []objects.Store
 		for _, folder := range folders {
 			store, err := objects.Open(folder)
 			if err != nil {
 				return err
 			}
-			surviving = append(surviving, store)
+			options.Stores = append(options.Stores, store)
 		}
-		if _, err := os.Stat(certs.Beside(filepath.Join(out, cluster.FileName))); err == nil {
+		for _, folder := range logs {
+			options.Logs = append(options.Logs, backup.NodeFolder{FS: vfs.Default, Dir: folder})
+		}
+		path, unfinished := filepath.Join(out, cluster.FileName), filepath.Join(out, unfinishedFile)
+		if _, err := os.Stat(unfinished); err == nil { // these two are an interrupted run's
+			if err := errors.Join(os.RemoveAll(path), os.RemoveAll(certs.Beside(path))); err != nil {
+				return err
+			}
+		}
+		if _, err := os.Stat(certs.Beside(path)); err == nil {
 			return fmt.Errorf("%s has certificates, which may be the old network's: choose another folder", out)
 		}
 		if err := deploy.Prepare(out, &next); err != nil {
 			return err
 		}
-		recovery, err := b.Recover(cmd.Context(), surviving)
+		recovery, err := b.RecoverWith(cmd.Context(), options)
 		if err != nil {
 			return err
 		}
-		if err := deploy.Write(out, &next); err != nil {
-			return err
+		if err := writeRecovered(path, unfinished, &next); err != nil {
+			return fmt.Errorf(`the old log is ended, but %s is not ready: run "weft recover" again: %w`, out, err)
 		}
-		printRecovery(recovery, from, out)
+		printRecovery(recovery, from, out, len(logs) > 0)
 		return nil
 	}
 	return cmd
+}
+
+// unfinishedFile lies in --out while the files there are being written.
+const unfinishedFile = "unfinished-recovery"
+
+// writeRecovered writes what "weft init" would, but for the right to found a log: the sequencers are restored instead.
+func writeRecovered(path, unfinished string, file *cluster.File) error {
+	if err := os.WriteFile(unfinished, nil, 0o600); err != nil {
+		return err
+	}
+	if err := file.Save(path); err != nil {
+		return err
+	}
+	if err := deploy.Refresh(path); err != nil {
+		return err
+	}
+	return os.Remove(unfinished)
 }
 
 // placeAgain lays out as many nodes of each role on other machines.
@@ -85,12 +117,18 @@ func placeAgain(file *cluster.File, machinesFile string, ports deploy.Ports) ([]
 	return deploy.Place(machines, shape, ports)
 }
 
-func printRecovery(r *backup.Recovery, from, out string) {
+func printRecovery(r *backup.Recovery, from, out string, hadLogs bool) {
 	clock := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
 	fmt.Printf("Recovered up to position %d, the end of block %d, of %s.\n", r.Position, r.Block, clock(r.Time))
 	fmt.Println("Every transaction after that is lost, even if it had a receipt. Its sender may send it again.")
 	if r.Known > r.Position {
 		fmt.Printf("The old log had reached position %d at least.\n", r.Known)
+	}
+	if !hadLogs {
+		fmt.Println("If a relay's or a sequencer's folder has survived, run this again with --log FOLDER before you go on: it has the rest.")
+	}
+	for _, gap := range r.Gaps {
+		fmt.Printf("History lacks blocks %d to %d. No state is lost with them, but put their segments back, or drop them.\n", gap.First, gap.Last)
 	}
 	if r.Unfinished > 0 {
 		fmt.Printf("%d saved transactions had not run by then, and will run when the network starts.\n", r.Unfinished)

@@ -21,6 +21,10 @@ const (
 	// Batches are cheaper together.
 	tailPause   = 50 * time.Millisecond
 	tailTimeout = 3 * time.Second
+	// A fork shows a few records after it began, and then stops the log. So this many of the newest blocks are never sealed.
+	forkBlocks = 4
+	// Once the log has been silent for this long, all the other blocks are sealed, settled or not.
+	quietTime = 2 * time.Second
 	// A writer that has had no batch for this long gives way to one that may reach the relays.
 	longestSilence = 15 * time.Second
 )
@@ -75,7 +79,14 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 	var a assembler
 	last := protocol.Head{Seq: after.Seq, Hash: after.Hash} // as far as CheckNext needs it
 	for t := (tailer{network: network}); ; {
-		reply, err := t.fetch(ctx, last.Seq)
+		reply, err := t.fetch(ctx, last.Seq, func() {
+			for ; len(a.open) > forkBlocks && ctx.Err() == nil; a.open = a.open[1:] {
+				select {
+				case blocks <- a.open[0]:
+				case <-ctx.Done():
+				}
+			}
+		})
 		if err != nil {
 			return err
 		}
@@ -88,7 +99,11 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 			}
 			last = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}
 			a.add(b)
-			for next := a.next(); next != nil; next = a.next() {
+			for len(a.open) > forkBlocks {
+				next := a.next()
+				if next == nil {
+					break
+				}
 				select {
 				case blocks <- next:
 				case <-ctx.Done():
@@ -108,13 +123,16 @@ type tailer struct {
 	source  *peers.Member
 }
 
-// fetch returns at least one batch.
-func (t *tailer) fetch(ctx context.Context, after uint64) (*protocol.TailReply, error) {
+// fetch returns at least one batch. It calls quiet whenever it has had none for quietTime.
+func (t *tailer) fetch(ctx context.Context, after uint64, quiet func()) (*protocol.TailReply, error) {
 	var failure error
 	for began := time.Now(); time.Since(began) < longestSilence && ctx.Err() == nil; wait.For(ctx, tailPause) {
 		var oldest *protocol.TailReply
 		mayHave := false
 		for _, source := range t.sources() {
+			if time.Since(began) > quietTime {
+				quiet()
+			}
 			call, cancel := context.WithTimeout(ctx, tailTimeout)
 			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
 			switch cancel(); {

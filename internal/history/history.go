@@ -57,6 +57,9 @@ const (
 
 func sealInterval(file *cluster.File) time.Duration { return file.SealInterval() }
 
+// SealInterval is how long a block may wait for its segment to be full.
+func SealInterval(file *cluster.File) time.Duration { return sealInterval(file) }
+
 // relistInterval is how often the whole store is listed, to notice what has been deleted or put back.
 // A new segment that is lost is thus noticed while the relays still have its blocks.
 func relistInterval(file *cluster.File) time.Duration { return min(file.Retention()/2, 10*time.Minute) }
@@ -69,6 +72,9 @@ type historian struct {
 	library *Library
 	metrics *metrics
 	round   time.Duration
+
+	// wanted is the last block that a backup is waiting for.
+	wanted atomic.Uint64
 
 	comparer *comparer // belongs to the writer
 
@@ -126,6 +132,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		case <-checked:
 			h.report(h.step(ctx))
 		case <-ctx.Done():
+			h.finishWriting()
 			return nil
 		}
 	}
@@ -307,7 +314,7 @@ func (h *historian) mayLack(other *protocol.SealedReply) bool {
 }
 
 func (h *historian) startWriting(ctx context.Context) {
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx)) // it outlasts the node's, for finishWriting
 	r := &running{stop: stop, yield: make(chan struct{}), done: make(chan error, 1), gaps: h.catalog.Gaps()}
 	r.giveWay = sync.OnceFunc(func() { close(r.yield) })
 	r.movedAt.Store(new(time.Now()))
@@ -320,6 +327,19 @@ func (h *historian) hasNewGap() bool {
 	return h.writer != nil && slices.ContainsFunc(h.catalog.Gaps(), func(gap catalog.Gap) bool {
 		return !slices.ContainsFunc(h.writer.gaps, func(old catalog.Gap) bool { return old.First <= gap.First && gap.Last <= old.Last })
 	})
+}
+
+// finishWriting lets the writer seal its draft before the node stops, if that is quick: the whole network may be stopping for good.
+func (h *historian) finishWriting() {
+	if h.writer == nil {
+		return
+	}
+	h.writer.giveWay()
+	select {
+	case err := <-h.writer.done:
+		h.writer.done <- err
+	case <-time.After(quietTime):
+	}
 }
 
 func (h *historian) stopWriting() {

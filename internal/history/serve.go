@@ -77,6 +77,10 @@ func (h *historian) serve() {
 	})
 	handle(h, protocol.Logs, inTurn(large, h.catalog.Events))
 	handle(h, protocol.RunEntries, helper(h.env.Cluster.ChainID, h.library))
+	protocol.SealThrough.Handle(h.env.Server, func(_ context.Context, request *protocol.BlockRequest) (*protocol.None, error) {
+		h.wanted.Store(request.Number)
+		return &protocol.None{}, nil
+	})
 	h.catalog.ServeCopies(h.env.Server)
 	h.env.OnHealth(func(health *protocol.HealthReply) {
 		claim := h.claim() // not the store's end: the removal of another node goes by this

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ type writer struct {
 	last   uint64                // the last block in any of its drafts
 	full   chan *segment.Builder // nil asks only to be taken, once all before it are stored
 	blocks uint64                // in a segment, at most
+	wanted *atomic.Uint64        // a block after which the draft is sealed at once
 }
 
 // write seals what the relays still have of each gap, and then the log from the catalog's end on, until that fails.
@@ -61,7 +63,7 @@ func (h *historian) newWriter(after uint64) *writer {
 		replayer: replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
 		comparer: h.comparer, log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
-		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1),
+		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted,
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
 	clear(w.comparer.unsettled)
@@ -96,6 +98,10 @@ func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) err
 func (w *writer) fill(ctx context.Context, r *running, blocks chan *block) error {
 	for {
 		select {
+		case <-time.After(quietTime): // the log may have stopped for good
+			if err := w.seal(ctx); err != nil {
+				return err
+			}
 		case b := <-blocks:
 			if err := w.add(ctx, b, float64(len(blocks))/queuedBlocks); err != nil {
 				return err
@@ -135,10 +141,16 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 		}
 	}
 	w.draft.Add(&b.Block, records, code)
-	if w.last = b.Number; w.draft.Bytes() >= segmentBytes || w.draft.Blocks() >= w.blocks {
+	if w.last = b.Number; w.draft.Bytes() >= segmentBytes || w.draft.Blocks() >= w.blocks || w.isWanted() {
 		return w.seal(ctx)
 	}
 	return nil
+}
+
+// isWanted reports whether the draft has the block that a backup is waiting for.
+func (w *writer) isWanted() bool {
+	wanted := w.wanted.Load()
+	return wanted <= w.last && wanted > w.last-w.draft.Blocks()
 }
 
 // seal passes the draft on, if it has anything.

@@ -104,6 +104,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveClients()
 	s.serveMoves()
 	s.serveTeams()
+	s.serveExports()
 	s.servePeers()
 	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })

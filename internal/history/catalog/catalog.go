@@ -47,6 +47,8 @@ type Catalog struct {
 	from    uint64 // the first block that the operator wants kept; no read may depend on it
 	genesis map[common.Hash][]byte
 
+	listed atomic.Bool // until then, to have no segments says nothing about the store
+
 	update  sync.Mutex
 	current atomic.Pointer[contents]
 	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
@@ -185,6 +187,7 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 		}
 	}
 	c.install(old, added, merged)
+	c.listed.Store(true)
 	return nil
 }
 

@@ -32,6 +32,9 @@ var ErrSource = errors.New("the source fails")
 // ServeCopies lets others copy the store's segments and indexes.
 func (c *Catalog) ServeCopies(s *rpc.Server) {
 	protocol.ListSegments.Handle(s, func(_ context.Context, request *protocol.SegmentsRequest) (*protocol.SegmentsReply, error) {
+		if !c.listed.Load() {
+			return nil, rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
+		}
 		reply, refs := &protocol.SegmentsReply{}, c.Segments(request.AfterBlock)
 		if request.Indexes {
 			refs = slices.DeleteFunc(slices.Clone(c.current.Load().indexes), func(r segment.Ref) bool { return r.LastBlock <= request.AfterBlock })

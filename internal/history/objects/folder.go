@@ -139,8 +139,11 @@ func (f *folder) List(_ context.Context, directory, after string) ([]Object, err
 }
 
 func (f *folder) Delete(_ context.Context, name string) error {
-	if err := f.explain(f.fs.Remove(f.path(name))); !errors.Is(err, fs.ErrNotExist) {
+	switch err := f.explain(f.fs.Remove(f.path(name))); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
 		return err
 	}
-	return nil
+	return snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path(name))) // a label that came back would stop the store's nodes
 }

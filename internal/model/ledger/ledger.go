@@ -32,6 +32,8 @@ type Ledger struct {
 	Code map[common.Hash][]byte
 	// LastEntries has the last position in which each group took part.
 	LastEntries map[entry.Group]entry.Position
+	// FirstEntries has the first such position. Where one of these two is not known, it errs on the side of more entries.
+	FirstEntries map[entry.Group]entry.Position
 
 	Placements []entry.Placement
 	// Moves are those under way. How far each has come within its phase is not in the log's entries.
@@ -41,12 +43,22 @@ type Ledger struct {
 // New returns the ledger at the genesis.
 func New(file *cluster.File) *Ledger {
 	return &Ledger{
-		Groups:      file.Groups,
-		Nonces:      file.GenesisNonces(),
-		Unfinished:  map[common.Address][]*entry.Entry{},
-		Code:        map[common.Hash][]byte{},
-		LastEntries: map[entry.Group]entry.Position{},
+		Groups:       file.Groups,
+		Nonces:       file.GenesisNonces(),
+		Unfinished:   map[common.Address][]*entry.Entry{},
+		Code:         map[common.Hash][]byte{},
+		LastEntries:  map[entry.Group]entry.Position{},
+		FirstEntries: map[entry.Group]entry.Position{},
 	}
+}
+
+// IdleThrough returns the last position up to which a group is known to have no entry after the given one.
+// So its state as of the one is also its state as of the other.
+func (l *Ledger) IdleThrough(g entry.Group, after entry.Position) entry.Position {
+	if l.LastEntries[g] <= after {
+		return max(after, l.Head.Position)
+	}
+	return max(after+1, l.FirstEntries[g]) - 1
 }
 
 // AddCode takes the code that a block has brought to the log or created.
@@ -56,12 +68,36 @@ func (l *Ledger) AddCode(codes [][]byte) {
 	}
 }
 
+// Skip takes the ledger across entries that can't be read, to the state that the sequencers have exported. Every one of the groups
+// may have had some of them. Each pending attempt must have its verdict.
+//
+// The caller has already put the sequencers' table into Nonces and Code, as of any moments since the export. It goes on by adding
+// the code of the export's block and the entries after its head, which overwrite whatever has changed meanwhile.
+// So the ledger is right once it has passed the last of those moments, and must not be used before.
+func (l *Ledger) Skip(export *protocol.LedgerExport, groups int) {
+	clear(l.Unfinished)
+	for _, a := range export.Pending {
+		l.addAttempt(a.Entry, a.Verdict)
+	}
+	for g := range entry.Group(groups) {
+		if l.LastEntries[g] == 0 {
+			l.FirstEntries[g] = l.Head.Position + 1
+		}
+		l.LastEntries[g] = export.Head.Position
+	}
+	l.Head, l.Placements, l.Moves = export.Head, export.Placements, export.Moves
+	l.Head.Block-- // the last that it has all of
+}
+
 // Add takes the next entry with its verdict.
 func (l *Ledger) Add(e *entry.Entry, verdict entry.Verdict) {
 	if e.Rules > l.Head.Rules {
 		l.Head.Rules, l.Head.RulesFrom = e.Rules, e.Position
 	}
 	for _, g := range e.Groups {
+		if l.LastEntries[g] == 0 {
+			l.FirstEntries[g] = e.Position
+		}
 		l.LastEntries[g] = e.Position
 	}
 	if e.IsStep() {

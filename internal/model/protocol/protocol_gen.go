@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0041, za0042 := range z.StateByIP {
-		o = msgp.AppendString(o, za0041)
-		o = msgp.AppendInt64(o, za0042)
+	for za0045, za0046 := range z.StateByIP {
+		o = msgp.AppendString(o, za0045)
+		o = msgp.AppendInt64(o, za0046)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0042 int64
+		var za0046 int64
 		zb0002--
-		var za0041 string
-		za0041, bts, err = msgp.ReadStringBytes(bts)
+		var za0045 string
+		za0045, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0042, bts, err = msgp.ReadInt64Bytes(bts)
+		za0046, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0041)
+			err = msgp.WrapError(err, "StateByIP", za0045)
 			return
 		}
-		z.StateByIP[za0041] = za0042
+		z.StateByIP[za0045] = za0046
 	}
 	o = bts
 	return
@@ -108,11 +108,72 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0041, za0042 := range z.StateByIP {
-			_ = za0042
-			s += msgp.StringPrefixSize + len(za0041) + msgp.Int64Size
+		for za0045, za0046 := range z.StateByIP {
+			_ = za0046
+			s += msgp.StringPrefixSize + len(za0045) + msgp.Int64Size
 		}
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AccountNonce) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Address"
+	o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendBytes(o, (z.Address)[:])
+	// string "Nonce"
+	o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, z.Nonce)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccountNonce) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Address":
+			bts, err = msgp.ReadExactBytes(bts, (z.Address)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Address")
+				return
+			}
+		case "Nonce":
+			z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccountNonce) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size
 	return
 }
 
@@ -4959,6 +5020,220 @@ func (z LastEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LedgerExport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Head"
+	o = append(o, 0x84, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o, err = z.Head.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Head")
+		return
+	}
+	// string "Pending"
+	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+	for za0001 := range z.Pending {
+		// map header, size 2
+		// string "Entry"
+		o = append(o, 0x82, 0xa5, 0x45, 0x6e, 0x74, 0x72, 0x79)
+		if z.Pending[za0001].Entry == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Pending[za0001].Entry.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending", za0001, "Entry")
+				return
+			}
+		}
+		// string "Verdict"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
+		o, err = z.Pending[za0001].Verdict.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0001, "Verdict")
+			return
+		}
+	}
+	// string "Placements"
+	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+	for za0002 := range z.Placements {
+		o, err = z.Placements[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0002)
+			return
+		}
+	}
+	// string "Moves"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+	for za0003 := range z.Moves {
+		o, err = z.Moves[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LedgerExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Head":
+			bts, err = z.Head.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Head")
+				return
+			}
+		case "Pending":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending")
+				return
+			}
+			if cap(z.Pending) >= int(zb0002) {
+				z.Pending = (z.Pending)[:zb0002]
+			} else {
+				z.Pending = make([]PendingAttempt, zb0002)
+			}
+			for za0001 := range z.Pending {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pending", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Entry":
+						if msgp.IsNil(bts) {
+							bts, err = msgp.ReadNilBytes(bts)
+							if err != nil {
+								return
+							}
+							z.Pending[za0001].Entry = nil
+						} else {
+							if z.Pending[za0001].Entry == nil {
+								z.Pending[za0001].Entry = new(entry.Entry)
+							}
+							bts, err = z.Pending[za0001].Entry.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Pending", za0001, "Entry")
+								return
+							}
+						}
+					case "Verdict":
+						bts, err = z.Pending[za0001].Verdict.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Pending", za0001, "Verdict")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Pending", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Placements":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placements")
+				return
+			}
+			if cap(z.Placements) >= int(zb0004) {
+				z.Placements = (z.Placements)[:zb0004]
+			} else {
+				z.Placements = make([]entry.Placement, zb0004)
+			}
+			for za0002 := range z.Placements {
+				bts, err = z.Placements[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Placements", za0002)
+					return
+				}
+			}
+		case "Moves":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+			if cap(z.Moves) >= int(zb0005) {
+				z.Moves = (z.Moves)[:zb0005]
+			} else {
+				z.Moves = make([]MoveState, zb0005)
+			}
+			for za0003 := range z.Moves {
+				bts, err = z.Moves[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LedgerExport) Msgsize() (s int) {
+	s = 1 + 5 + z.Head.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pending {
+		s += 1 + 6
+		if z.Pending[za0001].Entry == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Pending[za0001].Entry.Msgsize()
+		}
+		s += 8 + z.Pending[za0001].Verdict.Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Placements {
+		s += z.Placements[za0002].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Moves {
+		s += z.Moves[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ListFiltersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -7692,6 +7967,96 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Part) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PendingAttempt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Entry"
+	o = append(o, 0x82, 0xa5, 0x45, 0x6e, 0x74, 0x72, 0x79)
+	if z.Entry == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+	}
+	// string "Verdict"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
+	o, err = z.Verdict.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Verdict")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PendingAttempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Entry":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Entry = nil
+			} else {
+				if z.Entry == nil {
+					z.Entry = new(entry.Entry)
+				}
+				bts, err = z.Entry.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entry")
+					return
+				}
+			}
+		case "Verdict":
+			bts, err = z.Verdict.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdict")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PendingAttempt) Msgsize() (s int) {
+	s = 1 + 6
+	if z.Entry == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Entry.Msgsize()
+	}
+	s += 8 + z.Verdict.Msgsize()
 	return
 }
 
@@ -12809,6 +13174,213 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Survey) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TablePage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Block"
+	o = append(o, 0x85, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	// string "Nonces"
+	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
+	for za0001 := range z.Nonces {
+		// map header, size 2
+		// string "Address"
+		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendBytes(o, (z.Nonces[za0001].Address)[:])
+		// string "Nonce"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.Nonces[za0001].Nonce)
+	}
+	// string "Code"
+	o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0003 := range z.Code {
+		o = msgp.AppendBytes(o, (z.Code[za0003])[:])
+	}
+	// string "More"
+	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.More)
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendBytes(o, (z.Next)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TablePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		case "Nonces":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonces")
+				return
+			}
+			if cap(z.Nonces) >= int(zb0002) {
+				z.Nonces = (z.Nonces)[:zb0002]
+			} else {
+				z.Nonces = make([]AccountNonce, zb0002)
+			}
+			for za0001 := range z.Nonces {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Nonces", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Address":
+						bts, err = msgp.ReadExactBytes(bts, (z.Nonces[za0001].Address)[:])
+						if err != nil {
+							err = msgp.WrapError(err, "Nonces", za0001, "Address")
+							return
+						}
+					case "Nonce":
+						z.Nonces[za0001].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Nonces", za0001, "Nonce")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Nonces", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Code":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+			if cap(z.Code) >= int(zb0004) {
+				z.Code = (z.Code)[:zb0004]
+			} else {
+				z.Code = make([]common.Hash, zb0004)
+			}
+			for za0003 := range z.Code {
+				bts, err = msgp.ReadExactBytes(bts, (z.Code[za0003])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Code", za0003)
+					return
+				}
+			}
+		case "More":
+			z.More, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More")
+				return
+			}
+		case "Next":
+			bts, err = msgp.ReadExactBytes(bts, (z.Next)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TablePage) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Code) * (32 * (msgp.ByteSize))) + 5 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TableRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "From"
+	o = append(o, 0x81, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendBytes(o, (z.From)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TableRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "From":
+			bts, err = msgp.ReadExactBytes(bts, (z.From)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TableRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

@@ -7,6 +7,7 @@
 //	cluster.json    the cluster file, with the nodes that the network had lately
 //	teams           the teams, with their quotas, their accounts and the digests of their keys
 //	history         a copy of the segments, unless the network keeps them in S3
+//	seeded          which sequencers have been restored since a recovery
 //	work            whatever is still changing
 //
 // Keep fills the folder. For one group, Restore fills a host's folder from it. For a whole network, Recover
@@ -26,6 +27,12 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/snapshot"
+)
+
+// These go before the name of a snapshot that no restore may use.
+const (
+	lostPrefix    = "lost-" // it is further than a recovered log
+	damagedPrefix = "damaged-"
 )
 
 func groupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }
@@ -108,7 +115,16 @@ func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
 	return err
 }
 
-// copyTo copies a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
+// setAside renames one of a group's snapshots.
+func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
+	aside := f.numbered(prefix+groupPrefix(g), position)
+	if err := aside.remove(); err != nil {
+		return err
+	}
+	return f.numbered(groupPrefix(g), position).moveTo(aside)
+}
+
+// copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
 func (f folder) copyTo(to folder) error {
 	names, err := f.fs.List(f.path)
 	if err := errors.Join(err, to.remove(), to.make()); err != nil {
@@ -116,6 +132,9 @@ func (f folder) copyTo(to folder) error {
 	}
 	for _, name := range names {
 		from, to := f.in(name), to.in(name)
+		if info, err := from.fs.Stat(from.path); err == nil && info.IsDir() {
+			continue
+		}
 		if from.fs == to.fs && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
 			err = vfs.LinkOrCopy(f.fs, from.path, to.path)
 		} else {

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
@@ -30,6 +31,17 @@ type identity struct {
 	Log      uint64
 	// FirstBlock is 0 unless Recover has made the log. The blocks before it are those of the log that it was made from.
 	FirstBlock uint64
+	FirstSeq   uint64 `json:",omitempty"` // of that block's first batch
+	// Past says where the logs before it have ended.
+	Past catalog.Ends `json:",omitempty"`
+	// Former is the last log that is known to have run, until this one is. A recovery that is repeated begins from it again.
+	Former *identity `json:",omitempty"`
+}
+
+// knows reports whether a log is this one, or one before it.
+func (id identity) knows(log uint64) bool {
+	_, before := id.Past[log]
+	return before || log == id.Log
 }
 
 func (b *Backup) settings() common.Hash {
@@ -84,6 +96,11 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 	case id.Log != log:
 		return id, fmt.Errorf("%s is the backup of log %016x, but the network follows log %016x: "+
 			"it is another network, or its sequencers lost their disks and began anew. The backup was left as it is", b.Dir, id.Log, log)
+	case id.Former != nil:
+		id.Former = nil
+		if err := b.saveIdentity(id); err != nil {
+			return id, err
+		}
 	}
 	net.SetLog(id.Log)
 	return id, nil
@@ -105,14 +122,28 @@ func logOf(ctx context.Context, net *peers.Network) (uint64, error) {
 	}
 }
 
-// checkLabel makes sure that a store of segments holds the backup's log.
+// checkLabel makes sure that a store of segments holds the backup's log, and no other.
 func (id identity) checkLabel(ctx context.Context, store objects.Store) error {
+	logs, err := id.relatedLabels(ctx, store)
+	if err == nil && !slices.Equal(logs, []uint64{id.Log}) {
+		err = fmt.Errorf(`history's store, %v, does not hold log %016x alone, which the backup is of: if "weft recover" was interrupted, run it again`, store, id.Log)
+	}
+	return err
+}
+
+// checkRelated makes sure that a store holds the backup's log, or one before it.
+func (id identity) checkRelated(ctx context.Context, store objects.Store) error {
+	_, err := id.relatedLabels(ctx, store)
+	return err
+}
+
+func (id identity) relatedLabels(ctx context.Context, store objects.Store) ([]uint64, error) {
 	logs, err := history.Labels(ctx, store)
 	if err != nil {
-		return fmt.Errorf("history's store, %v: %w", store, err)
+		return nil, fmt.Errorf("history's store, %v: %w", store, err)
 	}
-	if !slices.Contains(logs, id.Log) {
-		return fmt.Errorf("history's store, %v, does not hold log %016x, which the backup is of", store, id.Log)
+	if !slices.ContainsFunc(logs, id.knows) {
+		return nil, fmt.Errorf("history's store, %v, does not hold log %016x, which the backup is of", store, id.Log)
 	}
-	return nil
+	return logs, nil
 }

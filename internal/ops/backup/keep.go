@@ -29,8 +29,10 @@ const (
 	settingsEvery = 20 * time.Second
 	// ledgerEvery bounds how much history Recover has to read for the nonces.
 	ledgerEvery = 10 * time.Minute
-	showEvery   = 5 * time.Second
-	patience    = 30 * time.Second
+	// scrubEvery is how often a running backup reads all that it has, unless snapshots are rarer.
+	scrubEvery = time.Hour
+	showEvery  = 5 * time.Second
+	patience   = 30 * time.Second
 )
 
 // A Backup is a folder, and the network that it is of.
@@ -75,17 +77,29 @@ type Schedule struct {
 type keeper struct {
 	*Backup
 	Schedule
-	net     *peers.Network
-	id      identity
-	store   objects.Store
-	sealed  *catalog.Catalog
-	work    folder
-	results map[entry.Group]uint64 // how many each snapshot of this run has
+	net      *peers.Network
+	id       identity
+	store    objects.Store
+	sealed   *catalog.Catalog
+	work     folder
+	results  map[entry.Group]uint64 // how many each snapshot of this run has
+	rounds   map[entry.Group]round
+	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
+	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
 
 	nodesVersion uint64 // of the newest list of nodes that saveSettings has seen
 }
 
+// A round is a group's last try at a snapshot.
+type round struct {
+	began  time.Time
+	failed bool
+}
+
 // Keep takes snapshots, copies history, and saves the ledger and the settings. It goes on from what the folder has, however old that is.
+//
+// One round that returns no error has read all of the folder through, and has made sure that it can bring the scheduled groups
+// and the sequencers back, as of about when it began. A backup that keeps running logs an error whenever that does not hold.
 func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule) error {
 	if len(net.History()) == 0 {
 		return errors.New("a backup needs the network's history, and it has no history node")
@@ -109,7 +123,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	}
 	k := &keeper{
 		Backup: b, Schedule: schedule, id: id, net: net, store: store, sealed: catalog.New(store, b.Cluster),
-		work: root.in("work"), results: map[entry.Group]uint64{}, nodesVersion: b.Cluster.Version,
+		work: root.in("work"), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version,
 	}
 	if err := k.work.make(); err != nil {
 		return err
@@ -120,18 +134,42 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		}
 	}
 	if k.Every == 0 {
-		return errors.Join(k.snapshots(ctx), k.follow(ctx), k.saveSettings(ctx), k.keepLedger(ctx))
+		return k.once(ctx)
 	}
 	var tasks sync.WaitGroup
 	soon := k.Cluster.Retention() / 4
-	tasks.Go(func() { k.repeat(ctx, k.Every, k.snapshots, "some groups have no new snapshot") })
+	tasks.Go(func() {
+		k.repeat(ctx, min(k.Every, settingsEvery, soon), k.snapshots, "some groups have no new snapshot")
+	})
 	tasks.Go(func() {
 		k.repeat(ctx, min(settingsEvery, soon), k.saveSettings, "the nodes and the teams are not saved")
 	})
 	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.follow, "the copy of history is falling behind") })
 	tasks.Go(func() { k.repeat(ctx, min(k.Every, ledgerEvery), k.keepLedger, "the ledger is falling behind") })
+	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubSnapshots, "the snapshots are not checked") })
+	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubHistory, "history is not whole") })
+	tasks.Go(func() {
+		if wait.For(ctx, patience) {
+			k.repeat(ctx, ledgerEvery, k.watch, "the backup can't bring back the network as it is now")
+		}
+	})
 	tasks.Wait()
 	return ctx.Err()
+}
+
+// once makes one round. It saves all that it can, whatever fails.
+func (k *keeper) once(ctx context.Context) error {
+	err := errors.Join(k.saveSettings(ctx), k.scrubSnapshots(ctx), k.snapshots(ctx))
+	if k.copiesHistory() { // first, since indexes are merged and the ledger is read from it
+		err = errors.Join(err, k.scrubHistory(ctx))
+	}
+	if err = errors.Join(err, k.catchUp(ctx), k.keepLedger(ctx)); err == nil {
+		err = k.check(ctx)
+	}
+	if !k.copiesHistory() { // how much of it is needed depends on the ledger
+		err = errors.Join(err, k.scrubHistory(ctx))
+	}
+	return err
 }
 
 // repeat starts a task at an interval until the context ends. One that has failed is tried again soon.
@@ -148,6 +186,8 @@ func (k *keeper) repeat(ctx context.Context, every time.Duration, task func(cont
 
 // follow catches up with history, and removes the snapshots that this has made needless.
 func (k *keeper) follow(ctx context.Context) error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
 	var err error
 	if k.copiesHistory() {
 		err = k.copyHistory(ctx, k.sealed)
@@ -176,8 +216,16 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := k.updateLedger(ctx, k.sealed)
-	return err
+	l := k.loadLedger()
+	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
+	if _, isGap := errors.AsType[*gapError](err); !isGap {
+		return err
+	}
+	k.Log.Info("asking the sequencers for the nonces", "why", err)
+	if failure := k.skipGap(ctx, l); failure != nil {
+		return fmt.Errorf("%w; and the network does not give them: %w", err, failure)
+	}
+	return k.saveLedger(l)
 }
 
 // copyHistory takes from each history node what the copy lacks. It fails if none would give that.
@@ -207,7 +255,7 @@ func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error
 	}
 }
 
-// snapshots takes one of each group. A group that fails does not keep it from the others.
+// snapshots takes one of each group that is due. A group that fails does not keep it from the others.
 func (k *keeper) snapshots(ctx context.Context) error {
 	groups, err := k.scheduled(ctx)
 	var failures []error
@@ -215,7 +263,16 @@ func (k *keeper) snapshots(ctx context.Context) error {
 		failures = append(failures, fmt.Errorf("can't tell whether groups have been added: %w", err))
 	}
 	for _, g := range groups {
-		if err := k.snapshot(ctx, g); ctx.Err() != nil {
+		last, every := k.rounds[g], k.Every
+		if last.failed || k.needsSnapshot(g) {
+			every = min(every, patience)
+		}
+		if time.Since(last.began) < every {
+			continue
+		}
+		began := time.Now()
+		err := k.snapshot(ctx, g)
+		if k.rounds[g] = (round{began, err != nil}); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			failures = append(failures, fmt.Errorf("group %d: %w", g, err))
@@ -228,11 +285,16 @@ func (k *keeper) snapshots(ctx context.Context) error {
 func (k *keeper) scheduled(ctx context.Context) (groups []entry.Group, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err = k.net.UpdateNodes(ctx); k.Groups != nil {
-		return k.Groups, err
+	err = k.net.UpdateNodes(ctx)
+	return k.knownGroups(), err
+}
+
+func (k *keeper) knownGroups() (groups []entry.Group) {
+	if k.Groups != nil {
+		return k.Groups
 	}
 	for g := range entry.Group(k.net.Groups()) {
 		groups = append(groups, g)
 	}
-	return groups, err
+	return groups
 }

@@ -35,37 +35,40 @@ func (b *Backup) loadLedger() *ledger.Ledger {
 
 func (b *Backup) saveLedger(l *ledger.Ledger) error { return b.root().in(ledgerFile).writeChecked(l) }
 
-// updateLedger brings the backup's ledger to the end of history, and saves it.
-func (b *Backup) updateLedger(ctx context.Context, sealed *catalog.Catalog) (*ledger.Ledger, error) {
-	l := b.loadLedger()
-	if end := sealed.End(); l.Head.Block > end.LastBlock {
-		return nil, fmt.Errorf("the backup's ledger is of block %d, but history ends at block %d: put its newest segments back, "+
+// checkLedger makes sure that history leads from a ledger to its end, and that the ledger is not beyond a segment.
+func checkLedger(sealed *catalog.Catalog, l *ledger.Ledger, end segment.Ref) error {
+	if l.Head.Block > end.LastBlock {
+		return fmt.Errorf("the backup's ledger is of block %d, but history ends at block %d: put its newest segments back, "+
 			"or delete the file %q to have it made again from the genesis", l.Head.Block, end.LastBlock, ledgerFile)
 	}
 	if err := checkWhole(sealed, l.Head.Position); err != nil {
-		return nil, fmt.Errorf("the backup can't bring back a whole network: it has the nonces only as of position %d, and %w", l.Head.Position, err)
+		return fmt.Errorf("the backup can't bring back a whole network: it has the nonces only as of position %d, and %w", l.Head.Position, err)
 	}
-	store, err := b.segments()
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+// advanceLedger brings a ledger to the end of history. Unless save is nil, it calls that now and then, and at the end.
+func (b *Backup) advanceLedger(ctx context.Context, l *ledger.Ledger, sealed *catalog.Catalog, store objects.Store, save func(*ledger.Ledger) error) error {
+	segments, saved := sealed.Segments(l.Head.Block), time.Now() // before the check, since more may be added
+	if err := checkLedger(sealed, l, sealed.End()); err != nil {
+		return err
 	}
-	segments, saved := sealed.Segments(l.Head.Block), time.Now()
 	for i, ref := range segments {
 		if err := advance(ctx, l, store, ref); err != nil {
-			return nil, fmt.Errorf("reading the nonces from %s: %w", ref.Name(), err)
+			return fmt.Errorf("reading the nonces from %s: %w", ref.Name(), err)
 		}
-		if i == len(segments)-1 {
-			return l, b.saveLedger(l)
-		}
-		if time.Since(saved) > saveProgressEvery {
+		due := time.Since(saved) > saveProgressEvery
+		if due {
 			b.Log.Info("reading the nonces from history", "position", ref.Last, "of", sealed.End().Last)
-			if err := b.saveLedger(l); err != nil {
-				return nil, err
-			}
 			saved = time.Now()
 		}
+		if save != nil && (due || i == len(segments)-1) {
+			if err := save(l); err != nil {
+				return err
+			}
+		}
 	}
-	return l, nil
+	return nil
 }
 
 // advance adds those of a segment's blocks that the ledger lacks. If it fails, the ledger is of no more use.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -19,11 +18,10 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/sequencer"
 )
 
 // RestoreNode fills the folder of any stopped node, and says in a few words what the node then has.
-// A sequencer can be restored only between Recover and the start of the recovered network.
+// A sequencer can be restored only once, between Recover and the start of the recovered network.
 func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS, dir string) (string, error) {
 	if self.Role == cluster.Host {
 		position, err := b.Restore(ctx, self.Group, disk, dir)
@@ -57,38 +55,6 @@ func (b *Backup) openFolder(self cluster.Node, disk vfs.FS, dir string) (identit
 	return id, own, err
 }
 
-func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Folder) (string, error) {
-	if own.WasBound { // it may have saved transactions since
-		return "has this log already, and was left as it is", nil
-	}
-	sealed, err := b.history(ctx, id)
-	if err != nil {
-		return "", err
-	}
-	end := sealed.End().LastBlock
-	if shared := b.sharedFolder(ctx, id); shared != nil {
-		live := catalog.New(shared, b.Cluster)
-		if err := live.Refresh(ctx, true); err != nil {
-			return "", err
-		}
-		end = max(end, live.End().LastBlock)
-	}
-	// To begin again from an earlier block under the same name would give positions a second meaning.
-	if end+1 != id.FirstBlock {
-		return "", errors.New(`a sequencer is restored only right after "weft recover", and this log has run since. ` +
-			`If most sequencers have their disks, start this one on an empty folder; otherwise run "weft recover"`)
-	}
-	l, err := b.updateLedger(ctx, sealed)
-	if err != nil {
-		return "", err
-	}
-	teams, err := b.loadTeams()
-	if err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("has the log up to position %d", l.Head.Position), sequencer.Seed(ctx, own, l, teams.Export)
-}
-
 // restoreHistory gives a history node's store, its own or a shared folder, what it lacks of the backup's copy.
 func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Folder) (string, error) {
 	sealed, err := b.history(ctx, id)
@@ -113,41 +79,44 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 	if slices.ContainsFunc(logs, func(log uint64) bool { return log != id.Log }) {
 		return "", fmt.Errorf("history's store, %v, holds another log than the backup's: move it away first", store)
 	}
-	if err := history.AddLabel(ctx, store, id.Log); err != nil {
+	copied, _ := b.segments() // a folder always opens
+	ends, err := catalog.ReadEnds(ctx, copied)
+	if err == nil {
+		err = ends.AddTo(ctx, store)
+	}
+	if err == nil {
+		err = history.AddLabel(ctx, store, id.Log)
+	}
+	if err != nil {
 		return "", err
 	}
-	copied, _ := b.segments() // a folder always opens
-	return result, b.copyObjects(ctx, copied, store, segment.Segments, segment.Indexes)
+	return result, b.copyObjects(ctx, copied, store, ends)
 }
 
-// copyObjects copies those of some directories that a store lacks.
-func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, directories ...string) error {
-	shown := time.Now()
-	for _, directory := range directories {
-		offered, err := from.List(ctx, directory, "")
-		if err != nil {
-			return err
+// copyObjects copies those of history's objects that a store lacks, or has with damage.
+func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, ends catalog.Ends) error {
+	offered, err := listRefs(ctx, from, segment.Segments, segment.Indexes)
+	if err != nil {
+		return err
+	}
+	present, err := listRefs(ctx, to, segment.Segments, segment.Indexes)
+	if err != nil {
+		return err
+	}
+	has, shown := map[segment.Ref]bool{}, time.Now()
+	for _, ref := range present {
+		has[ref] = true
+	}
+	for _, ref := range offered {
+		if !ends.Keeps(ref) || has[ref] && verify(ctx, to, ref) == nil {
+			continue
 		}
-		present, err := to.List(ctx, directory, "")
-		if err != nil {
-			return err
+		if err := copyObject(ctx, from, to, ref); err != nil {
+			return fmt.Errorf("copying %s from %v: %w", ref.Name(), from, err)
 		}
-		has := map[objects.Object]bool{}
-		for _, object := range present {
-			has[object] = true
-		}
-		for _, object := range offered {
-			ref, ok := segment.ParseRef(object.Name, object.Bytes)
-			if !ok || has[object] {
-				continue
-			}
-			if err := copyObject(ctx, from, to, ref); err != nil {
-				return fmt.Errorf("copying %s from %v: %w", object.Name, from, err)
-			}
-			if time.Since(shown) > showEvery {
-				b.Log.Info("copying history", "from", from, "block", ref.LastBlock)
-				shown = time.Now()
-			}
+		if time.Since(shown) > showEvery {
+			b.Log.Info("copying history", "from", from, "block", ref.LastBlock)
+			shown = time.Now()
 		}
 	}
 	return ctx.Err()
@@ -155,6 +124,9 @@ func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, direct
 
 func copyObject(ctx context.Context, from, to objects.Store, ref segment.Ref) error {
 	if ref.Level > 0 { // it may be too large for memory, and only its pages have checksums
+		if err := verify(ctx, from, ref); err != nil {
+			return err
+		}
 		return to.Put(ctx, ref.Name(), &objectReader{ctx: ctx, store: from, ref: ref}, ref.Bytes)
 	}
 	data, err := readSegment(ctx, from, ref)

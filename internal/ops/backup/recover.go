@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/history"
@@ -17,16 +19,13 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
-	// fenceTime is how long a history node may take to notice another log's label, and to finish the segment that it is storing.
-	fenceTime    = 5 * time.Second
+	// uploadTime is how long a recovery waits for a segment that may be on its way into a shared store. A later one is lost, and ignored.
+	uploadTime   = 5 * time.Second
 	probeTimeout = 2 * time.Second
-	// lostPrefix goes before the name of a snapshot that is further than a recovered log.
-	lostPrefix = "lost-"
 )
 
 // A Recovery says where a recovered log goes on. Whatever the old log had after that is lost.
@@ -38,20 +37,55 @@ type Recovery struct {
 	Unfinished int
 	// TeamsTime is when the teams were last saved.
 	TeamsTime time.Time
-	// Known is the furthest position of any snapshot. If that is beyond Position, something is certainly lost.
+	// Known is the furthest position of any snapshot or index. If that is beyond Position, something is certainly lost.
 	Known entry.Position
+	// Gaps are old blocks that history lacks, and that nobody has dropped. No state depends on them.
+	Gaps []catalog.Gap
 }
 
-// Recover prepares the backup for bringing back a whole network, after which RestoreNode fills each node's folder.
-//
-// It ends the old log where history does, and makes the backup and history's shared store those of a new log,
-// which begins with the same entries. Since the new log has another name, the nodes of the old one can't take part in it.
-// It first adds the segments that the shared store or the surviving stores have, and the backup lacks.
-//
-// It deletes no data. If it finds that the backup is not enough, the old log's name stands. It may be repeated.
+// A NodeFolder is that of a relay or a sequencer, or of a machine with such nodes.
+type NodeFolder struct {
+	FS  vfs.FS
+	Dir string
+}
+
+// RecoverOptions say what has survived besides the backup, and what is to come.
+type RecoverOptions struct {
+	Stores []objects.Store // of history nodes
+	Logs   []NodeFolder
+	// UntilGap gives up what follows a gap that nothing can fill. Otherwise that is an error.
+	UntilGap bool
+	// Nodes are the recovered network's, if they differ from the old.
+	Nodes []cluster.Node
+}
+
+// A recovery is one run of RecoverWith.
+type recovery struct {
+	*Backup
+	RecoverOptions
+	newLog    uint64
+	work      folder
+	own       objects.Store   // that a restore reads
+	takenOver []objects.Store // by the new log; own is the last
+	stores    []objects.Store // all that are read; own is the first
+	survivors remnants
+}
+
+// Recover is RecoverWith when only stores of history have survived.
 func (b *Backup) Recover(ctx context.Context, surviving []objects.Store) (*Recovery, error) {
-	old, err := b.identity()
-	if err != nil {
+	return b.RecoverWith(ctx, RecoverOptions{Stores: surviving})
+}
+
+// RecoverWith prepares the backup for bringing back a whole network, after which RestoreNode fills each node's folder.
+//
+// It ends the old log after all that the backup and the survivors have, and makes the backup and history's shared store those of a
+// new log, which begins with the same entries. Since the new log has another name, the nodes of the old one can't take part in it.
+//
+// It has three steps. The first reads and checks all that a restore will need, and changes nothing. The second adds to the backup,
+// which stays one of the old log. The third begins by saving the new identity, and nothing can be restored until it has ended.
+// It deletes no data, and may be killed at any point and repeated, also with more survivors.
+func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Recovery, error) {
+	if _, err := b.identity(); err != nil { // before the lock makes a file there
 		return nil, err
 	}
 	lock, err := b.lock()
@@ -59,57 +93,181 @@ func (b *Backup) Recover(ctx context.Context, surviving []objects.Store) (*Recov
 		return nil, err
 	}
 	defer lock.Close()
+	id, err := b.identity()
+	if err != nil {
+		return nil, err
+	}
 	if err := b.checkStopped(ctx); err != nil {
 		return nil, err
 	}
-	teams, err := b.loadTeams()
-	if err != nil {
+	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering")}
+	defer r.close()
+	if err := r.open(ctx, id); err != nil {
 		return nil, err
 	}
-	own, err := b.segments()
-	if err != nil {
-		return nil, err
-	}
-	stores := []objects.Store{own} // those that the new log takes over
-	if shared := b.sharedFolder(ctx, old); shared != nil {
-		stores, surviving = append(stores, shared), append(slices.Clip(surviving), shared)
-	}
-	if _, err := b.findEnd(ctx, old, surviving); err != nil {
-		return nil, err
-	}
-
-	// A history node that could not be reached may still be writing. A second label stops it.
-	next := identity{Settings: old.Settings, Log: rand.Uint64() | 1}
-	for _, store := range stores {
-		if err := history.AddLabel(ctx, store, next.Log); err != nil {
-			return nil, err
-		}
-	}
-	if b.Cluster.History.Store != "" && !wait.For(ctx, min(fenceTime, b.Cluster.Retention()/2)) {
+	if b.Cluster.History.Store != "" && !wait.For(ctx, min(uploadTime, b.Cluster.Retention()/2)) {
 		return nil, ctx.Err()
 	}
-	l, err := b.findEnd(ctx, old, surviving)
+	p, former, err := r.choose(ctx, id)
 	if err != nil {
 		return nil, err
 	}
+	teams, err := p.newestTeams()
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(p.fill(ctx), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return p.commit(context.WithoutCancel(ctx), former, teams)
+}
 
-	r := &Recovery{Position: l.Head.Position, Block: l.Head.Block, Time: time.Unix(int64(l.Head.Time), 0), TeamsTime: teams.Time}
-	for _, unfinished := range l.Unfinished {
-		r.Unfinished += len(unfinished)
+// open finds the stores and reads the survivors' folders. It refuses those of another network.
+func (r *recovery) open(ctx context.Context, id identity) (err error) {
+	if err := errors.Join(r.work.remove(), r.work.make()); err != nil {
+		return err
 	}
-	if r.Known, err = b.setAsideAfter(r.Position); err != nil {
-		return nil, err
+	if r.own, err = r.segments(); err != nil {
+		return err
 	}
-	next.FirstBlock = r.Block + 1
-	if err := b.saveIdentity(next); err != nil {
-		return nil, err
+	if shared := r.sharedFolder(ctx, id); shared != nil {
+		r.takenOver = append(r.takenOver, shared)
 	}
-	for _, store := range stores {
-		if err := history.RemoveOtherLabels(ctx, store, next.Log); err != nil {
-			return nil, err
+	r.stores = slices.Concat([]objects.Store{r.own}, r.takenOver, r.Stores)
+	r.takenOver = append(r.takenOver, r.own)
+	for _, store := range r.stores {
+		if err := id.checkRelated(ctx, store); err != nil {
+			return err
 		}
 	}
+	for _, given := range r.Logs {
+		folders, err := logFolders(folder{given.FS, given.Dir})
+		if err != nil {
+			return err
+		}
+		for _, from := range folders {
+			survivor, err := r.openRemnant(ctx, from, r.work.numbered("log-", uint64(len(r.survivors))))
+			if err != nil {
+				return fmt.Errorf("reading %s: %w", from.path, err)
+			}
+			r.survivors = append(r.survivors, survivor)
+			if survivor.log != 0 && !id.knows(survivor.log) {
+				return fmt.Errorf("%s belongs to log %016x, and the backup to another log, %016x", from.path, survivor.log, id.Log)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *recovery) close() {
+	for _, survivor := range r.survivors {
+		_ = survivor.archive.Close() // it is a copy
+	}
+	_ = r.work.remove() // the next run tries again
+}
+
+// choose returns the plan that keeps the most, and the last log that is known to have run.
+//
+// If the backup's log came from a recovery and shows no sign of having run, that recovery is being repeated.
+// Survivors of the log before it may then lead further.
+func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former identity, _ error) {
+	hasRun, err := r.hasRun(ctx, id)
+	if err != nil {
+		return nil, former, err
+	}
+	if hasRun {
+		p, err := r.plan(ctx, id)
+		if err == nil {
+			former = p.base
+			former.Former = nil
+		}
+		return p, former, err
+	}
+	former = *id.Former
+	base := former
+	base.Past = catalog.Ends{id.Log: 0}
+	for log := range id.Past { // those of earlier tries count for nothing
+		base.Past[log] = 0
+	}
+	maps.Copy(base.Past, former.Past)
+	delete(base.Past, former.Log)
+	p, err := r.plan(ctx, base)
+	if err == nil && p.ledger.Head.Seq <= id.FirstSeq-1 {
+		p, err = r.plan(ctx, id)
+	}
+	return p, former, err
+}
+
+// hasRun reports whether anything at hand shows that the backup's log has been started.
+func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
+	if id.Former == nil || slices.ContainsFunc(r.survivors, func(s *remnant) bool {
+		return s.log == id.Log && max(s.archive.Head().Seq, s.raft.Head.Seq) >= id.FirstSeq
+	}) {
+		return true, nil
+	}
+	for _, store := range r.stores {
+		refs, err := listRefs(ctx, store, segment.Segments)
+		if err != nil || slices.ContainsFunc(refs, func(ref segment.Ref) bool { return ref.Log == id.Log && ref.LastBlock >= id.FirstBlock }) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// newestTeams returns the backup's teams, or a surviving sequencer's if those are newer.
+func (p *plan) newestTeams() (savedTeams, error) {
+	teams, err := p.loadTeams()
+	for _, r := range p.remnants {
+		if export := r.raft.Teams; export != nil && r.log == p.base.Log && (err != nil || export.ClockMs > teams.Export.ClockMs) {
+			teams, err = savedTeams{time.Unix(int64(r.raft.Head.Time), 0), export}, nil
+		}
+	}
+	return teams, err
+}
+
+// commit passes the backup and the stores to the new log.
+func (p *plan) commit(ctx context.Context, former identity, teams savedTeams) (_ *Recovery, err error) {
+	head := p.ledger.Head
+	r := &Recovery{Position: head.Position, Block: head.Block, Time: time.Unix(int64(head.Time), 0), TeamsTime: teams.Time, Gaps: p.sealed.Gaps()}
+	for _, unfinished := range p.ledger.Unfinished {
+		r.Unfinished += len(unfinished)
+	}
+	if r.Known, err = p.setSnapshotsAside(); err != nil {
+		return nil, err
+	}
+	for _, o := range p.all.inUse() {
+		r.Known = max(r.Known, o.ref.Last)
+	}
+	if err := p.root().in(teamsFile).writeChecked(teams); err != nil {
+		return nil, err
+	}
+	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.ends(), Former: &former}
+	if err := p.saveIdentity(next); err != nil {
+		return nil, err
+	}
+	if p.Nodes != nil { // so that checkStopped finds them
+		file := *p.Cluster
+		file.Nodes = p.Nodes
+		err = p.root().in(cluster.FileName).writeJSON(&file)
+	}
+	for i := 0; i < len(p.takenOver) && err == nil; i++ {
+		err = next.takeOver(ctx, p.takenOver[i])
+	}
+	if err != nil {
+		return nil, fmt.Errorf(`the old log is ended, but the new one is not ready: run "weft recover" again: %w`, err)
+	}
 	return r, nil
+}
+
+// takeOver gives a store to the log. While the store has two labels, no node and no restore uses it.
+func (id identity) takeOver(ctx context.Context, store objects.Store) error {
+	if err := history.AddLabel(ctx, store, id.Log); err != nil {
+		return err
+	}
+	if err := id.Past.Replace(ctx, store); err != nil {
+		return err
+	}
+	return history.RemoveOtherLabels(ctx, store, id.Log)
 }
 
 // checkStopped fails if a node that could extend the old log or its history takes a connection.
@@ -129,72 +287,20 @@ func (b *Backup) checkStopped(ctx context.Context) error {
 	return probes.Wait()
 }
 
-// sharedFolder returns the history nodes' shared store, if that is a folder which is here and holds the backup's log.
+// sharedFolder returns the history nodes' shared store, if that is a folder which is here and holds the backup's log or one before it.
 func (b *Backup) sharedFolder(ctx context.Context, id identity) objects.Store {
 	if b.Cluster.History.Store == "" || !b.copiesHistory() {
 		return nil
 	}
 	store, err := objects.Open(b.Cluster.HistoryStore())
 	if err == nil {
-		err = id.checkLabel(ctx, store)
+		err = id.checkRelated(ctx, store)
 	}
 	if err != nil {
 		b.Log.Warn("going by the backup's copy of history alone", "why", err)
 		return nil
 	}
 	return store
-}
-
-// findEnd gathers all segments, and returns the ledger at their end. It fails unless every group can be restored to there.
-func (b *Backup) findEnd(ctx context.Context, id identity, surviving []objects.Store) (*ledger.Ledger, error) {
-	own, err := b.segments()
-	if err != nil {
-		return nil, err
-	}
-	for _, store := range surviving {
-		if err := id.checkLabel(ctx, store); err != nil {
-			return nil, err
-		}
-		if err := b.copyObjects(ctx, store, own, segment.Segments); err != nil {
-			return nil, err
-		}
-	}
-	sealed, err := b.history(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	if sealed.End().LastBlock == 0 {
-		return nil, errors.New("history has no block yet, so there is nothing to recover")
-	}
-	l, err := b.updateLedger(ctx, sealed)
-	if err != nil {
-		return nil, err
-	}
-	groups := b.groups()
-	for g := range l.LastEntries {
-		if !slices.Contains(groups, g) {
-			return nil, fmt.Errorf("group %d was added after the list of nodes was last saved: add its hosts to the backup's %s", g, cluster.FileName)
-		}
-	}
-	for _, g := range groups {
-		if err := b.checkGroup(sealed, g); err != nil {
-			return nil, err
-		}
-	}
-	return l, nil
-}
-
-// checkGroup makes sure that a snapshot, or the genesis, and history lead to a group's state at history's end.
-func (b *Backup) checkGroup(sealed *catalog.Catalog, g entry.Group) error {
-	snapshots, err := b.root().numbers(groupPrefix(g))
-	if err != nil {
-		return err
-	}
-	var start entry.Position
-	if i := firstUpTo(snapshots, sealed.End().Last); i < len(snapshots) {
-		start = entry.Position(snapshots[i])
-	}
-	return checkGroupFrom(sealed, g, start)
 }
 
 // groups returns those that have hosts in the cluster file.
@@ -204,25 +310,4 @@ func (b *Backup) groups() (groups []entry.Group) {
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups)
-}
-
-// setAsideAfter renames the snapshots beyond a position, and returns the furthest position of any.
-func (b *Backup) setAsideAfter(end entry.Position) (furthest entry.Position, _ error) {
-	root := b.root()
-	for _, g := range b.groups() {
-		snapshots, err := root.numbers(groupPrefix(g))
-		if err != nil {
-			return 0, err
-		}
-		if len(snapshots) > 0 {
-			furthest = max(furthest, entry.Position(snapshots[0]))
-		}
-		for _, position := range snapshots[:firstUpTo(snapshots, end)] {
-			aside := root.numbered(lostPrefix+groupPrefix(g), position)
-			if err := errors.Join(aside.remove(), root.numbered(groupPrefix(g), position).moveTo(aside)); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return furthest, nil
 }

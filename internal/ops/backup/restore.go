@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -41,10 +42,13 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	work := target.in("restoring")
 	defer work.remove()
 	state := work.in("state")
-	if err := errors.Join(work.make(), b.takeOut(g, state)); err != nil {
+	if err := work.make(); err != nil {
 		return 0, err
 	}
-	position, err := b.replay(ctx, sealed, g, state)
+	position, err := b.takeOut(ctx, g, state)
+	if err == nil {
+		position, err = b.replay(ctx, sealed, g, state, position)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -82,53 +86,68 @@ func (b *Backup) history(ctx context.Context, id identity) (*catalog.Catalog, er
 	return sealed, sealed.Refresh(ctx, true)
 }
 
+// A gapError says that history lacks positions.
+type gapError struct {
+	first  entry.Position
+	after  segment.Ref // the segment before them, or zero
+	before segment.Ref
+}
+
+func (e *gapError) Error() string {
+	return fmt.Sprintf("history lacks positions %d to %d, which came before block %d: put their segments back", e.first, e.before.First-1, e.before.FirstBlock)
+}
+
 // checkWhole makes sure that history has every position after one, up to its end.
 // It goes by the segments alone, so it makes no difference whether a gap was lost or dropped on purpose.
 func checkWhole(sealed *catalog.Catalog, after entry.Position) error {
+	var previous segment.Ref
 	for _, ref := range sealed.Segments(0) {
 		if ref.First > after+1 {
-			return fmt.Errorf("history lacks positions %d to %d, which came before block %d: put their segments back", after+1, ref.First-1, ref.FirstBlock)
+			return &gapError{after + 1, previous, ref}
 		}
-		after = max(after, ref.Last)
+		after, previous = max(after, ref.Last), ref
 	}
 	return nil
 }
 
-func checkGroupFrom(sealed *catalog.Catalog, g entry.Group, start entry.Position) error {
+// checkGroupFrom makes sure that history leads from a group's state at a position to its end.
+// It returns the position after which the group's entries have to be looked for.
+func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, state entry.Position) (entry.Position, error) {
+	start := l.IdleThrough(g, state)
 	if err := checkWhole(sealed, start); err != nil {
-		return fmt.Errorf("the backup has the state of group %d only as of position %d, and %w", g, start, err)
+		return start, fmt.Errorf("the backup has the state of group %d only as of position %d, and %w", g, state, err)
 	}
-	return nil
+	return start, nil
 }
 
-// takeOut copies the group's newest snapshot, or else makes its store at the genesis.
-func (b *Backup) takeOut(g entry.Group, state folder) error {
+// takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
+func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
 	root := b.root()
-	position, had, err := root.newest(groupPrefix(g))
-	switch {
-	case err != nil:
-		return err
-	case had:
-		b.Log.Info("copying the snapshot", "group", g, "position", position)
-		return root.numbered(groupPrefix(g), position).copyTo(state)
+	positions, err := root.numbers(groupPrefix(g))
+	if err != nil {
+		return 0, err
+	}
+	for _, number := range positions {
+		b.Log.Info("copying the snapshot", "group", g, "position", number)
+		if whole, err := b.copyWhole(ctx, root.numbered(groupPrefix(g), number), state); whole || err != nil {
+			return entry.Position(number), err
+		}
 	}
 	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	if err := state.remove(); err != nil {
-		return err
+		return 0, err
 	}
 	s, err := store.Open(state.fs, state.path, store.Options{})
 	if err != nil {
-		return err
-	}
-	return errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
-}
-
-// replay brings a store to the end of history, and returns its position.
-func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Group, state folder) (position entry.Position, err error) {
-	if position, _, err = inspect(ctx, state); err != nil {
 		return 0, err
 	}
-	if err := checkGroupFrom(sealed, g, position); err != nil {
+	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
+}
+
+// replay brings a store from its position to the end of history, and returns that.
+func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Group, state folder, from entry.Position) (position entry.Position, err error) {
+	l := b.loadLedger()
+	if position, err = checkGroupFrom(sealed, l, g, from); err != nil {
 		return 0, err
 	}
 	s, err := store.Open(state.fs, state.path, store.Options{Log: b.Log, Group: g})
@@ -136,8 +155,13 @@ func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Gr
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	if position > from {
+		if err := s.Apply(nil, position); err != nil {
+			return 0, err
+		}
+	}
 	runners, code := make([]*history.Runner, runtime.GOMAXPROCS(0)), history.NewLibrary(sealed, b.Network)
-	code.Known = b.loadLedger().Code
+	code.Known = l.Code
 	for i := range runners {
 		runners[i] = history.NewRunner(b.Cluster.ChainID, code)
 	}

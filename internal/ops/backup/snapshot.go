@@ -29,9 +29,11 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	if !current { // what they have is still worth copying
 		defer func() { err = errors.Join(err, errors.New("no host has a state from which the log goes on")) }()
 	}
-	if before, ok := k.results[g]; had && ok && before == results {
+	if before, ok := k.results[g]; had && ok && before == results && !k.needsSnapshot(g) {
 		return nil // the group has run nothing since
 	}
+	k.damaged.Delete(g)
+	delete(k.results, g)
 	fetched := k.work.in(groupPrefix(g) + "new")
 	var position entry.Position
 	err = k.fetch(ctx, sources, fetched, func() (err error) {
@@ -53,6 +55,13 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	k.results[g] = results
 	k.Log.Info("took a snapshot", "group", g, "position", position)
 	return nil
+}
+
+// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged or before a gap.
+func (k *keeper) needsSnapshot(g entry.Group) bool {
+	_, damaged := k.damaged.Load(g)
+	newest, had, _ := k.root().newest(groupPrefix(g)) // taking one will fail in the same way
+	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.

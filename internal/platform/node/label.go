@@ -142,3 +142,12 @@ func (e *Env) saveLabel(r protocol.Roster) error {
 	}
 	return nil
 }
+
+// LogOfFolder returns the log that a node's folder is labelled with, or 0 if it has no label that can be read. It changes nothing.
+func LogOfFolder(c Config) (uint64, error) {
+	found, err := (&Env{FS: c.FS, Dir: c.Dir, Log: c.Log}).readLabel()
+	if found == nil || err != nil {
+		return 0, err
+	}
+	return found.Roster.Log, nil
+}

@@ -16,12 +16,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // docs/recovery.md: "Without --every it makes one round and exits, with status 1 if anything was missed."
 func TestAuditABackupThatGotNoHistoryFails(t *testing.T) {
-	known.Bug(t, 17)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 3 * time.Second})
 	receipt := n.count(n.deployCounter())
 	n.awaitPruned(receipt)
@@ -44,7 +42,6 @@ func TestAuditABackupThatGotNoHistoryFails(t *testing.T) {
 // A documented limit. Once history lacks one position that no ledger has read, no backup, however new, ever brings back
 // the whole network again, although the live network has all that is needed: the sequencers know every nonce and placement, and the relays all code.
 func TestAuditANewBackupRecoversANetworkThatHasDroppedHistory(t *testing.T) {
-	known.Bug(t, 19)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 3 * time.Second})
 	counter, sender := n.deployCounter(), opsNewSender()
 	old := n.send(sender.sign(counter, nil))
@@ -87,7 +84,6 @@ func TestAuditANewBackupRecoversANetworkThatHasDroppedHistory(t *testing.T) {
 // History is in a bucket, a backup runs, and old segments have been dropped just as docs/history.md allows.
 // Then a group is added. All its entries are in segments that are kept, but until its first snapshot nothing can be recovered.
 func TestAuditANewGroupDoesNotKeepTheNetworkFromBeingRecovered(t *testing.T) {
-	known.Bug(t, 18)
 	for name, addGroup := range map[string]bool{"control, no new group": false, "a new group": true} {
 		t.Run(name, func(t *testing.T) {
 			address := objectstest.Bucket(t)

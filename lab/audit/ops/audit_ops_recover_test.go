@@ -28,13 +28,11 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/known"
 )
 
 // Only the sequencers lose their disks. The relay, the hosts and the history node keep theirs, and run on for a while.
 // All three have every saved transaction, and yet the recovery of docs/recovery.md loses the last ones.
 func TestAuditRecoveryKeepsWhatTheSurvivorsHave(t *testing.T) {
-	known.Bug(t, 16)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 1, Groups: 1, Replicas: 1}, Retention: 40 * time.Second})
 	backup := filepath.Join(t.TempDir(), "backup")
 	counter := n.deployCounter()
@@ -78,7 +76,6 @@ func opsRefs(store, directory string) (refs []segment.Ref) {
 // The backup has lost its newest segments, so the network is recovered as of an earlier block, as "weft recover" suggests.
 // The backup's merged index of the old log's later blocks stays, and then stands in for the new log's blocks of those numbers.
 func TestAuditRecoveryLeavesNoIndexOfLostBlocks(t *testing.T) {
-	known.Bug(t, 14)
 	for _, control := range []bool{true, false} {
 		t.Run(map[bool]string{true: "control, with the index deleted by hand", false: "as the tool says"}[control], func(t *testing.T) {
 			n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 3 * time.Second})
@@ -144,7 +141,6 @@ func TestAuditRecoveryLeavesNoIndexOfLostBlocks(t *testing.T) {
 // With stores of their own, which is what "weft init" lays out, nothing tells "weft restore" that a recovered log has run,
 // unless that very copy of the backup has been brought up to date since.
 func TestAuditSequencersAreNotSeededTwiceUnderOneName(t *testing.T) {
-	known.Bug(t, 13)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 1, History: 2}, Retention: 20 * time.Second})
 	backup, other, counter := filepath.Join(t.TempDir(), "backup"), n.counterIn(0), n.counterIn(1)
 	n.awaitSealed(n.count(other))
@@ -192,7 +188,6 @@ func TestAuditSequencersAreNotSeededTwiceUnderOneName(t *testing.T) {
 // An operator who learns too late that a history node's store has survived can't add it any more.
 // And the same command, run again after it was interrupted, fails.
 func TestAuditRecoverCanBeRepeatedWithASurvivingStore(t *testing.T) {
-	known.Bug(t, 20)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.awaitSealed(n.count(counter))
@@ -235,7 +230,6 @@ func (b *opsSlowBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // docs/recovery.md: "no old node can join or write to the store". The fence is a wait of 5 s at most, an upload may take a minute,
 // and a segment does not say which log it is of. A history node whose machine was frozen during the recovery has the same effect.
 func TestAuditALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
-	known.Bug(t, 15)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	for _, control := range []bool{true, false} {
@@ -285,7 +279,6 @@ func TestAuditALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 
 // The operator presses Ctrl-C while "weft recover" waits, because the sequencers' disks have turned up, and starts the old network again.
 func TestAuditAnInterruptedRecoverLeavesTheOldLogAsItIs(t *testing.T) {
-	known.Bug(t, 20)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 10 * time.Second})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.awaitSealed(n.count(counter))
@@ -311,7 +304,6 @@ func TestAuditAnInterruptedRecoverLeavesTheOldLogAsItIs(t *testing.T) {
 // docs/recovery.md: recover "first checks that every group can reach that position, and otherwise fails and leaves the old log as it is".
 // One bit has changed in the backup's copy of a segment. The history nodes have good copies, and recover is even given one.
 func TestAuditABackupWithADamagedSegmentIsNoticedOrMended(t *testing.T) {
-	known.Bug(t, 20)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.awaitSealed(n.count(counter))
@@ -338,7 +330,6 @@ func TestAuditABackupWithADamagedSegmentIsNoticedOrMended(t *testing.T) {
 
 // A surviving store that has a gap is copied into the backup before it is checked, and then the backup alone no longer recovers either.
 func TestAuditAFailedRecoverLeavesTheBackupUsable(t *testing.T) {
-	known.Bug(t, 20)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.awaitSealed(n.count(counter))
@@ -363,7 +354,6 @@ func TestAuditAFailedRecoverLeavesTheBackupUsable(t *testing.T) {
 
 // "weft recover" refuses while a network runs, but it looks only at the addresses from before the last recovery.
 func TestAuditRecoverRefusesWhileTheRecoveredNetworkRuns(t *testing.T) {
-	known.Bug(t, 20)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.awaitSealed(n.count(counter))

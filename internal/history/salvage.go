@@ -1,0 +1,132 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+)
+
+// A Salvage seals what is left of a log whose nodes have stopped, as the writer would have. It needs no host and no settlement.
+type Salvage struct {
+	Cluster *cluster.File
+	Catalog *catalog.Catalog
+	Code    map[common.Hash][]byte // as for Library.Known
+	Logger  *slog.Logger
+
+	// Next returns some of the batches after one, or none if nobody has the next. It says whether they are known to be committed.
+	Next func(after protocol.Head) (batches []*entry.Batch, committed bool, err error)
+	// OldLog names the segments of whole, committed blocks. The last block may have gone on elsewhere, and what is
+	// not known to be committed may have been replaced. So those are certain to be blocks only of NewLog, which goes on from them.
+	OldLog, NewLog uint64
+}
+
+// Seal adds the blocks from one on, until it meets one that is sealed already or the batches end.
+// It leaves out those that belong only to the new log, unless they are the last of all.
+func (s *Salvage) Seal(ctx context.Context, first uint64) error {
+	end, isLast := new(segment.Block), first > s.Catalog.End().LastBlock
+	if first > 1 {
+		var err error
+		if end, err = s.Catalog.Block(ctx, first-1); err != nil {
+			return err
+		}
+	}
+	w := s.newSalvager()
+	var a assembler
+	head, committedSeq := protocol.Head{Seq: end.Seq, Hash: end.Hash}, end.Seq
+	for more := true; more; {
+		batches, committed, err := s.Next(head)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		var ready []*block
+		for _, b := range batches {
+			if err := head.CheckNext(b); err != nil {
+				return err
+			}
+			if head = (protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}); committed {
+				committedSeq = b.Seq
+			}
+			a.add(b)
+			for next := a.next(); next != nil; next = a.next() {
+				ready = append(ready, next)
+			}
+		}
+		if more = len(batches) > 0; !more {
+			ready = a.open
+		}
+		for _, b := range ready {
+			log := s.OldLog
+			if b.Seq >= committedSeq {
+				log = s.NewLog
+			}
+			if s.Catalog.Has(b.Number) || log == s.NewLog && !isLast {
+				return w.seal(ctx)
+			}
+			if err := w.add(ctx, b, log); err != nil {
+				return fmt.Errorf("block %d: %w", b.Number, err)
+			}
+		}
+	}
+	return w.seal(ctx)
+}
+
+// A salvager is a writer without the pipeline.
+type salvager struct {
+	replayer
+	comparer *comparer
+	draft    *segment.Builder
+	log      uint64 // that the draft's blocks are of
+}
+
+func (s *Salvage) newSalvager() *salvager {
+	unread := prometheus.NewCounter(prometheus.CounterOpts{Name: "unread"})
+	h := &historian{env: &node.Env{Cluster: s.Cluster, Log: s.Logger}, catalog: s.Catalog, metrics: &metrics{entries: unread, contradictions: unread}}
+	library := NewLibrary(s.Catalog, nil)
+	library.Known = s.Code
+	w := &salvager{
+		replayer: replayer{catalog: s.Catalog, pool: pool{chainID: s.Cluster.ChainID, library: library, metrics: h.metrics}},
+		comparer: newComparer(h), draft: segment.NewBuilder(),
+	}
+	w.sealAll = w.seal
+	return w
+}
+
+func (w *salvager) add(ctx context.Context, b *block, log uint64) error {
+	if log != w.log || w.draft.Bytes() >= segmentBytes {
+		if err := w.seal(ctx); err != nil {
+			return err
+		}
+	}
+	if err := w.comparer.compareLate(ctx, b.late); err != nil {
+		return err
+	}
+	records, code, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
+	if err == nil {
+		err = w.comparer.compareBlock(b, records)
+	}
+	if err == nil {
+		w.log = log
+		w.draft.Add(&b.Block, records, code)
+	}
+	return err
+}
+
+func (w *salvager) seal(ctx context.Context) error {
+	if w.draft.Blocks() == 0 {
+		return nil
+	}
+	ref, data := w.draft.Finish()
+	ref.Log, w.draft = w.log, segment.NewBuilder()
+	return w.catalog.Put(ctx, ref, data)
+}

@@ -1,0 +1,213 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	// slack is how much further history may trail the log than it takes to fill one segment and store another.
+	slack = 10 * time.Second
+	// newestPatience is how long one round waits for history to seal the very last blocks.
+	newestPatience = 3 * time.Second
+	pollPause      = 100 * time.Millisecond
+)
+
+// scrubSnapshots reads every snapshot through, and sets the damaged ones aside, so that new ones are taken.
+func (k *keeper) scrubSnapshots(ctx context.Context) error {
+	root := k.root()
+	for g := range entry.Group(k.net.Groups()) {
+		positions, err := root.numbers(groupPrefix(g))
+		for i := 0; i < len(positions) && err == nil; i++ {
+			snapshot := root.numbered(groupPrefix(g), positions[i])
+			whole, failure := k.isWhole(ctx, snapshot, k.work.in("scrubbed"))
+			k.changing.Lock()
+			if snapshot.exists() { // otherwise it has become needless meanwhile
+				if err = failure; err == nil && !whole {
+					err = root.setAside(g, positions[i], damagedPrefix)
+					k.damaged.Store(g, true)
+				}
+			}
+			k.changing.Unlock()
+		}
+		if err != nil {
+			return fmt.Errorf("group %d: %w", g, err)
+		}
+	}
+	return nil
+}
+
+// isWhole reads a snapshot through. To open one is to change it, so that is done to a copy.
+func (b *Backup) isWhole(ctx context.Context, snapshot, scratch folder) (bool, error) {
+	defer scratch.remove()
+	return b.copyWhole(ctx, snapshot, scratch)
+}
+
+// copyWhole copies a snapshot, and reports whether the copy is whole.
+func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, error) {
+	err := snapshot.copyTo(to)
+	if err != nil && !errors.Is(err, syscall.EIO) {
+		return false, err
+	}
+	if err == nil {
+		err = database.Verify(ctx, to.fs, to.path)
+	}
+	if err == nil {
+		_, _, err = inspect(ctx, to)
+	}
+	if !isDamagedSnapshot(ctx, err) {
+		return err == nil, err
+	}
+	b.Log.Warn("a snapshot is damaged", "folder", snapshot.path, "error", err)
+	return false, nil
+}
+
+// isDamagedSnapshot reports whether an error of inspect is the snapshot's fault.
+func isDamagedSnapshot(ctx context.Context, err error) bool {
+	for _, other := range []error{compat.ErrUnknown, syscall.ENOSPC, syscall.EMFILE, fs.ErrPermission} {
+		if errors.Is(err, other) {
+			return false
+		}
+	}
+	return err != nil && ctx.Err() == nil
+}
+
+// scrubHistory reads all of the copy through, and has the history nodes replace what is damaged or missing.
+// Of a bucket it reads what a restore would.
+func (k *keeper) scrubHistory(ctx context.Context) error {
+	if err := k.sealed.Refresh(ctx, true); err != nil {
+		return err
+	}
+	if !k.copiesHistory() {
+		start, _ := k.checkStarts() // if that fails, check says so
+		for _, ref := range k.sealed.Segments(0) {
+			if ref.Last <= start {
+				continue
+			}
+			if err := verify(ctx, k.store, ref); err != nil {
+				return fmt.Errorf("%s in %v: %w", ref.Name(), k.store, err)
+			}
+		}
+		return nil
+	}
+	if err := k.sealed.Scrub(ctx, func() bool { return ctx.Err() == nil }); err != nil || len(k.sealed.Damaged()) == 0 {
+		return errors.Join(err, ctx.Err())
+	}
+	err := k.follow(ctx)
+	for _, bad := range k.sealed.Damaged() {
+		err = errors.Join(err, fmt.Errorf("%s in %v is damaged, and no history node has given a good copy", bad.Name(), k.store))
+	}
+	return err
+}
+
+// leastEnd returns the block that the backup's history must reach, and the log's latest.
+func (k *keeper) leastEnd(ctx context.Context) (least, latest uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience/3)
+	defer cancel()
+	head, err := k.net.Latest(ctx)
+	if err != nil {
+		return 0, 0, fmt.Errorf("asking how far the log is: %w", err)
+	}
+	allowed := uint64((2*history.SealInterval(k.Cluster) + slack) / entry.BlockInterval)
+	least = max(head.Block, allowed+1) - allowed
+	for _, sealed := range health.AskAll(k.net.History(), protocol.Sealed, &protocol.None{}) {
+		if sealed != nil {
+			least = max(least, sealed.EndBlock)
+		}
+	}
+	return least, head.Block, nil
+}
+
+// awaitHistory asks history to seal a block at once, and follows it until it has. It goes on waiting for as long as history advances.
+func (k *keeper) awaitHistory(ctx context.Context, block uint64, limit time.Duration) error {
+	for deadline, end := time.Now().Add(limit), k.sealed.End().LastBlock; end < block; {
+		if time.Now().After(deadline) || !wait.For(ctx, pollPause) {
+			return errors.Join(ctx.Err(), fmt.Errorf("%w: the backup has it up to block %d, and needs block %d", errBehind, end, block))
+		}
+		health.AskAll(k.net.History(), protocol.SealThrough, &protocol.BlockRequest{Number: block})
+		if err := k.follow(ctx); err != nil {
+			return err
+		}
+		if now := k.sealed.End().LastBlock; now > end {
+			deadline, end = time.Now().Add(limit), now
+		}
+	}
+	return nil
+}
+
+var errBehind = errors.New("history is too far behind the log")
+
+// catchUp follows history to the log's present end if that is quick. It fails unless it gets near.
+func (k *keeper) catchUp(ctx context.Context) error {
+	least, latest, err := k.leastEnd(ctx)
+	if err := errors.Join(err, k.follow(ctx)); err != nil {
+		return err
+	}
+	if err := k.awaitHistory(ctx, least, slack); err != nil {
+		return err
+	}
+	if err := k.awaitHistory(ctx, latest, newestPatience); !errors.Is(err, errBehind) {
+		return err
+	}
+	k.Log.Warn("history has not sealed the last blocks yet, so they are not in the backup", "sealed", k.sealed.End().LastBlock, "latest", latest)
+	return nil
+}
+
+// check makes sure that the backup could bring the network back now. If history has yet to pass a snapshot for that, it waits.
+func (k *keeper) check(ctx context.Context) error {
+	if _, err := k.checkStarts(); err == nil {
+		return nil
+	}
+	_, latest, err := k.leastEnd(ctx)
+	if err == nil {
+		err = k.awaitHistory(ctx, latest, patience)
+	}
+	_, failure := k.checkStarts()
+	if failure == nil {
+		return nil
+	}
+	return errors.Join(failure, err)
+}
+
+// watch is check for a backup that keeps running. It also notices that history has stopped.
+func (k *keeper) watch(ctx context.Context) error {
+	least, _, err := k.leastEnd(ctx)
+	if err == nil {
+		err = k.awaitHistory(ctx, least, slack)
+	}
+	if _, failure := k.checkStarts(); err == nil {
+		err = failure
+	}
+	return err
+}
+
+// checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
+// It returns the first of those positions.
+func (k *keeper) checkStarts() (first entry.Position, failures error) {
+	l := k.loadLedger()
+	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
+	for _, g := range k.knownGroups() {
+		positions, err := k.root().numbers(groupPrefix(g))
+		var start entry.Position
+		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
+			start = entry.Position(positions[i])
+		}
+		if err == nil {
+			start, err = checkGroupFrom(k.sealed, l, g, start)
+		}
+		first, failures = min(first, start), errors.Join(failures, err)
+	}
+	return first, failures
+}

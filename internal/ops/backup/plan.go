@@ -1,0 +1,305 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const giveUpAdvice = "give the folders of more survivors, or add --until-gap to give up all that follows"
+
+// A plan is a recovery that has been checked, and has changed nothing yet but for a folder of drafts.
+type plan struct {
+	*recovery
+	base identity // the log that it ends
+
+	remnants remnants
+	all      *union
+	sealed   *catalog.Catalog // of all
+	saved    *ledger.Ledger   // the backup's, which a recovery leaves as it is
+	ledger   *ledger.Ledger   // at the end of sealed
+	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
+	certain segment.Ref
+	// snapshots says of each that has been read whether it is whole.
+	snapshots map[folder]bool
+}
+
+// plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
+func (r *recovery) plan(ctx context.Context, base identity) (*plan, error) {
+	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
+	p := &plan{recovery: r, base: base, saved: r.loadLedger(), snapshots: map[folder]bool{}}
+	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
+	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
+		return nil, err
+	}
+	reached := p.all.lastBlock()
+	// A restore copies all of a folder, but reads only the end of a bucket, which may be far larger.
+	if _, err := p.all.readThrough(ctx, func(o *replica) bool { return o.store != r.own || r.copiesHistory() }); err != nil {
+		return nil, err
+	}
+	for changed := true; changed; {
+		start, err := p.findEnd(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if changed, err = p.all.readThrough(ctx, func(o *replica) bool { return o.ref.Last > start }); err != nil {
+			return nil, err
+		}
+	}
+	switch end := p.sealed.End().LastBlock; {
+	case end < reached && !r.UntilGap:
+		return nil, fmt.Errorf("history's blocks %d to %d are damaged: %s", end+1, reached, giveUpAdvice)
+	case end == 0:
+		return nil, errors.New("history has no block yet, so there is nothing to recover")
+	}
+	p.ledger = r.loadLedger()
+	if err := r.advanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
+		return nil, err
+	}
+	for g := range p.ledger.LastEntries {
+		if !slices.Contains(r.groups(), g) {
+			return nil, fmt.Errorf("group %d was added after the list of nodes was last saved: add its hosts to the backup's %s", g, cluster.FileName)
+		}
+	}
+	return p, nil
+}
+
+// gather learns where the logs before the base have ended, and lists the stores.
+func (p *plan) gather(ctx context.Context) error {
+	past := catalog.Ends{}
+	maps.Copy(past, p.base.Past)
+	for _, store := range p.stores { // a backup that was begun after a recovery has not seen it
+		ends, err := catalog.ReadEnds(ctx, store)
+		if err != nil {
+			return fmt.Errorf("history's store, %v: %w", store, err)
+		}
+		for log, last := range ends {
+			if _, known := past[log]; !known && log != p.base.Log {
+				past[log] = last
+			}
+		}
+	}
+	p.base.Past = past
+	for _, store := range p.stores {
+		if err := p.all.add(ctx, store, past); err != nil {
+			return err
+		}
+	}
+	seen := catalog.Ends{}
+	for _, o := range p.all.inUse() {
+		if _, known := past[o.ref.Log]; !known && o.ref.Log != p.base.Log {
+			seen[o.ref.Log] = max(seen[o.ref.Log], o.ref.LastBlock)
+		}
+	}
+	maps.Copy(past, seen)
+	p.remnants = slices.DeleteFunc(slices.Clone(p.survivors), func(r *remnant) bool { return r.log != p.base.Log && r.log != 0 })
+	return nil
+}
+
+// findEnd seals what the remnants have and history lacks. It returns the position after which a restore needs all of history.
+func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
+	for {
+		p.sealed = catalog.New(p.all, p.Cluster)
+		if err := p.sealed.Refresh(ctx, true); err != nil {
+			return 0, err
+		}
+		if err := p.salvage(ctx); err != nil {
+			return 0, err
+		}
+		for _, ref := range p.sealed.Segments(0) {
+			if ref.Log != p.newLog {
+				p.certain = ref
+			}
+		}
+		start, err = p.checkStarts(ctx)
+		gap, isGap := errors.AsType[*gapError](err)
+		switch {
+		case !isGap || gap.after.LastBlock == 0:
+			return start, err
+		case !p.UntilGap:
+			return 0, fmt.Errorf("%w; or %s", err, giveUpAdvice)
+		}
+		p.all.dropAfter(gap.after.LastBlock)
+	}
+}
+
+// salvage fills each gap as far as the remnants allow, and then adds all that they have after history's end.
+func (p *plan) salvage(ctx context.Context) error {
+	if len(p.remnants) == 0 {
+		return nil
+	}
+	mayEnd := true
+	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.saved.Code, Logger: p.Log, OldLog: p.base.Log, NewLog: p.newLog}
+	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
+		batches, committed, err := p.remnants.next(head)
+		switch {
+		case !errors.Is(err, errUnreachable):
+			return batches, committed, err
+		case mayEnd:
+			return nil, false, nil
+		}
+		return nil, false, fmt.Errorf("%w: %s", err, giveUpAdvice)
+	}
+	for _, gap := range gapsOf(p.sealed) {
+		if err := s.Seal(ctx, gap.First); err != nil {
+			return err
+		}
+	}
+	mayEnd = p.UntilGap
+	return s.Seal(ctx, p.sealed.End().LastBlock+1)
+}
+
+// gapsOf returns the blocks that are in no segment, whether they were dropped or lost.
+func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
+	next := uint64(1)
+	for _, ref := range sealed.Segments(0) {
+		if ref.FirstBlock > next {
+			gaps = append(gaps, catalog.Gap{First: next, Last: ref.FirstBlock - 1})
+		}
+		next = ref.LastBlock + 1
+	}
+	return gaps
+}
+
+// checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
+// It returns the first of those positions.
+func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
+	if err := checkLedger(p.sealed, p.saved, p.certain); err != nil {
+		return 0, err
+	}
+	first := p.saved.Head.Position
+	for _, g := range p.groups() {
+		start, err := p.startOf(ctx, g)
+		if err != nil {
+			return 0, err
+		}
+		if start, err = checkGroupFrom(p.sealed, p.saved, g, start); err != nil {
+			return 0, err
+		}
+		first = min(first, start)
+	}
+	return first, nil
+}
+
+// startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
+func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
+	positions, err := p.root().numbers(groupPrefix(g))
+	if err != nil {
+		return 0, err
+	}
+	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
+		snapshot := p.root().numbered(groupPrefix(g), position)
+		if _, read := p.snapshots[snapshot]; !read {
+			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
+				return 0, err
+			}
+		}
+		if p.snapshots[snapshot] {
+			return entry.Position(position), nil
+		}
+	}
+	return 0, nil
+}
+
+// ends returns where each earlier log ends in the new log's past.
+func (p *plan) ends() catalog.Ends {
+	ends := catalog.Ends{p.base.Log: p.certain.LastBlock}
+	for log, last := range p.base.Past {
+		ends[log] = min(last, p.certain.LastBlock)
+	}
+	return ends
+}
+
+// fill gives the backup's store the objects that it lacks, and replaces its damaged ones. The old log can still go on afterwards:
+// what is added is either part of it, or has the new log's name, which counts for nothing until the store is relabelled.
+func (p *plan) fill(ctx context.Context) error {
+	if err := (catalog.Ends{p.newLog: 0}).AddTo(ctx, p.own); err != nil {
+		return err
+	}
+	gaps, ends := gapsOf(p.sealed), p.ends()
+	for _, o := range p.all.inUse() {
+		// The index of dropped blocks is their only record. Other indexes can be merged again.
+		needed := o.ref.Level == 0 || slices.ContainsFunc(gaps, func(gap catalog.Gap) bool { return o.ref.FirstBlock <= gap.Last && gap.First <= o.ref.LastBlock })
+		var err error
+		switch {
+		case needed && o.ref.Level > 0 && !ends.Keeps(o.ref):
+			err = p.cutIndex(ctx, o)
+		case needed && o.store != p.own:
+			err = copyObject(ctx, o.store, p.own, o.ref)
+		default:
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("copying %s from %v: %w", o.ref.Name(), o.store, err)
+		}
+	}
+	for _, bad := range p.all.damaged {
+		if !slices.Contains(p.takenOver, bad.store) {
+			continue
+		}
+		p.Log.Warn("an object of history is damaged", "store", bad.store, "name", bad.ref.Name())
+		var err error
+		if good := p.all.replicas[bad.ref.Name()]; good != nil {
+			err = copyObject(ctx, good[0].store, bad.store, good[0].ref)
+		} else {
+			err = setAside(ctx, bad)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutIndex gives the backup's store the part of an index that lies before the old log's end.
+func (p *plan) cutIndex(ctx context.Context, whole *replica) error {
+	if whole.ref.FirstBlock > p.certain.LastBlock {
+		return nil
+	}
+	file, err := segment.Open(ctx, uncached{whole.store, whole.ref}, whole.ref.Bytes)
+	if err != nil {
+		return err
+	}
+	ref := whole.ref
+	ref.LastBlock, ref.Last, ref.Log, ref.ID = p.certain.LastBlock, p.certain.Last, p.certain.Log, rand.Uint64()
+	data, pipe := io.Pipe()
+	defer data.Close()
+	go func() { pipe.CloseWithError(segment.Cut(ctx, pipe, file, ref.LastBlock, ref.Last)) }()
+	return p.own.Put(ctx, ref.Name(), data, -1)
+}
+
+// setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past. It returns the furthest position of any.
+func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
+	root := p.root()
+	for _, g := range p.groups() {
+		positions, err := root.numbers(groupPrefix(g))
+		if err != nil {
+			return 0, err
+		}
+		for _, position := range positions {
+			furthest = max(furthest, entry.Position(position))
+			if entry.Position(position) > p.certain.Last {
+				err = root.setAside(g, position, lostPrefix)
+			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
+				err = root.setAside(g, position, damagedPrefix)
+			}
+			if err != nil {
+				return 0, err
+			}
+		}
+	}
+	return furthest, nil
+}

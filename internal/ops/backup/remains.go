@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay/logstore"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// archiveFolder is where a relay or a sequencer has its archive, in its own folder.
+const archiveFolder = "relay"
+
+// A remnant is a copy of what a stopped relay or sequencer has of the log. The original is never changed.
+type remnant struct {
+	origin  string
+	log     uint64 // 0 if its label is lost; the chain of hashes still tells
+	archive *logstore.Archive
+	raft    *sequencer.Remains
+}
+
+// logFolders returns the folders of relays and sequencers: the given one, or else those of the machine that it is the folder of.
+func logFolders(f folder) (found []folder, _ error) {
+	holdsLog := func(f folder) bool { return f.in(archiveFolder).exists() || f.in(sequencer.RaftFolders[0]).exists() }
+	if holdsLog(f) {
+		return []folder{f}, nil
+	}
+	names, _ := f.fs.List(f.in("nodes").path) // without any, the error below says what is wrong
+	slices.Sort(names)
+	for _, name := range names {
+		if own := f.in("nodes").in(name); holdsLog(own) {
+			found = append(found, own)
+		}
+	}
+	if found == nil {
+		return nil, fmt.Errorf("%s is not the folder of a relay or a sequencer, nor of a machine that has one", f.path)
+	}
+	return found, nil
+}
+
+// openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
+func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant, err error) {
+	r = &remnant{origin: from.path, raft: &sequencer.Remains{}}
+	if r.log, err = node.LogOfFolder(node.Config{FS: from.fs, Dir: from.path, Log: b.Log}); err != nil {
+		return nil, err
+	}
+	for _, name := range append([]string{archiveFolder}, sequencer.RaftFolders...) {
+		if from.in(name).exists() {
+			if err := from.in(name).copyTo(work.in(name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if work.in(sequencer.RaftFolders[0]).exists() {
+		if r.raft, err = sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}); err != nil {
+			return nil, err
+		}
+	}
+	r.archive, err = logstore.Open(logstore.Options{FS: work.fs, Dir: work.in(archiveFolder).path, Log: b.Log, Damaged: func(error) {}}) // reads report it
+	return r, err
+}
+
+// fromRaft returns the batches of the Raft log after one, up to another.
+func (r *remnant) fromRaft(after, through uint64) []*entry.Batch {
+	batches := r.raft.Batches
+	if len(batches) == 0 || after+1 < batches[0].Seq || after >= through {
+		return nil
+	}
+	return batches[after+1-batches[0].Seq : through+1-batches[0].Seq]
+}
+
+// committed returns some of the committed batches after one. It fails if it can't read the next, but has later ones.
+func (r *remnant) committed(after uint64) (batches []*entry.Batch, err error) {
+	if batches = r.fromRaft(after, r.raft.Committed); batches != nil {
+		return batches, nil
+	}
+	err = r.archive.Read(func(v *logstore.View) (err error) {
+		batches, err = v.Batches(after)
+		return err
+	})
+	if err == nil && batches == nil && after < r.raft.Committed {
+		err = rpc.Errorf(rpc.Pruned, "its archive ends before its Raft log begins")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s has more of the log, but not batch %d: %w", r.origin, after+1, err)
+	}
+	return batches, nil
+}
+
+// remnants are those of one log.
+type remnants []*remnant
+
+// errUnreachable means that some survivor has transactions which nothing leads up to.
+var errUnreachable = errors.New("saved transactions would be lost")
+
+// next returns batches that follow a head: committed ones from whoever has them, and at the end the rest of the best Raft log.
+// A follower hears late that a record is committed, so that rest may hold transactions that had receipts.
+func (all remnants) next(head protocol.Head) (_ []*entry.Batch, committed bool, _ error) {
+	var failures error
+	for _, r := range all {
+		batches, err := r.committed(head.Seq)
+		if len(batches) > 0 {
+			if err := head.CheckNext(batches[0]); err != nil {
+				return nil, false, fmt.Errorf("%s does not continue history, so leave it out: %w", r.origin, err)
+			}
+			return batches, true, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	var best *remnant
+	for _, r := range all {
+		rest := r.fromRaft(head.Seq, r.raft.Head.Seq)
+		if len(rest) > 0 && rest[0].Parent == head.Hash && (best == nil || isFurther(r.raft.End, best.raft.End)) {
+			best = r
+		}
+	}
+	if failures != nil {
+		return nil, false, fmt.Errorf("%w: %w", errUnreachable, failures)
+	}
+	if best == nil {
+		return nil, false, nil
+	}
+	return best.fromRaft(head.Seq, best.raft.Head.Seq), false, nil
+}
+
+// isFurther compares two Raft logs as an election does.
+func isFurther(a, b protocol.LogEnd) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer"
+)
+
+const (
+	// seededFolder has a file for each sequencer that has been given the start of a recovered log. It holds the number of that attempt.
+	seededFolder = "seeded"
+	// seedingFile has the same number in the sequencer's folder, until the seed is whole.
+	seedingFile = "seeding"
+)
+
+// To begin a log again under the same name would give its positions a second meaning.
+var errHasRun = errors.New(`a sequencer is restored only once, right after "weft recover", and either this log has run since, or this sequencer was restored before. ` +
+	`If most sequencers have their disks, start this one on an empty folder; otherwise run "weft recover" again, and restore every node`)
+
+func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Folder) (string, error) {
+	seeding := folder{own.Env.FS, own.Env.Dir}.in(seedingFile)
+	if own.WasBound { // it may have saved transactions since
+		return "has this log already, and was left as it is", seeding.remove()
+	}
+	sealed, err := b.history(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	end := sealed.End().LastBlock
+	if shared := b.sharedFolder(ctx, id); shared != nil && id.checkLabel(ctx, shared) == nil {
+		live := catalog.New(shared, b.Cluster)
+		if err := live.Refresh(ctx, true); err != nil {
+			return "", err
+		}
+		end = max(end, live.End().LastBlock)
+	}
+	if id.Former == nil || end+1 != id.FirstBlock {
+		return "", errHasRun
+	}
+	store, err := b.segments()
+	if err != nil {
+		return "", err
+	}
+	l := b.loadLedger()
+	if err := b.advanceLedger(ctx, l, sealed, store, nil); err != nil {
+		return "", err
+	}
+	teams, err := b.loadTeams()
+	if err != nil {
+		return "", err
+	}
+	if err := b.useUpSeed(id, own.Env.Self.Name, seeding); err != nil {
+		return "", err
+	}
+	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
+		return "", err
+	}
+	if err := own.Bind(); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("has the log up to position %d", l.Head.Position), seeding.remove()
+}
+
+// useUpSeed records in the backup that a sequencer is being seeded. It refuses if that has happened before,
+// unless it was in this very folder, and did not end.
+func (b *Backup) useUpSeed(id identity, name string, seeding folder) error {
+	seeded := b.root().in(seededFolder)
+	used := seeded.in(fmt.Sprintf("%016x-%s", id.Log, name))
+	var earlier, attempt uint64
+	if err := used.readJSON(&earlier); !errors.Is(err, fs.ErrNotExist) {
+		if err == nil && (seeding.readJSON(&attempt) != nil || attempt != earlier) {
+			err = errHasRun
+		}
+		return err
+	}
+	attempt = rand.Uint64()
+	if err := seeding.writeJSON(attempt); err != nil {
+		return err
+	}
+	if err := errors.Join(seeded.make(), used.writeJSON(attempt)); err != nil {
+		return fmt.Errorf("the backup must be writable, to record that this sequencer has been restored: %w", err)
+	}
+	return nil
+}

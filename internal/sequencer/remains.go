@@ -1,0 +1,80 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/table"
+)
+
+// RaftFolders are those in a sequencer's own that ReadRemains reads.
+var RaftFolders = []string{raftFolder, tableFolder}
+
+// Remains are what a stopped sequencer's Raft log yields. After a crash that is more than its relay's archive has.
+type Remains struct {
+	// Batches are those since its snapshot.
+	Batches []*entry.Batch
+	// Committed is the last batch that it knew to be committed. A later one may have been too, or may have been replaced.
+	Committed uint64
+	End       protocol.LogEnd
+	// Teams and Head are as of the last batch. Teams is nil if the log is empty.
+	Teams *protocol.TeamsExport
+	Head  protocol.Head
+}
+
+// ReadRemains derives the batches from a copy of a sequencer's RaftFolders, which it may change.
+func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
+	log, nonces, stored, err := openDisk(ctx, env)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	defer nonces.Close()
+	defer table.Recover(&err)
+	if stored.Snapshot == nil {
+		return &Remains{}, nil
+	}
+	machine := order.New(env.Cluster)
+	if data := stored.Snapshot.Data; len(data) > 0 {
+		files, image, _, err := splitSnapshot(data)
+		if err == nil {
+			machine, err = order.Restore(env.Cluster, image)
+		}
+		if err == nil {
+			err = nonces.Restore(files)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	machine.MoveTable(nonces)
+	meta, derived := stored.Snapshot.Metadata, new(chain)
+	r = &Remains{Committed: machine.Head().Seq, End: protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}}
+	for _, e := range stored.Entries {
+		r.End = protocol.LogEnd{Term: e.GetTerm(), Index: e.GetIndex()}
+		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
+			continue
+		}
+		derived.add(machine.Head())
+		proposal, err := proposalOf(consensus.Record{Data: e.Data}, nil)
+		if err == nil {
+			err = derived.check(proposal.Derived)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("record %d of the Raft log: %w", e.GetIndex(), err)
+		}
+		batch, _ := machine.Apply(proposal)
+		if r.Batches = append(r.Batches, batch); e.GetIndex() <= stored.State.GetCommit() {
+			r.Committed = batch.Seq
+		}
+	}
+	r.Teams, r.Head = machine.ExportTeams()(), machine.Head()
+	return r, nil
+}

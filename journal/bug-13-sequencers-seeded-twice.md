@@ -1,0 +1,25 @@
+# Bug 13: sequencers were seeded twice under one name
+
+## How it showed
+
+A recovered network ran, and then lost all disks but one group's. The operator repeated `weft restore` without `weft recover`. The log began again under the same name, and a transaction ran twice on the surviving group's state.
+
+## Cause
+
+The only guard was that history had grown beyond the seed. With stores of their own, the backup's copy of history does not grow unless `weft backup` has run since.
+
+## Fix
+
+The seed is used up (`internal/ops/backup/seed.go`). Before it seeds a sequencer, `weft restore` draws a number, and writes it to the sequencer's folder and then to `seeded/LOG-NAME` in the backup.
+A later restore of that sequencer is refused unless its folder has the same number, which it loses once the seed is whole. So an interrupted restore can be repeated, and a finished one can't be on another disk.
+A backup that has seen the new log run seeds nobody. Each `weft recover` names a new log, and so makes new seeds.
+
+A fresh copy of the backup, taken before any restore, has no such record. No file can prevent that. There the proofs of [bug 6](README.md) apply: a survivor that has seen more of the log, or another hash, stops the sequencers.
+
+## Tests
+
+`TestAuditSequencersAreNotSeededTwiceUnderOneName`, on real processes, and `TestASequencerIsSeededOnlyOnce`, which also interrupts the restore and loses power.
+
+## Cost
+
+The backup must be writable where a sequencer is restored. A restored sequencer that loses its disk before the start can't be restored again: it starts empty, or the recovery is repeated.

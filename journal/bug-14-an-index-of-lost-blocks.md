@@ -1,0 +1,24 @@
+# Bug 14: an old index hid a recovered log's blocks
+
+## How it showed
+
+A network was recovered as of an earlier block than its backup had once reached. Later transactions had null receipts, `eth_getLogs` lacked their events, and a restore gave a wrong state.
+
+## Cause
+
+A merged index of the old log's later blocks stayed in the store. The catalog went by block numbers alone, and the new log used those again.
+
+## Fix
+
+An object's name ends with the name of the log that its last block came from. A store's directory `ends` says at which block each earlier log was ended, and the catalog's listing leaves out whatever reaches beyond its log's end
+(`internal/history/catalog/ends.go`). `weft recover` writes the ends while the store has two labels, so that nobody uses it, and `weft restore` copies them. [Bug 15](bug-15-a-late-segment-of-the-old-log.md) has the same fix.
+
+An index that has both dropped blocks and lost ones is the only record of the former. The recovery cuts it at the end (`segment.Cut`), so unknown hashes stay null.
+
+## Tests
+
+`TestAuditRecoveryLeavesNoIndexOfLostBlocks`, on real processes; `TestObjectsBeyondTheEndOfTheirLogDoNotCount`; and `TestAnIndexOfBothDroppedAndLostBlocksIsCut`.
+
+## Cost
+
+Objects have other names, so older stores can't be read. Each listing that finds something lists `ends` too; that was not measured. Objects of lost blocks stay on the disk.

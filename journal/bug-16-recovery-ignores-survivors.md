@@ -1,0 +1,35 @@
+# Bug 16: a recovery lost transactions that survivors held
+
+## How it showed
+
+Only the sequencers lost their disks. After the documented recovery, 20 of 20 receipts were null, although a relay and the history node had had them all.
+
+## Cause
+
+`weft recover` read nothing but segments, and history sealed only full ones.
+
+## Fix
+
+- `weft recover --log FOLDER` reads a copy of each surviving relay's or sequencer's folder, and seals what history lacks, in gaps and after its end, with the writer's own replay (`internal/history/salvage.go`). The chain of hashes must continue history's.
+- A crashed sequencer's archive lacks up to 5 s, so its Raft log is applied too (`internal/sequencer/remains.go`). Committed batches come from whoever has them. After those comes the rest of the best Raft log, as in an election, since a follower hears late that a record is committed.
+  A sequencer's teams replace the backup's if they are newer.
+- The last block may have gone on elsewhere, and an uncommitted record may have been replaced. So those blocks get the new log's name, and snapshots that reach into them are set aside. A repeated recovery with a better survivor replaces them.
+- If a survivor has more than anything leads up to, the recovery fails, unless it is given `--until-gap`.
+- Without the flag less is lost too: the writer seals its draft after 2 s of silence, and when its node is stopped gently.
+
+Hosts alone can't help: they keep no signed transactions. A relay that crashed lacks what it had not flushed.
+
+## Tests
+
+- `TestAuditRecoveryKeepsWhatTheSurvivorsHave`, on real processes, without the flag.
+- `TestOneSurvivingLogKeepsEveryReceipt`, on real processes with history down: from a relay, and from two sequencers that were killed right after the last receipt.
+- `TestACrashedSequencersDiskHasAllThatHistoryLacks`: a loss of power, and the recovery repeated with and without the survivor.
+- `TestTheDraftIsSealedWhenTheLogOrTheNodeStops`.
+
+## Cost
+
+A recovery needs disk for a copy of each survivor. A record that was never committed may become part of the new log. History seals each block about 0.3 s later, and a history node may take 2 s longer to stop. None of this was measured.
+
+## Attempts that failed
+
+To seal every ended block on silence would have made a fork worse: it stops the log a few records after it began, and history would then keep the wrong side's last blocks. So the newest four blocks are never sealed.

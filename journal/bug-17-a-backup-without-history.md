@@ -1,0 +1,23 @@
+# Bug 17: a backup succeeded without history
+
+## How it showed
+
+A history node started while its store was away. `weft backup` ended with status 0 and no segment, and there was then nothing to recover.
+
+## Cause
+
+The node listed no segments before it had read its store, and the backup never compared what it had with the log.
+
+## Fix
+
+A catalog refuses to list until it has read its store. More generally, a round succeeds only after it has checked its result (`internal/ops/backup/check.go`): its history reaches as far as any history node's,
+trails the log by at most two segments and 10 s, has a block, and leads from the ledger and from each group's snapshot to its end. It asks history to seal at once, with the new call `SealThrough`, and waits up to 3 s for the very last blocks.
+A backup that keeps running makes the same check, and logs an error.
+
+## Tests
+
+`TestAuditABackupThatGotNoHistoryFails`, on real processes, and `TestABackupFailsIfItsHistoryTrails`, in which a node that has its store lists nothing.
+
+## Cost
+
+One new call. Each round without `--every` makes history seal one or two short segments, and waits for them. It fails if history is far behind, and takes 10 s to do so.
