@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"strings"
@@ -54,7 +55,8 @@ func initCommand() *cobra.Command {
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
 	portFlags(cmd, &ports)
-	flags.Uint64Var(&file.ChainID, "chain-id", cluster.DevChainID, "the chain ID; give a real network one of its own")
+	flags.Uint64Var(&file.ChainID, "chain-id", 0, "the chain ID (default: a random one or, with --dev-accounts, that of weft dev)")
+	flags.BoolVar(&file.Limits.AllowUnprotectedTxs, "allow-unprotected-txs", false, "take transactions that were signed without a chain ID, and so can be replayed from any chain")
 	flags.StringToInt64Var(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
 	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
 	flags.Float64Var(&file.Limits.CallsPerSecond, "rate-limit", 1000, "calls a second from each client address (0: no limit)")
@@ -86,6 +88,9 @@ func initCommand() *cobra.Command {
 		}
 		file.Anonymous, file.DiskWarningPercent = &anonymousQuota, 80
 		file.Groups, file.RetentionSeconds, file.Genesis = shape.Groups, int(retention.Seconds()), cluster.StandardGenesis()
+		if !flags.Changed("chain-id") {
+			file.ChainID = defaultChainID(devAccounts)
+		}
 		if devAccounts {
 			file.Genesis, file.Anonymous = cluster.DevGenesis(), nil
 			if !flags.Changed("rate-limit") {
@@ -105,6 +110,15 @@ func initCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// defaultChainID keeps what developers sign for their own machines from being valid on a real network.
+// A random one is above the IDs of well-known chains, and small enough for every wallet.
+func defaultChainID(devAccounts bool) uint64 {
+	if devAccounts {
+		return cluster.DevChainID
+	}
+	return 1<<30 + rand.Uint64N(1<<30)
 }
 
 func portFlags(cmd *cobra.Command, ports *deploy.Ports) {
@@ -155,6 +169,10 @@ func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
+	fmt.Printf("\nThe chain ID is %d (--chain-id).", file.ChainID)
+	if file.ChainID == cluster.DevChainID {
+		fmt.Print(" That is the ID of every dev network: whatever is signed for one of those is valid here.")
+	}
 	if rate := file.Limits.CallsPerSecond; rate > 0 {
 		fmt.Printf("\nEach client may make %.0f calls a second (--rate-limit).", rate)
 	}

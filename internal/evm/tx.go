@@ -107,6 +107,20 @@ func Decode(raw []byte, sender common.Address) (*Tx, error) {
 	return tx, nil
 }
 
+// ErrUnprotected has go-ethereum's words.
+var ErrUnprotected = errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
+
+// IsUnprotected reports whether a transaction that can be decoded was signed without a chain ID.
+func IsUnprotected(raw []byte) bool {
+	var f fields
+	f.rest, _, f.err = rlp.SplitList(raw) // only a legacy one is a list
+	for range 6 {
+		f.bytes(MaxTxBytes)
+	}
+	v := f.uint64()
+	return f.err == nil && (v == 27 || v == 28 || v <= 1)
+}
+
 // fields reads the elements of an RLP list, and yields zeros once it has failed.
 type fields struct {
 	rest []byte

@@ -117,6 +117,10 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 			return
 		}
 	}
+	if !p.env.Cluster.Limits.AllowUnprotectedTxs && evm.IsUnprotected(raw) {
+		done(txpool.Result{}, txpool.Invalid{Err: evm.ErrUnprotected})
+		return
+	}
 	tx.Hash = crypto.Keccak256Hash(raw)
 	r := &txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Patience: patience}
 	arrived, w := time.Now(), p.world

@@ -27,6 +27,8 @@ type Limits struct {
 	CallsPerSecond float64 `json:"callsPerSecond,omitempty"`
 	// RequireKey turns away every client that shows no team's API key.
 	RequireKey bool `json:"requireKey,omitempty"`
+	// AllowUnprotectedTxs takes transactions that were signed without a chain ID. Anybody who has seen one on another chain can send it.
+	AllowUnprotectedTxs bool `json:"allowUnprotectedTxs,omitempty"`
 	// TrustedProxies are the networks, such as "10.0.0.0/8", whose X-Forwarded-For header names the client.
 	TrustedProxies []netip.Prefix `json:"trustedProxies,omitempty"`
 }

@@ -120,7 +120,8 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		shape := orElse(config.Shape, DefaultShape)
 		file = &cluster.File{ChainID: cluster.DevChainID, Instance: rand.Text(), Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
 		maps.Copy(file.Genesis, config.Genesis)
-		if shape.History == 1 { // only now: later, the nodes' own stores would hold the past
+		file.Limits.AllowUnprotectedTxs = true // as anvil does, for factories that are deployed by a presigned transaction
+		if shape.History == 1 {                // only now: later, the nodes' own stores would hold the past
 			file.History.Store = HistoryFolder
 		}
 	case err != nil:

@@ -3,6 +3,8 @@ package peers
 import (
 	"context"
 	"fmt"
+	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +24,9 @@ const longestPause = 100 * time.Millisecond
 // the first healthy one, and turns to the next on an error or after patience.
 // The call must be safe to repeat. An Invalid, Denied or Moved answer is final, and so
 // is Pruned once every member has been heard or has failed.
+//
+// If members is the very list that Hosts, Relays or History has returned, it stands for whichever nodes
+// those are at each round. So a question that is open while its nodes are replaced is answered by the new ones.
 func Ask[Request, Reply any](ctx context.Context, members []*Member, method *rpc.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
 	return rpc.Wait(ctx, func(done func(*Reply, error)) { Go(ctx, members, method, request, patience, done) })
 }
@@ -34,15 +39,17 @@ func Go[Request, Reply any](ctx context.Context, members []*Member, method *rpc.
 		return
 	}
 	q := &question[Request, Reply]{ctx: ctx, members: members, method: method, request: request, patience: patience, done: done}
-	q.members = members[:min(len(members), 64)]
+	q.members, q.list = members[:min(len(members), maxAsked)], listOf(members)
 	hedges.earn()
 	q.advance()
 }
 
+const maxAsked = 64
+
 // A question is one Go in progress. Its sets of members are bit masks.
 type question[Request, Reply any] struct {
 	ctx      context.Context
-	members  []*Member
+	list     list
 	method   *rpc.Method[Request, Reply]
 	request  *Request
 	patience time.Duration
@@ -50,10 +57,12 @@ type question[Request, Reply any] struct {
 	mu      sync.Mutex
 	done    func(*Reply, error) // nil once called
 	timer   *time.Timer
-	open    uint64 // asked, with no answer yet
-	failed  uint64 // in this round
-	last    int    // who was asked last
-	delays  int    // how often its patience has been renewed
+	members []*Member // an index is used again only when it is neither listed nor open
+	gone    uint64    // no longer listed
+	open    uint64    // asked, with no answer yet
+	failed  uint64    // in this round
+	last    int       // who was asked last
+	delays  int       // how often its patience has been renewed
 	pause   time.Duration
 	pruned  error
 	failure error
@@ -85,16 +94,40 @@ func (q *question[Request, Reply]) advance() {
 			q.finish(nil, q.pruned)
 			return
 		}
+		q.followList()
 		q.failed, q.pause = 0, min(2*q.pause+2*time.Millisecond, longestPause)
 		q.wakeAfter(q.pause)
 		q.mu.Unlock()
 		return
 	}
-	earlier, sent := q.open, now()
+	earlier, sent, peer := q.open, now(), q.members[i].Peer
 	q.open, q.last, q.delays = q.open|1<<i, i, 0
 	q.wakeAfter(q.patience)
 	q.mu.Unlock()
-	q.method.Go(q.members[i].Peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, sent, reply, err) })
+	q.method.Go(peer, q.request, func(reply *Reply, err error) { q.answered(i, earlier, sent, reply, err) })
+}
+
+// followList takes over the changes to the list of nodes since the last round.
+func (q *question[Request, Reply]) followList() {
+	listed, changed := q.list.update()
+	if !changed {
+		return
+	}
+	q.members, q.gone = slices.Clone(q.members), 0
+	for i, m := range q.members {
+		if !slices.Contains(listed, m) {
+			q.gone |= 1 << i
+		}
+	}
+	for _, m := range listed {
+		switch free := bits.TrailingZeros64(q.gone &^ q.open); {
+		case slices.Contains(q.members, m):
+		case free < maxAsked:
+			q.members[free], q.gone = m, q.gone&^(1<<free)
+		case len(q.members) < maxAsked:
+			q.members = append(q.members, m)
+		}
+	}
 }
 
 // mayOvertake reports whether to ask another member as well as one that has used up its patience.
@@ -112,7 +145,7 @@ func (q *question[Request, Reply]) pick() int {
 	demoted := -1
 	for i, m := range q.members {
 		switch {
-		case (q.open|q.failed)&(1<<i) != 0:
+		case (q.open|q.failed|q.gone)&(1<<i) != 0:
 		case !m.Demoted():
 			return i
 		case demoted < 0:

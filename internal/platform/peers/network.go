@@ -26,6 +26,7 @@ const demotion = time.Second
 type Member struct {
 	cluster.Node
 	Peer         *rpc.Peer
+	network      *Network
 	forTool      bool         // the caller is an operator's tool, and no node
 	sought       atomic.Bool  // it is being asked whether it leads
 	demotedUntil atomic.Int64 // on the clock of now
@@ -55,6 +56,7 @@ type Network struct {
 
 	update       sync.Mutex
 	directory    atomic.Pointer[directory]
+	previous     atomic.Pointer[directory] // see listOf
 	placement    atomic.Pointer[placement.Map]
 	leader       atomic.Pointer[Member]
 	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
@@ -95,7 +97,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	for _, node := range nodes {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
-			m = &Member{Node: node, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
+			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
 			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
 		}
 		d.all, d.byName[node.Name] = append(d.all, m), m
@@ -118,6 +120,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	spread := int(xxhash.Sum64String(n.self) >> 33)
 	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
 	d.history = prefer(d.roles[cluster.History], spread, zone)
+	n.previous.Store(old)
 	n.directory.Store(d)
 	for name, m := range old.byName {
 		if d.byName[name] != m {

@@ -11,7 +11,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
-	"weft.dev/weft/lab/known"
 )
 
 // A group's machines go down, and the operator brings the group back on others, as docs/nodes.md describes. Once a host is ready, the group's transactions must run again.
@@ -19,7 +18,6 @@ import (
 // A witness fetch that was open during the outage keeps asking the hosts that the group had then, for ever. The gateway suspects the
 // group for as long as that fetch is unanswered, so it parks every transaction that touches the group until it is restarted.
 func TestAuditAGroupThatReturnsOnOtherMachinesIsUsedAgain(t *testing.T) {
-	known.Bug(t, 34)
 	t.Run("node add", func(t *testing.T) { // the new host replays the log; on an older network it would be restored from a backup
 		coreGroupReturns(t, func(ctx context.Context, _ *coreNet, editor *membership.Editor) error {
 			return editor.Add(ctx, []cluster.Node{{Name: "host-1-new", Role: cluster.Host, Group: 1}}, "", true)

@@ -9,14 +9,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-
-	"weft.dev/weft/lab/known"
 )
 
 // A transaction that was signed without a chain ID, for some other chain, can be sent here by anybody who has seen it.
 // go-ethereum's JSON-RPC refuses those unless its operator allows them.
 func TestAuditATransactionOfAnotherChainIsNotReplayed(t *testing.T) {
-	known.Bug(t, 73)
 	owner, payee := secNewKey(), common.Address{0xaa}
 	n := secStart(t, "--fund", secAddress(owner).Hex()+"=10")
 	stranger := n.client(0, secAttackerIP, "")
