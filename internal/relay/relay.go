@@ -34,6 +34,7 @@ import (
 // A Relay is a running relay.
 type Relay struct {
 	lookups    *semaphore.Weighted
+	counts     *semaphore.Weighted // of senders' nonces
 	env        *node.Env
 	standalone bool
 	recent     *recent
@@ -132,7 +133,7 @@ func (r *Relay) Wait() error {
 }
 
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
-	r := &Relay{lookups: semaphore.NewWeighted(2), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
+	r := &Relay{lookups: semaphore.NewWeighted(2), counts: semaphore.NewWeighted(countsAtOnce()), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
 	r.flushDue, r.copying = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
 	r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))

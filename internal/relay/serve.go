@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -190,11 +191,10 @@ func (r *Relay) block(ctx context.Context, request *protocol.BlockRequest) (*pro
 	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.BlockReply, error) {
 		number := request.Number
 		if request.At != 0 {
-			e, err := v.Entry(request.At)
-			if err != nil {
+			var err error
+			if number, err = v.BlockOf(request.At); err != nil {
 				return nil, err
 			}
-			number = e.Block
 		}
 		return v.Block(number, request.List, request.Raw)
 	})
@@ -223,12 +223,26 @@ func (r *Relay) lastEntries(ctx context.Context, request *protocol.LastEntriesRe
 	return r.recent.lastEntries(request.After, request.Last), nil
 }
 
+func countsAtOnce() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/2)) }
+
 func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 	enough := func(h *protocol.Head) bool {
 		return h.Seq >= request.Seq && (h.Position >= request.At || request.At == entry.Forever)
 	}
 	return lookUp(ctx, r, enough, func(v *logstore.View) (*protocol.SenderReply, error) {
-		return v.Sender(request.Address, request.At)
+		// Clients can ask this of a sequencer's own process, so it must not take every core.
+		ctx, cancel := context.WithTimeout(ctx, lookupWait)
+		defer cancel()
+		if err := r.counts.Acquire(ctx, 1); err != nil {
+			return nil, rpc.Errorf(rpc.NotReady, "the relay is busy")
+		}
+		defer r.counts.Release(1)
+		began := time.Now()
+		reply, err := v.Sender(request.Address, request.At)
+		if err == nil {
+			reply.WorkMicros = time.Since(began).Microseconds()
+		}
+		return reply, err
 	})
 }
 

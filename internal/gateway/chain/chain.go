@@ -104,7 +104,7 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 	if around, ok := c.network.HeadAround(p); ok {
 		return Point{p, around.Block, around.Time, around.Ancestry}, nil
 	}
-	block, err := c.describe(ctx, &protocol.BlockRequest{Seq: head.Seq, At: p, Open: true})
+	block, err := c.blockAt(ctx, &protocol.BlockRequest{Seq: head.Seq, At: p, Open: true})
 	if err != nil {
 		return Point{}, err
 	}
@@ -115,7 +115,7 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 // nonce that has no attempt at all or, if the position has been pruned, none that ran by then.
 func (c *Chain) Sent(ctx context.Context, head Head, address common.Address, at entry.Position) (sent, next uint64, err error) {
 	request := &protocol.SenderRequest{Seq: head.Seq, Address: address, At: at}
-	sender, _, err := peers.AskLog(ctx, c.network, protocol.Sender, request, peers.Patience)
+	sender, err := c.countSent(ctx, request)
 	if err != nil {
 		return 0, 0, err
 	}

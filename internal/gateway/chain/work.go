@@ -101,6 +101,65 @@ func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.Blo
 	return c.complete(ctx, request.Seq, reply)
 }
 
+// countSent asks for a sender's nonce, at the client's turn.
+func (c *Chain) countSent(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
+	reply, _, err := askLogInTurn(ctx, c, protocol.Sender, request, peers.Patience, func(reply *protocol.SenderReply) time.Duration {
+		return time.Duration(reply.WorkMicros) * time.Microsecond
+	})
+	return reply, err
+}
+
+// blockAt asks for the block that holds a position, at the client's turn.
+func (c *Chain) blockAt(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
+	reply, old, err := askLogInTurn(ctx, c, protocol.Block, request, slowPatience, func(*protocol.BlockReply) time.Duration { return RequestCost })
+	if old && err == nil {
+		c.network.NotePruned(reply.Last)
+	}
+	return reply, err
+}
+
+// askLogInTurn is peers.AskLog for a client. A relay's reply is charged as a lookup, so that a client's
+// sends, which need its nonce, don't wait for its searches. History's is charged as a search, by the time that it takes.
+func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc.Method[Request, Reply], request *Request,
+	patience time.Duration, costOf func(*Reply) time.Duration) (reply *Reply, old bool, err error) {
+	reply, err = inTurn(ctx, c.lookups, method, func(ctx context.Context) (*Reply, time.Duration, error) {
+		reply, err := peers.Ask(ctx, c.network.Relays(), method, request, patience)
+		if err != nil {
+			return nil, RequestCost, err
+		}
+		return reply, costOf(reply), nil
+	})
+	if rpc.CodeOf(err) != rpc.Pruned {
+		return reply, false, err
+	}
+	reply, err = inTurn(ctx, c.work, method, func(ctx context.Context) (*Reply, time.Duration, error) {
+		began := time.Now()
+		reply, err := peers.AskHistory(ctx, c.network, method, request)
+		if err != nil { // history may be down, and then has done no work
+			return nil, RequestCost, err
+		}
+		return reply, time.Since(began), nil
+	})
+	return reply, true, err
+}
+
+// inTurn asks a source at the client's turn, and charges what ask says. As with a search, the work goes on if the client leaves.
+func inTurn[Reply any](ctx context.Context, work *share.Work, source any, ask func(context.Context) (*Reply, time.Duration, error)) (*Reply, error) {
+	end, err := work.Begin(ctx, identity.Of(ctx), source)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.Wait(ctx, func(done func(*Reply, error)) {
+		go func() {
+			asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+			defer cancel()
+			reply, cost, err := ask(asking)
+			end(cost)
+			done(reply, err)
+		}()
+	})
+}
+
 // Outcome returns an entry's. One that may be large is fetched at the client's turn.
 func (c *Chain) Outcome(ctx context.Context, e *entry.Entry) (*entry.Outcome, error) {
 	if mostGas(e) <= smallOutcomeGas {
@@ -135,22 +194,12 @@ func mostGas(e *entry.Entry) uint64 {
 
 // LookUp asks a source for entries at the client's turn, and charges it for their size.
 func LookUp(ctx context.Context, work *share.Work, source any, ask peers.Lookup) (*protocol.EntriesReply, error) {
-	end, err := work.Begin(ctx, identity.Of(ctx), source)
-	if err != nil {
-		return nil, err
-	}
-	// As with a search, the work goes on if the client leaves.
-	return rpc.Wait(ctx, func(done func(*protocol.EntriesReply, error)) {
-		go func() {
-			asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
-			defer cancel()
-			found, err := ask(asking)
-			var cost time.Duration
-			for i := 0; err == nil && i < len(found.Entries); i++ {
-				cost += time.Duration(len(found.Entries[i].Claims))*claimCost + time.Duration(len(found.Entries[i].Raw))*byteCost
-			}
-			end(cost)
-			done(found, err)
-		}()
+	return inTurn(ctx, work, source, func(ctx context.Context) (*protocol.EntriesReply, time.Duration, error) {
+		found, err := ask(ctx)
+		var cost time.Duration
+		for i := 0; err == nil && i < len(found.Entries); i++ {
+			cost += time.Duration(len(found.Entries[i].Claims))*claimCost + time.Duration(len(found.Entries[i].Raw))*byteCost
+		}
+		return found, cost, err
 	})
 }

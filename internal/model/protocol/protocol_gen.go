@@ -10858,9 +10858,9 @@ func (z SenderNonces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SenderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Nonce"
-	o = append(o, 0x83, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+	o = append(o, 0x84, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
 	o = msgp.AppendUint64(o, z.Nonce)
 	// string "Unsettled"
 	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
@@ -10875,6 +10875,9 @@ func (z *SenderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Pending"
 	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 	o = msgp.AppendUint64(o, z.Pending)
+	// string "WorkMicros"
+	o = append(o, 0xaa, 0x57, 0x6f, 0x72, 0x6b, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.WorkMicros)
 	return
 }
 
@@ -10927,6 +10930,12 @@ func (z *SenderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
+		case "WorkMicros":
+			z.WorkMicros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkMicros")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10945,7 +10954,7 @@ func (z *SenderReply) Msgsize() (s int) {
 	for za0001 := range z.Unsettled {
 		s += z.Unsettled[za0001].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size
+	s += 8 + msgp.Uint64Size + 11 + msgp.Int64Size
 	return
 }
 

@@ -204,9 +204,10 @@ type SenderRequest struct {
 // A SenderReply gives the nonce at a position: the larger of Nonce and one more
 // than the nonce of any of Unsettled that turns out not to be void.
 type SenderReply struct {
-	Nonce     uint64
-	Unsettled []Summary
-	Pending   uint64 // the first nonce that has no attempt at all in the relay's log
+	Nonce      uint64
+	Unsettled  []Summary
+	Pending    uint64 // the first nonce that has no attempt at all in the relay's log
+	WorkMicros int64  // that a relay took to find this
 }
 
 // A CodeRequest names code.

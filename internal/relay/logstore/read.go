@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -190,6 +191,28 @@ func (v *View) Locate(hash common.Hash) (block uint64, found bool) {
 	return 0, false
 }
 
+// BlockOf returns the number of the block that holds a position. It does not read the entry, which may be large.
+func (v *View) BlockOf(p entry.Position) (uint64, error) {
+	i := v.eraOf(p)
+	switch {
+	case p > v.Head.Position:
+		return 0, beyond("position", p, v.Head.Position)
+	case i < 0:
+		return 0, pruned("position", p, v.Eras[0].First)
+	}
+	in, end := v.Eras[i], v.Head.Block+1
+	if i+1 < len(v.Eras) {
+		end = v.Eras[i+1].Block
+	}
+	first := max(in.Block, 1)
+	return first + uint64(sort.Search(int(end-first), func(n int) bool {
+		var time, begins, ends uint64
+		value, _ := v.need(in.table(blocks).number(first + uint64(n)))
+		unpack(value, &time, &begins, &ends)
+		return entry.Position(ends) >= p
+	})), v.failure
+}
+
 // Block describes a block so far. It lists the entries if asked to, with their signed bytes if raw.
 func (v *View) Block(number uint64, list, raw bool) (*protocol.BlockReply, error) {
 	i := v.find(func(e era) bool { return e.Block > number })
@@ -283,12 +306,26 @@ func (v *View) Sender(sender common.Address, at entry.Position) (*protocol.Sende
 	base := v.count(sender)
 	reply := &protocol.SenderReply{Nonce: base.nonce, Pending: base.pending}
 	// Every era has to be asked: an old one may hold a void attempt with the highest nonce.
-	for i := len(v.Eras) - 1; i >= 0; i-- {
-		in := v.Eras[i]
-		for k := range v.descend(in.table(senders).address(sender)) {
+	untried := make([]uint64, len(v.Eras)) // by the end of each era; 0 if the sender has no attempt in it
+	for i, in := range v.Eras {
+		prefix := in.table(senders).address(sender)
+		for k := range v.descend(prefix, prefix.end(len(prefix))) {
 			_, nonce, p := k.attempt()
+			if untried[i] = nonce + 1; p > at && in.First <= at {
+				untried[i] = v.firstUntried(in, sender, reply.Pending, nonce+1, at)
+			}
 			reply.Pending = max(reply.Pending, nonce+1)
-			if nonce < reply.Nonce || in.First > at {
+			break
+		}
+	}
+	// What is left to walk over are the attempts at the nonces that were under way at that position.
+	for i, in := range slices.Backward(v.Eras) {
+		if in.First > at || untried[i] <= reply.Nonce {
+			continue
+		}
+		for k := range v.descend(in.table(senders).address(sender), in.table(senders).address(sender).number(untried[i])) {
+			_, nonce, p := k.attempt()
+			if nonce < reply.Nonce {
 				break
 			}
 			if p > at {
@@ -303,6 +340,20 @@ func (v *View) Sender(sender common.Address, at entry.Position) (*protocol.Sende
 		}
 	}
 	return reply, v.failure
+}
+
+// firstUntried returns the first nonce from low up to high that had no attempt by a position. Their first attempts
+// must all be in this era. The sequencers admit no gap, so those come in the order of their nonces.
+func (v *View) firstUntried(in era, sender common.Address, low, high uint64, at entry.Position) uint64 {
+	if high <= low {
+		return high
+	}
+	return low + uint64(sort.Search(int(high-low), func(n int) bool {
+		for k := range v.ascend(in.table(senders).address(sender).number(low+uint64(n)), prefixBytes+common.AddressLength) {
+			return k.lastPosition() > at
+		}
+		return true
+	}))
 }
 
 // Code returns the code with a hash, if the log has brought it.

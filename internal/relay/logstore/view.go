@@ -23,6 +23,7 @@ type View struct {
 	archive *Archive
 	sieves  sieves
 	points  *pebble.Iterator
+	visited int   // keys, by scans
 	failure error // of the disk; it outranks any answer
 }
 
@@ -83,9 +84,9 @@ func (v *View) ascend(start key, n int) iter.Seq2[key, []byte] {
 	return v.scan(start, start.end(n), (*pebble.Iterator).First, (*pebble.Iterator).Next)
 }
 
-// descend yields the keys that have the prefix, the last first.
-func (v *View) descend(prefix key) iter.Seq2[key, []byte] {
-	return v.scan(prefix, prefix.end(len(prefix)), (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+// descend yields the keys from start up to, but without, end, the last first.
+func (v *View) descend(start, end key) iter.Seq2[key, []byte] {
+	return v.scan(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
 }
 
 func (v *View) scan(start, end key, first, next func(*pebble.Iterator) bool) iter.Seq2[key, []byte] {
@@ -96,6 +97,7 @@ func (v *View) scan(start, end key, first, next func(*pebble.Iterator) bool) ite
 			return
 		}
 		for ok := first(it); ok; ok = next(it) {
+			v.visited++
 			value, err := it.ValueAndErr()
 			if v.fail(err); v.failure != nil || !yield(it.Key(), value) {
 				break

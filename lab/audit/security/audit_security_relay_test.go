@@ -20,7 +20,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // secCompareReads sends each of two requests 950 times a second to each of the two gateways, from one address without
@@ -103,7 +102,6 @@ func secPosition(t *testing.T, c *secClient) map[string]any {
 
 // One client without a key sends many transactions from one account, and then asks for its nonce as of before them.
 func TestAuditOldNoncesDoNotStopTheSequencers(t *testing.T) {
-	known.Bug(t, 65)
 	const sends, perSecond = 30_000, 450
 	n := secStart(t, "--gateways", "2")
 	attacker, key := n.client(0, secAttackerIP, ""), secNewKey()
