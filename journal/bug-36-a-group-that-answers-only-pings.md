@@ -12,16 +12,17 @@ Each such wait has a deadline, `peers.OutcomeOverdue`, of one second.
 - A host then asks the other participants, or recomputes (`awaitGroup`). It passes the group over until that has answered the overdue request, so a chain of inputs waits once, not at each link.
 - A gateway or lane asks the other participants after one second, and has another group recompute after two, or after one if there is no other participant (`search.widen`).
 
-The first requests stay open at a gateway, so a group that is only slow still answers.
+At a gateway that time starts again whenever the lead answers an earlier request, so a group that is working through a backlog is left to it. The first request stays open in any case.
 
 ## Tests
 `TestAuditKnownALeadDoesNotWaitForEverForAnInputOfAHungGroup`, `TestAuditKnownASenderOfAHungGroupGetsItsReceipt` and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
-`TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`.
+`TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`, and `TestAGroupThatWorksThroughABacklogIsNotOverdue`, in `internal/platform/peers`.
 
 `writePastAHungLead` chose its addresses by another order than claims have, so it left the lead to chance, and tried up to twenty times. It now uses the claims' order. What it checks has not changed.
 
 ## Cost
-A group that is merely more than a second behind now has some of its entries run by other groups as well: those whose outcomes somebody waits for, and that have no settlement. That was not measured.
+A group that is merely more than a second behind now has some of its entries run by other groups as well: those whose outputs their own entries need. A gateway that waits for only one of its outcomes can't see that it is working, and has that one run elsewhere too. That was not measured.
 
 ## Attempts that failed
+At first a gateway's deadline was plain. By the code, a flood of heavy calls on one group would then have been recomputed by up to four others.
 To pass the gateway's suspicions on to the lead was considered, and not built: in [bug 37](bug-37-a-group-whose-disks-hang.md) no node has any.

@@ -64,6 +64,7 @@ type Network struct {
 	roster       rosterLink
 	covered      atomic.Uint64 // see Cover
 	healthChecks healthChecks
+	backlogs     backlogs
 	code         codeUploads
 	log          atomic.Uint64
 	pruned       atomic.Uint64 // see Pruned

@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,11 +30,14 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 		return
 	}
 	s := &search{network: n, place: place, done: done, caller: ctx, began: time.Now()}
+	s.served = s.began
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
 	widening := time.AfterFunc(pingTimeout/2, s.widen)
 	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
-		widening.Stop()
+		if widening.Stop(); err == nil {
+			n.backlogs.note(place.Groups[0], s.began, time.Now())
+		}
 		if err != nil && len(place.Groups) > 1 && !s.widened.Swap(true) {
 			s.askOthers(true, nil)
 		} else {
@@ -52,6 +56,7 @@ type search struct {
 	widened, over atomic.Bool
 	asksHistory   atomic.Bool
 	began         time.Time
+	served        time.Time // when the lead last answered an earlier search, or else began; only widen uses it
 }
 
 // flagged is a context whose Err also reports a flag. That is all that Go looks at, and much cheaper than a cancellation.
@@ -104,15 +109,41 @@ func (s *search) askHistoryIfPruned(err error) {
 	}()
 }
 
+// backlogs tells a group that is working through a backlog from one that is stuck. The first keeps
+// answering earlier requests. If it counted as overdue, every other group would have to run its backlog too.
+type backlogs struct {
+	last sync.Map // by group, the latest slowAnswer
+}
+
+type slowAnswer struct{ asked, answered time.Time }
+
+func (b *backlogs) note(g entry.Group, asked, answered time.Time) {
+	if answered.Sub(asked) >= OutcomeOverdue/4 { // a quick one had nothing before it
+		b.last.Store(g, slowAnswer{asked, answered})
+	}
+}
+
+// served returns when a group last answered a request from before a time, if that is later than is known.
+// There are only so many of those, so a request that the group is stuck on still becomes overdue.
+func (b *backlogs) served(g entry.Group, before, known time.Time) time.Time {
+	if last, ok := b.last.Load(g); ok {
+		if a := last.(slowAnswer); a.asked.Before(before) && a.answered.After(known) {
+			return a.answered
+		}
+	}
+	return known
+}
+
 // widen asks more groups as others come to be suspected or overdue. To do so sooner would only spread a busy group's work.
 func (s *search) widen() {
 	n, groups := s.network, s.place.Groups
+	s.served = n.backlogs.served(groups[0], s.began, s.served)
 	alive := func(g entry.Group) bool {
 		overdue := OutcomeOverdue
 		if g != groups[0] { // it was asked only after the lead
 			overdue *= 2
 		}
-		return time.Since(s.began) < overdue && !n.GroupSuspected(g)
+		return time.Since(s.served) < overdue && !n.GroupSuspected(g)
 	}
 	switch {
 	case s.ctx.Err() != nil:
