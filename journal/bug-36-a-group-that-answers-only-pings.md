@@ -11,12 +11,13 @@ A wait for an outcome ended only when the group was suspected, and that took a f
 Each such wait has a deadline, `peers.OutcomeOverdue`, of one second.
 - A host then asks the other participants, or recomputes (`awaitGroup`). It passes the group over until that has answered the overdue request, so a chain of inputs waits once, not at each link.
 - A gateway or lane asks the other participants after one second, and has another group recompute after two, or after one if there is no other participant (`search.widen`).
+- If the lead has pruned the entry, history is asked beside the other participants, since those may never answer.
 
 At a gateway that time starts again whenever the lead answers an earlier request, so a group that is working through a backlog is left to it. The first request stays open in any case.
 
 ## Tests
 `TestAuditKnownALeadDoesNotWaitForEverForAnInputOfAHungGroup`, `TestAuditKnownASenderOfAHungGroupGetsItsReceipt` and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
-`TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`, and `TestAGroupThatWorksThroughABacklogIsNotOverdue`, in `internal/platform/peers`.
+`TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`, and `TestAGroupThatWorksThroughABacklogIsNotOverdue` and `TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant`, in `internal/platform/peers`.
 
 `writePastAHungLead` chose its addresses by another order than claims have, so it left the lead to chance, and tried up to twenty times. It now uses the claims' order. What it checks has not changed.
 

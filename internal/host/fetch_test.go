@@ -205,6 +205,21 @@ func TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt(t *testing.T) {
 	}
 }
 
+func TestAHostThatStandsStillSaysSo(t *testing.T) {
+	s := new(stage).start(t)
+	s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
+	en := link(101, 0, 0)
+	s.mu.Lock()
+	task := s.graph.Hold(en, message(en))
+	s.graph.Ready(nil) // its run does not end, as if it were reading code from a disk that hangs
+	s.mu.Unlock()
+	s.eventually("the host says that it is stuck", func() bool { return strings.HasPrefix(s.env.NotReady(), "stuck at position 100") })
+
+	s.change(func() { s.graph.Finish(task, &entry.Outcome{Position: en.Position, Verdict: entry.Void}) })
+	s.unstored.raise()
+	s.eventually("the host is ready again", func() bool { return s.env.NotReady() == "" })
+}
+
 func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {
 	const links = 50
 	log := []*entry.Entry{link(1, 0, 1)}

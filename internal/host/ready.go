@@ -7,6 +7,9 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
+// stillAfter is how long a store may stay at one position, with entries waiting, before the host says so.
+const stillAfter = 10 * time.Second
+
 // readiness is what an engine has to do, besides hearing the log's end, before the host says that it is ready.
 // To have the entries is not enough: callers need their results.
 type readiness struct {
@@ -31,6 +34,8 @@ func (e *engine) stuckAt(p entry.Position, why error) {
 // showReadiness is the only one to tell the operator whether a running engine is ready.
 func (e *engine) showReadiness() error {
 	var goal entry.Position // the log's end when the engine last came to hear it
+	var stored entry.Position
+	var still time.Duration // counted in rests, so that a pause of the process is no standstill
 	heard, shown := false, "nothing"
 	for {
 		current := e.current()
@@ -41,11 +46,16 @@ func (e *engine) showReadiness() error {
 		e.mu.Lock()
 		_, executed := e.graph.Prefix()
 		stuck, why := e.readiness.stuck, e.readiness.why
+		if p, _ := e.store.Position(); p != stored || e.graph.Backlog() == 0 {
+			stored, still = p, 0
+		}
 		e.mu.Unlock()
 
 		reason, show := "", func(string) { e.env.SetReady() }
 		if stuck > executed {
 			reason, show = fmt.Sprintf("down: its entry at position %d lacks an input: %v", stuck, why), e.env.SetBroken
+		} else if still >= stillAfter {
+			reason, show = fmt.Sprintf("stuck at position %d, with entries waiting: its disk may hang", stored), e.env.SetBroken
 		} else if !current || goal > executed {
 			reason, show = "catching up with the log", e.env.SetNotReady
 		}
@@ -53,12 +63,13 @@ func (e *engine) showReadiness() error {
 			show(reason)
 			shown = reason
 		}
-		var again <-chan time.Time
+		rest := watchEvery
 		if reason != "" {
-			again = time.After(storeEvery / 5)
+			rest = storeEvery / 5
 		}
 		select {
-		case <-again:
+		case <-time.After(rest):
+			still += rest
 		case <-e.readiness.changed:
 		case <-e.ctx.Done():
 			return e.ctx.Err()

@@ -40,6 +40,7 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 		}
 		if err != nil && len(place.Groups) > 1 && !s.widened.Swap(true) {
 			s.askOthers(true, nil)
+			s.askHistoryIfPruned(err)
 		} else {
 			s.end(outcome, err)
 		}

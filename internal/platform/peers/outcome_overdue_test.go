@@ -1,8 +1,15 @@
 package peers
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
 
 func TestAGroupThatWorksThroughABacklogIsNotOverdue(t *testing.T) {
@@ -26,5 +33,27 @@ func TestAGroupThatWorksThroughABacklogIsNotOverdue(t *testing.T) {
 	}
 	if served := b.served(2, began, began); !served.Equal(began) {
 		t.Error("another group's answers count")
+	}
+}
+
+func TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant(t *testing.T) {
+	authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 2}
+	add := func(node cluster.Node, behave behaviour) {
+		server := new(rpc.Server)
+		protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+			return &entry.Outcome{Position: request.Position}, behave(ctx)
+		})
+		node.Addr, _ = authority.Serve(server, node.Name, node.Role)
+		file.Nodes = append(file.Nodes, node)
+	}
+	add(cluster.Node{Name: "lead", Role: cluster.Host}, fails(rpc.Pruned))
+	add(cluster.Node{Name: "hung", Role: cluster.Host, Group: 1}, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	add(cluster.Node{Name: "history", Role: cluster.History}, answers)
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	defer n.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := n.Outcome(ctx, &entry.Place{Position: 1, Groups: []entry.Group{0, 1}}); err != nil {
+		t.Fatal(err)
 	}
 }
