@@ -124,6 +124,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Small) })
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Large) })
 	upkeep.Go(func() { h.scrub(ctx) })
+	upkeep.Go(func() { h.keepProof(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
 	checked := make(chan struct{}, 1)
 	upkeep.Go(func() { h.watchStore(ctx, checked) })

@@ -110,6 +110,7 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 		defer r.life.showProgress(0, 0, 0)
 		began, gapAtFirst := time.Now(), p.Stored-min(p.Stored, r.position())
 		for page := range pages {
+			r.reach(r.store, page.Reached)
 			if err := r.store.Apply(page.Results, page.Through); err != nil {
 				return err
 			}

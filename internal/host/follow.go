@@ -193,6 +193,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 		return 0, err
 	}
 	workers.Review()
+	e.reach(e.store, reply.Reached)
 	e.follower.deaf.Store(false)
 	e.sealed.Store(uint64(reply.Sealed))
 	if n := len(reply.Entries); n > 0 {

@@ -84,6 +84,9 @@ func (h *host) follow(ctx context.Context, s *store.Store) error {
 	return nil
 }
 
+// reach notes a batch that covers what is about to be applied to the store.
+func (h *host) reach(s *store.Store, p protocol.Proof) { s.Reach(h.env.Network.Reach(p)) }
+
 func (h *host) describe(health *protocol.HealthReply) {
 	if r := h.replica.Load(); r != nil {
 		health.Position = r.position()

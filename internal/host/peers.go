@@ -52,7 +52,7 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 	if request.Last == 0 && len(results) > 0 && through < stored {
 		r.lent.Store(true)
 	}
-	return &protocol.OutcomesReply{Results: results, Through: through, Stored: r.position()}, err
+	return &protocol.OutcomesReply{Results: results, Through: through, Stored: r.position(), Reached: r.store.Reached()}, err
 }
 
 func (h *host) checkpoint(dir string) error {

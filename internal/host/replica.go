@@ -48,6 +48,7 @@ type replica struct {
 
 // run returns errCopied, errMended, the store's failure or the context's.
 func (r *replica) run(ctx context.Context) error {
+	r.env.Network.Reach(r.store.Reached())
 	r.replica.Store(r)
 	defer r.replica.Store(nil)
 	tasks, ctx := errgroup.WithContext(ctx)

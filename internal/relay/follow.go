@@ -30,6 +30,8 @@ type poll struct {
 	*protocol.FollowRequest
 	since time.Time
 	reply func(*protocol.FollowReply, error)
+	// shown is the caller's proof, until the log is known to have that batch. No entry may be given before.
+	shown protocol.Proof
 	// old answers it from the archive.
 	old func(*poll)
 
@@ -73,10 +75,16 @@ func (m *recent) follow(p *poll) {
 func (m *recent) decide(p *poll, now time.Time) bool {
 	list, last, waited := m.groups[p.Group], m.head.Position, now.Sub(p.since)
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].Position > p.After }):]
-	switch {
+	switch m.checkShown(p); {
 	case m.closed:
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay has stopped")
-	case p.After < m.before:
+	case p.failure != nil:
+	case p.shown.Seq > m.head.Seq && (waited >= stallTime || waited >= sweepInterval && now.Sub(m.grewAt) >= stallTime):
+		p.failure = rpc.Errorf(rpc.NotReady, "the relay is held up at batch %d, and the caller has seen batch %d", m.head.Seq, p.shown.Seq)
+	case p.shown.Seq > m.head.Seq:
+		m.polls.woken = append(m.polls.woken, p)
+		return false
+	case p.shown.Seq > 0, p.After < m.before:
 	case len(list) > 0:
 		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Watermark: last}
 		if n := len(p.answer.Entries); n < len(list) {
@@ -110,6 +118,7 @@ func (m *recent) settlesAny(positions []entry.Position) bool {
 // complete adds what a reply says of the log's end, and the settlements that are in memory. The lock is held.
 func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowRequest) {
 	reply.Sealed = m.sealed.live().position
+	reply.Reached = m.head.Proof()
 	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
 	size := 0
 	for _, p := range slices.Concat(request.Unsettled, request.Uncompared) {

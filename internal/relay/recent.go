@@ -49,6 +49,8 @@ type recent struct {
 	// These are called with the lock held: one before a head is shown to anybody, the other with a batch that does not continue the log.
 	followRules func(compat.Version)
 	reject      func(error)
+	// reached is called like followRules.
+	reached func(protocol.Proof)
 
 	hurry chan struct{} // asks for a write
 	gap   chan struct{} // asks for the batches before ahead
@@ -78,7 +80,7 @@ func newRecent() *recent {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	return &recent{
 		hurry: signal(), gap: signal(), grew: signal(), reports: reports{}, polls: polls{idle: map[entry.Group][]*poll{}},
-		followRules: func(compat.Version) {}, reject: func(err error) { panic(err) },
+		followRules: func(compat.Version) {}, reached: func(protocol.Proof) {}, reject: func(err error) { panic(err) },
 	}
 }
 
@@ -88,6 +90,7 @@ func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	defer m.mu.Unlock()
 	m.followRules(head.Rules)
 	earlier := m.batches.list
+	m.reached(head.Proof())
 	m.lost = max(m.lost, m.head.Seq)
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
 	m.batches, m.groups, m.placements = queue{}, map[entry.Group][]*entry.Entry{}, slices.Clip(placements)
@@ -160,6 +163,7 @@ func (m *recent) grow(b *entry.Batch) {
 		return
 	}
 	m.followRules(b.Rules)
+	m.reached(protocol.ProofOf(b))
 	m.head = logstore.Advance(m.head, b)
 	if m.backlog += m.batches.push(b); m.backlog > hurryBytes {
 		offer(m.hurry, struct{}{})

@@ -136,6 +136,9 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	r := &Relay{lookups: semaphore.NewWeighted(2), counts: semaphore.NewWeighted(countsAtOnce()), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
 	r.flushDue, r.copying = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
+	if standalone {
+		r.recent.reached = func(p protocol.Proof) { env.Network.Reach(p) }
+	}
 	r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
 	if err := r.open(); err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
 )
@@ -24,8 +25,8 @@ const (
 
 func (r *Relay) serve() {
 	s, old := r.env.Server, r.followOld
-	protocol.Follow.HandleInline(s, func(_ context.Context, request *protocol.FollowRequest, reply func(*protocol.FollowReply, error)) {
-		r.recent.follow(&poll{FollowRequest: request, since: time.Now(), reply: reply, old: old})
+	protocol.Follow.HandleInline(s, func(ctx context.Context, request *protocol.FollowRequest, reply func(*protocol.FollowReply, error)) {
+		r.recent.follow(&poll{FollowRequest: request, since: time.Now(), shown: peers.CallerProof(ctx), reply: reply, old: old})
 	})
 	protocol.Tail.Handle(s, r.batches)
 	protocol.Entries.Handle(s, r.entries)
@@ -50,6 +51,10 @@ func (r *Relay) serve() {
 }
 
 func (r *Relay) followOld(p *poll) {
+	if p.shown.Seq > 0 {
+		r.followChecked(p)
+		return
+	}
 	p.reply(read(r, func(v *logstore.View) (*protocol.FollowReply, error) {
 		entries, watermark, err := v.Follow(p.Group, p.After)
 		reply := &protocol.FollowReply{Entries: entries, Watermark: watermark}

@@ -187,7 +187,12 @@ func (a *applier) applyRoster(data []byte) error {
 		return nil // a leader may name the log again before it has applied the first name
 	}
 	a.roster = roster
-	return a.s.env.Learn(&roster)
+	if err := a.s.env.Learn(&roster); err != nil || roster.Log == 0 {
+		return err
+	}
+	a.s.proofs.named.Store(&roster)
+	a.s.notes.change(func(n *notes) { n.MayFound = false })
+	return nil
 }
 
 func (a *applier) apply(record consensus.Record, r *round) error {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"weft.dev/weft/internal/model/entry"
@@ -14,19 +15,29 @@ import (
 // leader had derived when it proposed it, and whoever applies the record compares. That catches a fork within
 // a round trip, and also a binary that replays its own records with another result than its predecessor.
 type chain struct {
-	recent [2 * maxBacklog]protocol.Checkpoint // by Seq; the applier's
-	last   atomic.Pointer[protocol.Checkpoint]
+	last atomic.Pointer[protocol.Checkpoint]
+
+	mu     sync.Mutex
+	recent [2 * maxBacklog]protocol.Proof // by Seq
 }
 
 func (c *chain) add(head protocol.Head) {
-	point := protocol.Checkpoint{Seq: head.Seq, Hash: head.Hash}
-	c.recent[head.Seq%uint64(len(c.recent))] = point
-	c.last.Store(&point)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent[head.Seq%uint64(len(c.recent))] = head.Proof()
+	c.last.Store(&protocol.Checkpoint{Seq: head.Seq, Hash: head.Hash})
+}
+
+func (c *chain) at(seq uint64) (_ protocol.Proof, remembered bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own := c.recent[seq%uint64(len(c.recent))]
+	return own, own.Seq == seq
 }
 
 // check passes a checkpoint that is too old to remember: the next one covers it too.
 func (c *chain) check(leaders protocol.Checkpoint) error {
-	if own := c.recent[leaders.Seq%uint64(len(c.recent))]; own.Seq == leaders.Seq && own != leaders {
+	if own, ok := c.at(leaders.Seq); ok && own.Hash != leaders.Hash {
 		return fmt.Errorf("%w: up to batch %d this sequencer derived the hash %016x, and the leader %016x", entry.ErrFork, own.Seq, own.Hash, leaders.Hash)
 	}
 	return nil

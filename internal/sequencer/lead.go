@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/order"
@@ -143,8 +144,8 @@ func (in *inbox) fail(r *round, err error) {
 }
 
 func (s *sequencer) serveClients() {
-	protocol.Submit.HandleInline(s.env.Server, func(_ context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
-		if err := s.checkTrust(request.Trust); err != nil {
+	protocol.Submit.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+		if err := cmp.Or(s.vetCaller(ctx), s.checkTrust(request.Trust)); err != nil {
 			reply(nil, err)
 			return
 		}
@@ -184,9 +185,9 @@ func (s *sequencer) nonces(m *order.Machine, request *protocol.NoncesRequest) *p
 }
 
 // peekNonces answers from what has been applied, without asking a quorum whether this node still leads.
-func (s *sequencer) peekNonces(_ context.Context, request *protocol.NoncesRequest, reply func(*protocol.NoncesReply, error)) {
-	if !s.leads.Load() {
-		reply(nil, errNotLeader)
+func (s *sequencer) peekNonces(ctx context.Context, request *protocol.NoncesRequest, reply func(*protocol.NoncesReply, error)) {
+	if err := s.vetCaller(ctx); err != nil {
+		reply(nil, err)
 		return
 	}
 	select {
@@ -197,10 +198,10 @@ func (s *sequencer) peekNonces(_ context.Context, request *protocol.NoncesReques
 }
 
 // updates answers once there are some, or else after a block's time, so that the caller knows that this node lives.
-func (s *sequencer) updates(_ context.Context, request *protocol.UpdatesRequest) (*protocol.UpdatesReply, error) {
+func (s *sequencer) updates(ctx context.Context, request *protocol.UpdatesRequest) (*protocol.UpdatesReply, error) {
 	deadline := time.NewTimer(entry.BlockInterval)
 	defer deadline.Stop()
-	for s.leads.Load() {
+	for s.vetCaller(ctx) == nil {
 		grown, reply := s.feed.Grown(), s.feed.Read(request)
 		if len(reply.Updates) > 0 {
 			return reply, nil
@@ -216,8 +217,8 @@ func (s *sequencer) updates(_ context.Context, request *protocol.UpdatesRequest)
 }
 
 // outputs needs no quorum, since a settlement that has been applied never changes.
-func (s *sequencer) outputs(_ context.Context, request *protocol.OutputsRequest, reply func(*protocol.OutputsReply, error)) {
-	if s.leads.Load() {
+func (s *sequencer) outputs(ctx context.Context, request *protocol.OutputsRequest, reply func(*protocol.OutputsReply, error)) {
+	if s.vetCaller(ctx) == nil {
 		reply(s.feed.Outputs(request), nil)
 	} else {
 		reply(nil, errNotLeader)
@@ -226,8 +227,12 @@ func (s *sequencer) outputs(_ context.Context, request *protocol.OutputsRequest,
 
 // serveRead answers a method from a state that holds all that was saved before the call.
 func serveRead[Request, Reply any](s *sequencer, method *rpc.Method[Request, Reply], answer func(*order.Machine, *Request) *Reply) {
-	method.HandleInline(s.env.Server, func(_ context.Context, request *Request, reply func(*Reply, error)) {
+	method.HandleInline(s.env.Server, func(ctx context.Context, request *Request, reply func(*Reply, error)) {
+		caller, proof := rpc.CallerName(ctx), peers.CallerProof(ctx)
 		s.inbox.addRead(func(m *order.Machine, err error) {
+			if err == nil {
+				err = s.vet(caller, proof) // only now: a follower's relay may have been quicker than the applier
+			}
 			if err != nil {
 				reply(nil, err)
 			} else {
@@ -239,13 +244,14 @@ func serveRead[Request, Reply any](s *sequencer, method *rpc.Method[Request, Rep
 
 // A leadership is what the loop keeps for one term as leader.
 type leadership struct {
-	open     bool           // it takes calls
-	checking bool           // the applier is being asked whether it may
-	rounds   []*round       // uncommitted, oldest first
-	rules    compat.Version // for its proposals
-	proposed time.Time
-	stamped  time.Duration // on that proposal
-	buffer   []byte
+	open      bool           // it takes calls
+	checking  bool           // the applier, or the other nodes, are being asked whether it may
+	canvassed bool           // the other nodes' proofs have been compared with the log
+	rounds    []*round       // uncommitted, oldest first
+	rules     compat.Version // for its proposals
+	proposed  time.Time
+	stamped   time.Duration // on that proposal
+	buffer    []byte
 
 	confirmations []confirmation // unanswered, oldest first
 	askedAt       time.Time      // when the last was asked for
@@ -264,10 +270,10 @@ func (s *sequencer) stepUp() {
 }
 
 // prepare has a new leader take calls once it has applied all that came before,
-// and the log has a name. Until then, each tick tries again.
+// the log has a name, and nobody is known to have seen more of it. Until then, each tick tries again.
 func (s *sequencer) prepare() {
 	l := s.lead
-	if l.checking {
+	if l.checking || s.notes.read().Loss != nil {
 		return
 	}
 	l.checking = true
@@ -276,7 +282,10 @@ func (s *sequencer) prepare() {
 		rules := cmp.Or(m.Head().Rules, compat.Rules.Newest) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
-			case s.lead != l:
+			case s.lead != l || s.notes.read().Loss != nil:
+			case named && s.inDoubt() && !l.canvassed:
+				l.checking = true
+				go s.canvassAsLeader(l)
 			case seq < s.relayedSeq:
 				s.lost = fmt.Sprintf("the Raft log ends at batch %d, but this node has relayed batch %d: every sequencer has lost "+
 					"saved transactions, and to go on would contradict them", seq, s.relayedSeq)
@@ -353,14 +362,19 @@ func (l *leadership) take(record consensus.Record) (r *round) {
 // answer to the last such question, which would cost each read half a round trip more.
 func (s *sequencer) confirm(now time.Time) {
 	l := s.lead
-	if n := len(l.confirmations); n == maxConfirmations || n > 0 && now.Sub(l.askedAt) < proposalGap {
+	if n := len(l.confirmations); n >= maxConfirmations || n > 0 && now.Sub(l.askedAt) < proposalGap {
 		return
 	}
 	if reads := s.inbox.takeReads(); reads != nil {
-		s.readToken++
-		l.confirmations, l.askedAt = append(l.confirmations, confirmation{s.readToken, reads}), now
-		s.raft.Read(s.readToken)
+		s.askQuorum(now, reads...)
 	}
+}
+
+func (s *sequencer) askQuorum(now time.Time, reads ...read) {
+	l := s.lead
+	s.readToken++
+	l.confirmations, l.askedAt = append(l.confirmations, confirmation{s.readToken, reads}), now
+	s.raft.Read(s.readToken)
 }
 
 // confirmed removes the reads that came before a token was given out.

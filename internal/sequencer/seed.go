@@ -22,7 +22,7 @@ func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protoc
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{raftFolder, tableFolder} {
+	for _, name := range []string{raftFolder, tableFolder, notesFile} {
 		if err := env.FS.RemoveAll(env.FS.PathJoin(env.Dir, name)); err != nil {
 			return err
 		}

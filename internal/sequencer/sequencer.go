@@ -12,6 +12,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/relay"
@@ -55,6 +55,8 @@ type sequencer struct {
 	leads   atomic.Bool // for the operator
 
 	progress progress
+	notes    notebook
+	proofs   proofs
 
 	// The rest belongs to the loop.
 	raft       *consensus.Node
@@ -63,6 +65,7 @@ type sequencer struct {
 	lead       *leadership // nil unless this node leads
 	readToken  uint64      // the last given to Raft, in any term
 	transport  transport
+	standstill standstill
 	relayedSeq uint64 // the end of the relay's log at the start
 	lost       string // why this leader must not go on
 }
@@ -77,25 +80,30 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	}
 	defer log.Close()
 	defer table.Close()
-	config := consensus.Config{ID: idOf(env.Self.Name), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log}
-	for _, m := range env.Network.WithRole(cluster.Sequencer) {
-		config.Seeds = append(config.Seeds, idOf(m.Name))
-	}
-	raft, err := consensus.New(config, stored)
-	if err != nil {
-		return err
-	}
-	workers, ctx := errgroup.WithContext(ctx)
-	embedded, err := relay.Embed(ctx, env)
-	if err != nil {
-		return err
-	}
 	s := &sequencer{
-		env: env, ctx: ctx, log: log, table: table, raft: raft, status: raft.Status(), metrics: newMetrics(env), relayedSeq: embedded.Durable(),
+		env: env, log: log, table: table, metrics: newMetrics(env),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
 	}
+	if err := cmp.Or(s.notes.open(env, stored.Snapshot == nil), s.checkOutvoted()); err != nil {
+		return err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	s.ctx = ctx
+	s.beginStandstill()
+	s.raft, err = consensus.New(consensus.Config{
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, MayBegin: s.mayBegin,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
+	}, stored)
+	if err != nil {
+		return err
+	}
+	embedded, err := relay.Embed(ctx, env)
+	if err != nil {
+		return err
+	}
+	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
 	s.clock = clock.New(s.moment(time.Now()))
 	s.applier = newApplier(s, embedded, c)
 	env.ReadyUnless(s.applier.notRestored)
@@ -106,9 +114,10 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveTeams()
 	s.serveExports()
 	s.servePeers()
+	s.serveProofs()
 	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, embedded.Wait} {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })
@@ -154,6 +163,12 @@ func (s *sequencer) loop() error {
 }
 
 func (s *sequencer) tick() {
+	if err := s.checkOutvoted(); err != nil {
+		s.env.Stop(err)
+	}
+	if !s.status.Recovered {
+		s.raft.Seeds = s.seeds()
+	}
 	s.raft.Tick()
 	s.clock.Read(s.moment(time.Now()))
 	switch {
@@ -179,6 +194,7 @@ func (s *sequencer) flush() {
 		if record.Kind == consensus.Restored {
 			s.applier.restoring.Add(1)
 		}
+		s.noteGrowth(&record)
 		put(s.ctx, s.applier.tasks, task{record: record, round: s.lead.take(record)})
 	}
 	for _, token := range out.Reads {
@@ -197,10 +213,12 @@ func (s *sequencer) followStatus() {
 	if s.lead != nil && (!leading || status.Term != s.status.Term) {
 		s.stepDown()
 	}
-	if s.lead == nil && leading {
+	if status.Owed > s.status.Owed {
+		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
+	}
+	if s.status = status; s.lead == nil && leading {
 		s.stepUp()
 	}
-	s.status = status
 }
 
 // report tells the operator how the node is doing.
@@ -208,7 +226,9 @@ func (s *sequencer) report() {
 	s.metrics.term.Set(float64(s.status.Term))
 	s.leads.Store(s.lead != nil)
 	s.noteFollowers()
-	switch {
+	switch loss := s.notes.read().Loss; {
+	case loss != nil:
+		s.env.SetNotReady(loss.String())
 	case s.lost != "":
 		s.env.SetNotReady(s.lost)
 	case len(s.status.Unheard) > 0:
@@ -217,6 +237,10 @@ func (s *sequencer) report() {
 			names = append(names, s.nameOf(id))
 		}
 		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
+	case s.status.Members.Index == 0 && s.status.Leader == 0 && s.standstill.waitsFor != "":
+		s.env.SetNotReady(s.standstill.waitsFor)
+	case s.status.Owed > 0 && s.status.Leader == 0:
+		s.env.SetNotReady(fmt.Sprintf("catching up with the log: record %d was saved, and no sequencer that has it leads", s.status.Owed))
 	case !s.status.Recovered || len(s.applier.tasks) > maxBacklog/8 || !slices.Contains(s.status.Members.Voters, s.raft.ID):
 		s.env.SetNotReady("catching up with the log")
 	case s.status.Leader == 0 || s.status.Leader == s.raft.ID && (s.lead == nil || !s.lead.open):

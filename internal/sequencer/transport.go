@@ -84,7 +84,10 @@ func (s *sequencer) send(m consensus.Message) {
 	default:
 		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
 			if err != nil {
-				_ = s.offer(func() { s.raft.Unreachable(to) }) // the next heartbeat fails too
+				_ = s.offer(func() { // or else at the next heartbeat, which fails too
+					s.raft.Unreachable(to)
+					s.tellStranger(peer, err)
+				})
 			}
 		})
 	}
@@ -154,6 +157,10 @@ func (s *sequencer) receive(connection context.Context, m consensus.Message, wal
 	if len(m.Raft.GetEntries()) > 0 && !s.applier.takesRecords() {
 		return // as if it were lost: the leader sends it again, or a snapshot
 	}
+	if s.checkOutvoted() != nil { // the next tick stops the node
+		return
+	}
+	s.noteSurvey(m.From, m.Survey)
 	s.raft.Step(m)
 }
 

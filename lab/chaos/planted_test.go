@@ -46,7 +46,10 @@ var planted = []struct {
 		{"evm/statedb.go", "current, _ := w.GetStateAndCommittedState(a, key)",
 			"current, before := w.GetStateAndCommittedState(a, key); if a == w.callee && len(w.snapshots) > 2 { return before }"}}},
 	{"a sequencer that forgot votes without hearing the others", checker.P7, "forget", []edit{
-		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		n.join(t.term, n.last(), 0, false)\n	case enough && !voter:"}}},
+		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		r.commit = 0\n		n.join(t.term, n.last(), false)\n	case enough && !voter:"},
+		// Or else the other nodes' proofs would stop the log.
+		{"sequencer/proof.go", "return p.Seq > 0 &&", "return false &&"},
+		{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}}},
 	{"a host answers from an old disk", checker.P7, "stale-host", []edit{
 		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
 		{"host/serve.go", "if !e.follower.placed {", "if false {"},

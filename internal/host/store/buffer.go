@@ -167,6 +167,7 @@ func (s *Store) spill() error {
 		put(batch, packKey(nil, p.last), p.compressed)
 	}
 	put(batch, headKey, h.encode())
+	put(batch, proofKey, s.encodeProof())
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}

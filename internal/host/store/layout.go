@@ -21,6 +21,7 @@ import (
 //	n key                     the newest version: position and value
 //	r last                    a pack: the tally so far, then a few results
 //	s                         the head
+//	t                         the proof of a batch that covers the head
 //
 // So the present costs one point lookup, a changed key two records for each spill,
 // and everything that expires lies in two spans that a range deletion removes.
@@ -37,6 +38,7 @@ const (
 
 var (
 	headKey      = []byte{'s'}
+	proofKey     = []byte{'t'}
 	zero         common.Hash
 	errMalformed = errors.New("malformed record")
 )

@@ -22,6 +22,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/rpc"
@@ -62,6 +63,7 @@ type Store struct {
 	durable        atomic.Uint64
 	syncingSince   atomic.Pointer[time.Time] // nil unless a sync is under way
 	gets           atomic.Uint64             // since idleness was last watched for
+	reached        atomic.Pointer[protocol.Proof]
 	idleness       atomic.Pointer[time.Timer]
 	broken         context.Context
 	fail           context.CancelCauseFunc
@@ -93,7 +95,11 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s.db = db
 	h := &head{epochs: []entry.Position{0}}
+	s.reached.Store(new(protocol.Proof))
 	if _, err = s.lookup(headKey, h.decode); err == nil {
+		_, err = s.lookup(proofKey, s.decodeProof)
+	}
+	if err == nil {
 		err = s.survey()
 	}
 	if err := cmp.Or(s.Err(), err); err != nil {

@@ -191,6 +191,7 @@ type OutcomesReply struct {
 	Results []Result
 	Through entry.Position
 	Stored  entry.Position // the end of the host's executed prefix
+	Reached Proof          // covers the results, if their source knows of one
 }
 
 // A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.

@@ -2671,8 +2671,8 @@ func (z *Finished) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -2716,6 +2716,11 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Sealed))
+	o, err = z.Reached.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
 	return
 }
 
@@ -2727,8 +2732,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2852,6 +2857,11 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Sealed = entry.Position(zb0008)
 	}
+	bts, err = z.Reached.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
 	o = bts
 	return
 }
@@ -2882,7 +2892,7 @@ func (z *FollowReply) Msgsize() (s int) {
 			s += z.Known[za0004].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Reached.Msgsize()
 	return
 }
 
@@ -7537,9 +7547,9 @@ func (z OrphansRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Results"
-	o = append(o, 0x83, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = append(o, 0x84, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -7554,6 +7564,13 @@ func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
 	o = msgp.AppendUint64(o, uint64(z.Stored))
+	// string "Reached"
+	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+	o, err = z.Reached.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
 	return
 }
 
@@ -7614,6 +7631,12 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Stored = entry.Position(zb0004)
 			}
+		case "Reached":
+			bts, err = z.Reached.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7632,7 +7655,7 @@ func (z *OutcomesReply) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize()
 	return
 }
 
@@ -8057,6 +8080,82 @@ func (z *PendingAttempt) Msgsize() (s int) {
 		s += z.Entry.Msgsize()
 	}
 	s += 8 + z.Verdict.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Proof) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.Log)
+	o = msgp.AppendUint64(o, z.Seq)
+	o = msgp.AppendUint64(o, z.Hash)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendUint64(o, z.Roster)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Proof) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Log, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Log")
+		return
+	}
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = entry.Position(zb0002)
+	}
+	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	z.Roster, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Roster")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Proof) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -10059,6 +10158,58 @@ func (z *Roster) Msgsize() (s int) {
 	for za0003 := range z.Quarantines.List {
 		s += z.Quarantines.List[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Ruling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Astray"
+	o = append(o, 0x81, 0xa6, 0x41, 0x73, 0x74, 0x72, 0x61, 0x79)
+	o = msgp.AppendString(o, z.Astray)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Astray":
+			z.Astray, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Astray")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ruling) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Astray)
 	return
 }
 
@@ -14480,6 +14631,105 @@ func (z *TeamsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TeamsRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint64Size + 4 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Proof"
+	o = append(o, 0x83, 0xa5, 0x50, 0x72, 0x6f, 0x6f, 0x66)
+	o, err = z.Proof.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proof")
+		return
+	}
+	// string "Roster"
+	o = append(o, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+	if z.Roster == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Roster.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roster")
+			return
+		}
+	}
+	// string "Witness"
+	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Witness)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Proof":
+			bts, err = z.Proof.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proof")
+				return
+			}
+		case "Roster":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Roster = nil
+			} else {
+				if z.Roster == nil {
+					z.Roster = new(Roster)
+				}
+				bts, err = z.Roster.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Roster")
+					return
+				}
+			}
+		case "Witness":
+			z.Witness, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witness")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Testimony) Msgsize() (s int) {
+	s = 1 + 6 + z.Proof.Msgsize() + 7
+	if z.Roster == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Roster.Msgsize()
+	}
+	s += 8 + msgp.StringPrefixSize + len(z.Witness)
 	return
 }
 

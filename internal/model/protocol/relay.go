@@ -13,7 +13,7 @@ import (
 // Seq is answered only from a log at least that long: the relay waits a moment,
 // then says rpc.NotReady. What is older than its retention is rpc.Pruned.
 var (
-	// Follow returns a group's next entries.
+	// Follow returns a group's next entries, if the relay's log has the batch of the caller's Proof.
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
 	// Tail returns the next batches, waiting up to a second for the first.
 	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, history, operator).Batched()
@@ -24,7 +24,7 @@ var (
 	// Holds says for each of many transactions whether Find would return any attempt.
 	Holds = rpc.Define[HoldsRequest, HoldsReply](38, "Holds", gateway, lane)
 	// Block describes a block, waiting until it is sealed.
-	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", gateway, lane, operator)
+	Block = rpc.Define[BlockRequest, BlockReply](34, "Block", sequencer, relay, gateway, lane, operator)
 	// Locate finds a block by its hash, by that of its Opening transaction, or by that of a settled void's Voided.
 	Locate = rpc.Define[FindRequest, LocateReply](47, "Locate", gateway, lane, operator)
 	// Share lists a page of the entries that a group takes part in.
@@ -68,6 +68,8 @@ type FollowReply struct {
 	Known []*entry.Outcome
 	// Sealed is how far history has the log. The host must keep what comes after.
 	Sealed entry.Position
+	// Reached names the relay's newest batch, which covers all of the reply.
+	Reached Proof
 }
 
 // A TailRequest asks for the batches after a Seq.

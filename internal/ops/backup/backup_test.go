@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -339,7 +340,7 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 	}
 	r.Check()
 
-	// Every disk is lost, and the sequencer begins another log with the same cluster file.
+	// Every disk is lost, and with a new token the sequencer begins another log with the same cluster file.
 	for _, n := range r.File.Nodes {
 		r.Stop(n.Name)
 		r.SetFS(n.Name, vfs.NewCrashableMem())
@@ -347,8 +348,12 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[0]), nodetest.Dir); err != nil {
 		t.Fatal(err)
 	}
-	envs := map[string]*node.Env{}
-	for _, name := range []string{"sequencer-0", "history-0", replicas[0], replicas[1]} {
+	if err := cluster.AllowFounding(filepath.Dir(r.Path), r.File.Nodes); err != nil {
+		t.Fatal(err)
+	}
+	envs := map[string]*node.Env{"sequencer-0": r.Start("sequencer-0", roles.Run)}
+	r.Until("the sequencer has begun its log", func() bool { return envs["sequencer-0"].NotReady() == "" })
+	for _, name := range []string{"history-0", replicas[0], replicas[1]} {
 		envs[name] = r.Start(name, roles.Run)
 	}
 	r.Until("the restored host refuses the new log", func() bool { return envs[replicas[0]].NotReady() == node.ErrOtherLog.Error() })

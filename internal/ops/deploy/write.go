@@ -32,6 +32,27 @@ func Write(dir string, file *cluster.File) error {
 	return Refresh(path)
 }
 
+// AllowFounding lets the sequencers of a folder that Write has just filled begin a log, once.
+func AllowFounding(dir string, file *cluster.File) error {
+	err := cluster.AllowFounding(dir, file.Nodes)
+	for machine, nodes := range ByMachine(file.Nodes) {
+		err = errors.Join(err, cluster.AllowFounding(filepath.Join(dir, "machines", machine), nodes))
+	}
+	return err
+}
+
+// forbidFounding deletes the operator's copies of the tokens, so that they never reach a machine a second time.
+func forbidFounding(dir string) error {
+	machines, _ := os.ReadDir(filepath.Join(dir, "machines")) // there may be none
+	err := os.RemoveAll(filepath.Join(dir, cluster.FoundingFolder))
+	for _, machine := range machines {
+		if machine.IsDir() {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, "machines", machine.Name(), cluster.FoundingFolder)))
+		}
+	}
+	return err
+}
+
 // Prepare is the first step of Write: it checks the file, and makes a folder that holds no other network.
 func Prepare(dir string, file *cluster.File) error {
 	path := filepath.Join(dir, cluster.FileName)
@@ -51,6 +72,11 @@ func Refresh(path string) error {
 		return err
 	}
 	dir := filepath.Dir(path)
+	if file.Version > 0 { // so the network has run
+		if err := forbidFounding(dir); err != nil {
+			return err
+		}
+	}
 	for machine, nodes := range ByMachine(file.Nodes) {
 		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
 			return err

@@ -121,7 +121,10 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		file = &cluster.File{ChainID: cluster.DevChainID, Instance: rand.Text(), Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
 		maps.Copy(file.Genesis, config.Genesis)
 		file.Limits.AllowUnprotectedTxs = true // as anvil does, for factories that are deployed by a presigned transaction
-		if shape.History == 1 {                // only now: later, the nodes' own stores would hold the past
+		if err := cluster.AllowFounding(config.Dir, file.Nodes); err != nil {
+			return nil, err
+		}
+		if shape.History == 1 { // only now: later, the nodes' own stores would hold the past
 			file.History.Store = HistoryFolder
 		}
 	case err != nil:

@@ -257,7 +257,15 @@ func TestNewLogIsNotMistakenForTheOld(t *testing.T) {
 		o.must(os.Rename(filepath.Join(o.dir, "nodes", n.Name), filepath.Join(aside, n.Name)))
 	}
 	o.do(launch.Start, "role:sequencer")
+	o.says("sequencer-0", "may not found one")
+
+	// They begin anew only with new tokens, and while nobody who knows the old log is heard.
+	o.do(launch.Kill, "role:sequencer")
+	o.do(launch.Pause, "role:relay,role:gateway,role:history")
+	o.must(cluster.AllowFounding(o.dir, o.File.Nodes))
+	o.do(launch.Start, "role:sequencer")
 	o.must(o.net.WaitReady(o.ctx, "role:sequencer"))
+	o.do(launch.Resume, "role:relay,role:gateway,role:history")
 	o.says("relay-0", "another log")
 	o.do(launch.Kill, "relay-0")
 	o.do(launch.Start, "host-0-0")

@@ -31,6 +31,7 @@ type Env struct {
 	Cluster *cluster.File // as at the start: Network has the current list of nodes
 	FS      vfs.FS        // the one seam for the disk
 	Dir     string        // the node's own folder, in FS
+	Home    string        // the cluster file's folder, on the real disk
 	Server  *rpc.Server
 	Network *peers.Network
 	Log     *slog.Logger

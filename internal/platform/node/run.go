@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -111,7 +112,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log, clockError: c.ClockError,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry), registry: registry,
@@ -187,6 +188,7 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 		e.Network.FollowRoster(e.learnOrStop)
 	}
 	serveRoster(e)
+	e.keepProof(member, &servers)
 	servers.Go(func() { serve(member) })
 	servers.Go(func() { e.watchRoster(member) })
 	servers.Go(func() { e.crossCheckRoster(member) })

@@ -205,6 +205,7 @@ func (n *Network) askHead() (*protocol.Head, error) {
 		err = n.updateRoster(ctx)
 	}
 	if err == nil {
+		n.reachHead(head)
 		n.heads.remember(*head)
 		n.noteCovered(head.Position)
 	}

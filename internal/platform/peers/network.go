@@ -61,6 +61,7 @@ type Network struct {
 	leader       atomic.Pointer[Member]
 	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
 	heads        heads
+	furthest     furthest
 	roster       rosterLink
 	covered      atomic.Uint64 // see Cover
 	healthChecks healthChecks
@@ -100,6 +101,9 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
 			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
+			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
+				m.Peer.Proof = &n.furthest.encoded
+			}
 		}
 		d.all, d.byName[node.Name] = append(d.all, m), m
 		d.roles[node.Role] = append(d.roles[node.Role], m)

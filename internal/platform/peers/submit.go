@@ -44,7 +44,7 @@ func (n *Network) submit(ctx context.Context, request *protocol.SubmitRequest, s
 		if ambiguous = ambiguous || unanswered; err != nil {
 			return nil, ambiguous || i > 0, err
 		}
-		if whole != nil {
+		if n.reachHead(&reply.Head); whole != nil {
 			reply.Admissions = append(whole.Admissions, reply.Admissions...)
 		}
 		whole = reply

@@ -35,6 +35,8 @@ const (
 type Peer struct {
 	Name string
 	Log  *atomic.Uint64 // the caller's, if it has one: see Server.Log. Set it before the first call
+	// Proof, if set before the first call, is shown with each: see CallerProof. It needs Log.
+	Proof *atomic.Pointer[[]byte]
 	// Delay is a simulated time in flight, and must be the server's too. Set it before the first call.
 	Delay time.Duration
 
@@ -56,7 +58,8 @@ type Peer struct {
 type link struct {
 	out    *outbox
 	nextID uint64
-	log    uint64 // as last told to the peer
+	log    uint64  // as last told to the peer
+	proof  *[]byte // likewise
 	open   map[uint64]func([]byte, error)
 	cancel context.CancelFunc
 	heard  atomic.Bool
@@ -70,7 +73,7 @@ func NewPeer(name, addr string, config *tls.Config) *Peer {
 // Apart returns the same node with a connection of its own, for bulk that must
 // not hold up other calls. The caller closes it.
 func (p *Peer) Apart() *Peer {
-	return &Peer{Name: p.Name, Log: p.Log, Delay: p.Delay, addr: p.addr, tls: p.tls, hello: p.hello}
+	return &Peer{Name: p.Name, Log: p.Log, Proof: p.Proof, Delay: p.Delay, addr: p.addr, tls: p.tls, hello: p.hello}
 }
 
 // Close fails all calls, open and future.
@@ -141,12 +144,8 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	if batched[method] {
 		l.out.batched.Store(true)
 	}
-	if p.Log != nil && p.Log.Load() != l.log {
-		log := p.Log.Load()
-		if err := l.out.put(noReply, logMethod, text(binary.BigEndian.AppendUint64(nil, log))); err != nil {
-			return err
-		}
-		l.log = log
+	if err := p.tellLog(l); err != nil {
+		return err
 	}
 	if done == nil {
 		return l.out.put(noReply, method, request)
@@ -160,6 +159,29 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 	}
 	l.open[l.nextID] = done
 	return nil
+}
+
+// tellLog sends the log's name and the caller's proof ahead of a call, if either has changed.
+func (p *Peer) tellLog(l *link) error {
+	if p.Log == nil {
+		return nil
+	}
+	log, proof := p.Log.Load(), l.proof
+	if p.Proof != nil {
+		proof = p.Proof.Load()
+	}
+	if log == l.log && proof == l.proof {
+		return nil
+	}
+	body := binary.BigEndian.AppendUint64(nil, log)
+	if proof != nil {
+		body = append(body, *proof...)
+	}
+	err := l.out.put(noReply, logMethod, text(body))
+	if err == nil {
+		l.log, l.proof = log, proof
+	}
+	return err
 }
 
 // run owns a link from its dial to the failure of its last open call.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -18,7 +19,8 @@ import (
 const (
 	handshakeTimeout = 5 * time.Second
 	// maxWorking bounds the calls that hold a goroutine.
-	maxWorking = 16384
+	maxWorking    = 16384
+	maxProofBytes = 256
 )
 
 var errOverloaded = Errorf(NotReady, "the node has too many calls open")
@@ -73,7 +75,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 		c.serial = certificate.SerialNumber.Uint64()
 		ctx = context.WithValue(ctx, serialKey{}, c.serial)
 	}
-	c.ctx = context.WithValue(ctx, nameKey{}, c.name)
+	c.ctx = context.WithValue(ctx, callerKey{}, c)
 	c.out.attach(conn)
 	_ = c.out.put(noReply, helloTag, ownHello()) // an empty outbox has room
 	var greeted bool
@@ -89,8 +91,9 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 			c.reply(id, nil, incompatible)
 		} else if method == pingMethod {
 			c.reply(id, text(""), nil)
-		} else if method == logMethod && len(body) == 8 {
+		} else if method == logMethod && len(body) >= 8 {
 			c.log.Store(binary.BigEndian.Uint64(body))
+			c.proof.Store(new(bytes.Clone(body[8:min(len(body), maxProofBytes)])))
 		} else if h := s.handlers[method].Load(); h != nil {
 			if batched[method] {
 				c.out.batched.Store(true)
@@ -102,12 +105,27 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	})
 }
 
-type nameKey struct{}
+type callerKey struct{}
+
+func callerOf(ctx context.Context) *caller {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return c
+	}
+	return new(caller)
+}
 
 // CallerName tells a handler the name in its caller's certificate.
-func CallerName(ctx context.Context) string {
-	name, _ := ctx.Value(nameKey{}).(string)
-	return name
+func CallerName(ctx context.Context) string { return callerOf(ctx).name }
+
+// CallerRole tells a handler the role in its caller's certificate.
+func CallerRole(ctx context.Context) cluster.Role { return callerOf(ctx).role }
+
+// CallerProof returns what the caller's Peer.Proof held when it made its latest call. In an inline handler, that is this one.
+func CallerProof(ctx context.Context) []byte {
+	if proof := callerOf(ctx).proof.Load(); proof != nil {
+		return *proof
+	}
+	return nil
 }
 
 type serialKey struct{}
@@ -142,6 +160,7 @@ type caller struct {
 	out    *outbox
 	hangUp context.CancelFunc
 	log    atomic.Uint64
+	proof  atomic.Pointer[[]byte]
 }
 
 func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {

@@ -30,10 +30,17 @@ var ErrNotLeading = errors.New("this sequencer does not lead")
 
 // A Config describes one node.
 type Config struct {
-	ID    uint64   // from 1 to MaxID
-	Seeds []uint64 // whom to ask if the disk is empty; the voters, if theirs all are
-	Rand  *rand.Rand
-	Log   *slog.Logger
+	ID uint64 // from 1 to MaxID
+	// Seeds are the sequencers on the newest list that the caller knows, and may be changed as it learns more. They are asked
+	// beside those that the disk names. If all their disks are empty, they are the voters.
+	Seeds []uint64
+	// Committed is the highest Status.Owed of earlier lives.
+	Committed uint64
+	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
+	MayBegin func(founding bool) bool
+
+	Rand *rand.Rand
+	Log  *slog.Logger
 }
 
 // MaxID is the highest id that a node may have.
@@ -94,6 +101,7 @@ type Node struct {
 	raft     *raft.RawNode
 	memory   *raft.MemoryStorage // the log, including what is not yet durable
 	members  *protocol.Membership
+	known    map[uint64]bool // every member that the log has named in this life
 	out      Output
 	handed   protocol.LogEnd // the last record added to out
 	released protocol.LogEnd // the last that Output has returned
@@ -107,7 +115,7 @@ type Node struct {
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.
 func New(config Config, stored Stored) (*Node, error) {
-	n := &Node{Config: config, memory: raft.NewMemoryStorage(), offers: map[uint64]offer{}, members: &protocol.Membership{Voters: config.Seeds}}
+	n := &Node{Config: config, memory: raft.NewMemoryStorage(), offers: map[uint64]offer{}, known: map[uint64]bool{}, members: &protocol.Membership{Voters: config.Seeds}}
 	if err := n.remember(stored); err != nil {
 		return nil, fmt.Errorf("load the Raft log: %w", err)
 	}
@@ -252,10 +260,12 @@ type Status struct {
 	Unheard []uint64
 	// Recovered means that the node holds all that it may have forgotten.
 	Recovered bool
+	// Owed is a committed record that the node has heard of and lacks, or 0. The caller must remember it: see Config.
+	Owed uint64
 }
 
 // Status returns the node's view.
 func (n *Node) Status() Status {
 	s := n.raft.BasicStatus()
-	return Status{Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done}
+	return Status{Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed()}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -67,6 +68,9 @@ func (n *Node) applyChange(encoded []byte) []byte {
 
 func (n *Node) setMembers(s *pb.ConfState) {
 	n.members = &protocol.Membership{Index: n.handed.Index, Voters: s.GetVoters(), Learners: s.GetLearners()}
+	for _, id := range slices.Concat(s.GetVoters(), s.GetLearners()) {
+		n.known[id] = true
+	}
 }
 
 // forgetProgress makes the leader forget what f has acknowledged. The library

@@ -32,6 +32,9 @@ const (
 //     count an old acknowledgement. A silent candidate could still count an old
 //     vote, at most one term on (see admit), so it adopts that next term.
 //
+// The voters that it knows may be a minority by now, which has gone back together. So unless a running
+// leader vouches for them, it must also hear each sequencer that may have become a voter since (see newcomers).
+//
 // It never votes in the adopted term, and neither stands nor votes for a log
 // below the floor. The floor may name a record that was never committed and is
 // lost later, so the survey goes on until the node has caught up, and the floor
@@ -71,7 +74,7 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 }
 
 func (n *Node) beginRecovery() {
-	n.recovery = recovery{life: n.Rand.Uint64(), reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}}
+	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}}
 	n.tickRecovery()
 }
 
@@ -88,7 +91,8 @@ func (n *Node) tickRecovery() {
 
 func (n *Node) ask() {
 	r := &n.recovery
-	peers := slices.Concat(n.Seeds, n.newestMembers().Voters)
+	members := n.newestMembers()
+	peers := slices.Concat(n.Seeds, members.Voters, members.Learners)
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		if peer != n.ID {
@@ -168,9 +172,32 @@ func (n *Node) unheard() []uint64 {
 	if r.surveyed {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(n.newestMembers().Voters), func(id uint64) bool {
+	members := n.newestMembers()
+	return append(slices.DeleteFunc(slices.Clone(members.Voters), func(id uint64) bool {
 		return id == n.ID || !r.awaits(id) || r.reports[id] != nil && r.ticks-r.roundAt <= patienceTicks
+	}), n.newcomers(members)...)
+}
+
+// newcomers returns those that have not answered of the learners, and of the seeds that the log has never named.
+func (n *Node) newcomers(members *protocol.Membership) []uint64 {
+	unnamed := slices.DeleteFunc(slices.Clone(n.Seeds), func(id uint64) bool {
+		return n.known[id] || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id)
 	})
+	return slices.DeleteFunc(append(unnamed, members.Learners...), func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil })
+}
+
+// mayBegin reports whether a node that has heard all the voters may end its survey, though no leader vouches for them.
+func (n *Node) mayBegin(members *protocol.Membership) bool {
+	founding := members.Index == 0
+	allowed := n.MayBegin == nil || n.MayBegin(founding)
+	return allowed && len(n.newcomers(members)) == 0 && (!founding || n.recovery.commit == 0)
+}
+
+func (n *Node) owed() uint64 {
+	if last, _ := n.memory.LastIndex(); n.recovery.done || n.recovery.commit <= last {
+		return 0
+	}
+	return n.recovery.commit
 }
 
 // A tally sums up the voters' reports.
@@ -212,6 +239,7 @@ func (n *Node) conclude() {
 		if all && behind(t.best, r.floor) {
 			r.floor = t.best
 		}
+	case all && !enough && !n.mayBegin(members):
 	case all && members.Index == 0:
 		if voter {
 			n.found()

@@ -17,7 +17,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // logSaved is what a client has been told: account 0 has called the counter so many times.
@@ -91,7 +90,6 @@ var logSmall = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 3}
 // A network grows from one sequencer to three. Then one disk goes back: sequencer-0's, to a copy from before that.
 // The other two keep their disks, and the cluster file names all three.
 func TestAuditOldDiskFromBeforeGrowthLeadsASecondLog(t *testing.T) {
-	known.Bug(t, 4)
 	n := logStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 3}})
 	var saved logSaved
 	saved.bump(n, 2)
@@ -124,7 +122,6 @@ func TestAuditOldDiskFromBeforeGrowthLeadsASecondLog(t *testing.T) {
 // The same, where sequencer-0's machine still has its first cluster file, as docs/nodes.md allows: "the other machines'
 // files may stay as they are". Its old disk knows no other sequencer, so it refuses their calls. That needs no pause and no luck.
 func TestAuditOldDiskAndFirstFileLeadASecondLog(t *testing.T) {
-	known.Bug(t, 4)
 	n := logStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 3}})
 	firstFile := filepath.Join(n.dir, "first.json")
 	data, err := os.ReadFile(n.ClusterFile)
@@ -154,7 +151,6 @@ func TestAuditOldDiskAndFirstFileLeadASecondLog(t *testing.T) {
 // docs/nodes.md: "One case is not noticed: every sequencer's whole folder going back to an older copy at once."
 // All hosts, the gateway and history keep running, and know later positions. To stop would be right.
 func TestAuditAllSequencersGoBack(t *testing.T) {
-	known.Bug(t, 6)
 	n := logStart(t, devnet.Config{Shape: logSmall})
 	var saved logSaved
 	saved.bump(n, 2)
@@ -171,7 +167,6 @@ func TestAuditAllSequencersGoBack(t *testing.T) {
 // Two of three sequencers lose their disks, while the third is down. Nobody follows any procedure: all are just started.
 // README.md calls that "more than replication covers", so the network may stop. It must not go on as if nothing were lost.
 func TestAuditMajorityWipedBesideALaggard(t *testing.T) {
-	known.Bug(t, 6)
 	for _, relays := range []int{0, 1} {
 		t.Run(map[int]string{0: "no relay", 1: "a relay has the whole log"}[relays], func(t *testing.T) {
 			shape := logSmall
@@ -197,7 +192,6 @@ func TestAuditMajorityWipedBesideALaggard(t *testing.T) {
 // record, and hosts that ran it must be rebuilt". Here a relay and every host still have the records. Any restart of the
 // sequencers does this, a loss of power too, and nothing then stops the hosts that ran them, or says which those are.
 func TestAuditRestartForgetsThatRecordsAreMissing(t *testing.T) {
-	known.Bug(t, 6)
 	shape := logSmall
 	shape.Relays = 1
 	n := logStart(t, devnet.Config{Shape: shape})

@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // docs/nodes.md: it refuses to remove "a history node unless another is ready and has every block that the relays have pruned".
@@ -82,7 +81,6 @@ func TestAuditVerifyAndStatusSeeNodesThatWereAdded(t *testing.T) {
 // A documented limit, in docs/nodes.md: "One case is not noticed: every sequencer's whole folder going back to an older copy at once."
 // That loses transactions, as it must unless they are fetched back. But it need not give wrong answers: hosts and history know better.
 func TestAuditSequencersThatAllGoBackAreNoticed(t *testing.T) {
-	known.Bug(t, 6)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 1}})
 	other, counter := n.counterIn(0), n.counterIn(1)
 	older := t.TempDir()
@@ -124,7 +122,6 @@ func TestAuditSequencersThatAllGoBackAreNoticed(t *testing.T) {
 // no relay or sequencer that is left, needs the new one." This network began on one machine, and has grown to three.
 // Then the first machine gets an empty disk. Its file still names sequencer-0, which is left.
 func TestAuditTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn(t *testing.T) {
-	known.Bug(t, 5)
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	etc := t.TempDir()
 	n.must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.dir, "certs"))))

@@ -64,6 +64,7 @@ func New(t testing.TB, shape cluster.Shape) *Cluster {
 	})
 	c.must(reserved.Assign(c.File.Nodes))
 	c.must(c.File.Save(c.Path))
+	c.must(cluster.AllowFounding(filepath.Dir(c.Path), c.File.Nodes))
 	c.must(certs.Make(certs.Beside(c.Path), c.File.Nodes))
 	return c
 }

@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+//msgp:tuple Proof
+
+var (
+	// AskProof has any node say how far it has seen the log. A sequencer asks before it starts the log from a standstill.
+	AskProof = rpc.Define[Testimony, Testimony](117, "AskProof", sequencer).ForAnyCertificate()
+	// ShowProof has a sequencer compare a proof with its log. Only the leader can find that they disagree; the others say
+	// rpc.NotLeader. It may come from a sequencer that the receiver's list of nodes is too old to name.
+	ShowProof = rpc.Define[Testimony, Ruling](118, "ShowProof", sequencer, relay, host, gateway, lane, history).ForAnyCertificate()
+)
+
+// A Proof names a batch that a node has seen. Only saved batches leave a sequencer,
+// so a log of that name which lacks the batch has lost saved records. The zero value proves nothing.
+type Proof struct {
+	Log       uint64
+	Seq, Hash uint64
+	Position  entry.Position
+	Block     uint64
+	Time      uint64
+	Roster    uint64 // the revision that the node knew at the time
+}
+
+// Proof names the head's last batch, but not its log.
+func (h *Head) Proof() Proof {
+	return Proof{Seq: h.Seq, Hash: h.Hash, Position: h.Position, Block: h.Block, Time: h.Time}
+}
+
+// ProofOf names a batch, but not its log.
+func ProofOf(b *entry.Batch) Proof {
+	return Proof{Seq: b.Seq, Hash: b.Hash, Position: b.Last, Block: b.Block, Time: b.Time}
+}
+
+// A Testimony is what a node knows of the log.
+type Testimony struct {
+	Proof  Proof   // its Log is set even if the node has seen no batch
+	Roster *Roster // if it may be news to the receiver
+	// Witness is set by a sequencer whose log is known to lack the Proof. It names the node that had it.
+	Witness string
+}
+
+// A Ruling answers a Testimony.
+type Ruling struct {
+	// Astray says why the caller, and not the log, must stop. It is empty otherwise.
+	Astray string
+}

@@ -1,0 +1,314 @@
+package roles_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const lostRecords = "lost saved transactions"
+
+// A lineage is a network whose disks the test copies and puts back. Its client is a gateway that remembers nothing.
+type lineage struct {
+	*nodetest.Cluster
+	t          *testing.T
+	envs       map[string]*node.Env
+	sequencers []string
+	client     *peers.Network
+	operator   *peers.Network
+	sent       uint64
+}
+
+func newLineage(t *testing.T, shape cluster.Shape) *lineage {
+	t.Parallel()
+	shape.Gateways = 2
+	c := nodetest.New(t, shape)
+	l := &lineage{Cluster: c, t: t, envs: map[string]*node.Env{}, client: c.Dial("gateway-1"), operator: c.Dial(certs.Operator)}
+	for _, n := range c.File.WithRole(cluster.Sequencer) {
+		l.sequencers = append(l.sequencers, n.Name)
+	}
+	return l
+}
+
+func (l *lineage) start(names ...string) {
+	for _, name := range names {
+		l.envs[name] = l.Start(name, roles.Run)
+	}
+}
+
+// stop returns copies of the nodes' disks.
+func (l *lineage) stop(names ...string) map[string]vfs.FS {
+	disks := map[string]vfs.FS{}
+	for _, name := range names {
+		l.Stop(name)
+		disks[name] = l.FS(name).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	}
+	return disks
+}
+
+func (l *lineage) putBack(disks map[string]vfs.FS) {
+	for name := range disks {
+		l.Stop(name)
+	}
+	for name, disk := range disks {
+		l.SetFS(name, disk)
+		l.start(name)
+	}
+}
+
+func (l *lineage) until(what string, holds func() bool) {
+	l.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for name, env := range l.envs {
+				l.t.Logf("%s says %q", name, env.NotReady())
+			}
+			l.t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func (l *lineage) says(words string, names ...string) {
+	l.t.Helper()
+	for _, name := range names {
+		l.until(name+" says "+words, func() bool {
+			why := l.envs[name].NotReady()
+			return strings.Contains(why, words) && (words != "" || why == "")
+		})
+	}
+}
+
+func (l *lineage) try(within time.Duration) (protocol.Head, error) {
+	ctx, cancel := context.WithTimeout(l.t.Context(), within)
+	defer cancel()
+	l.sent++
+	a := entry.Attempt{Raw: []byte("void")}
+	binary.BigEndian.PutUint64(a.Hash[:], l.sent)
+	binary.BigEndian.PutUint64(a.Sender[:], l.sent)
+	reply, _, err := l.client.Submit(ctx, &protocol.SubmitRequest{Gateway: "gateway-1", Submissions: []protocol.Submission{{Attempt: a}}})
+	if err != nil {
+		return protocol.Head{}, err
+	}
+	settled := (&entry.Outcome{Position: reply.Admissions[0].Place.Position, Verdict: entry.Void}).Settlement(a.Sender, 0)
+	_, _, _ = l.client.Submit(ctx, &protocol.SubmitRequest{Gateway: "gateway-1", Settled: []entry.Settlement{settled}}) // only so that history need not wait
+	return reply.Head, nil
+}
+
+func (l *lineage) save() protocol.Head {
+	l.t.Helper()
+	head, err := l.try(time.Minute)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return head
+}
+
+// outgrow returns once the log is past a batch.
+func (l *lineage) outgrow(seq uint64) {
+	l.t.Helper()
+	l.until("the log grows", func() bool {
+		head, err := l.operator.Latest(l.t.Context())
+		return err == nil && head.Seq > seq
+	})
+}
+
+// show saves a transaction, two seconds into the sequencers' life, and has the witness see it.
+func (l *lineage) show(witness string) (seen uint64) {
+	l.t.Helper()
+	l.outgrow(l.save().Seq + 2*entry.BlocksPerSecond)
+	head := l.save()
+	l.until(witness+" has seen it", func() bool { return l.envs[witness].Network.Reached().Seq >= head.Seq })
+	return l.envs[witness].Network.Reached().Seq
+}
+
+func (l *lineage) mustBeStopped() {
+	l.t.Helper()
+	l.says(lostRecords, l.sequencers...)
+	if head, err := l.try(time.Second); err == nil {
+		l.t.Fatalf("a transaction was saved at position %d", head.Position)
+	}
+}
+
+func TestAnyOneNodeStopsALogThatHasGoneBack(t *testing.T) {
+	for _, witness := range []string{"host-0-0", "relay-0", "gateway-0", "history-0"} {
+		t.Run(witness, func(t *testing.T) {
+			l := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1, History: 1})
+			l.File.RetentionSeconds = 4 // so that history seals soon
+			l.start(l.sequencers...)
+			l.save()
+			old := l.stop(l.sequencers...)
+			l.start(append(l.sequencers, witness)...)
+			l.show(witness)
+			newer := l.stop(l.sequencers...)
+
+			l.putBack(old)
+			l.mustBeStopped()
+			l.says(witness, l.sequencers...)
+
+			// They know it after a restart, when nobody is left to tell them.
+			l.stop(witness)
+			l.putBack(l.stop(l.sequencers...))
+			l.mustBeStopped()
+
+			l.putBack(newer)
+			l.start(witness)
+			l.save()
+			l.says("", l.sequencers...)
+		})
+	}
+}
+
+// The log has outgrown the host's position by the time that the host returns, so only the hash can tell.
+func TestAHostThatReturnsLateStopsALogThatDiffers(t *testing.T) {
+	for _, pruned := range []bool{false, true} {
+		t.Run(map[bool]string{false: "within the retention", true: "beyond it"}[pruned], func(t *testing.T) {
+			const host = "host-0-0"
+			l := newLineage(t, cluster.Shape{History: 1})
+			if pruned {
+				l.File.RetentionSeconds = 2
+			}
+			l.start(l.sequencers...)
+			l.save()
+			old := l.stop(l.sequencers...)
+			l.start(append(l.sequencers, host)...)
+			seen := l.show(host)
+			l.until("the host has stored it", func() bool {
+				health, err := protocol.Health.Call(t.Context(), l.operator.Member(host).Peer, &protocol.None{})
+				return err == nil && health.Position == 3
+			})
+			l.stop(host)
+			if err := l.FS(host).Remove(nodetest.Dir + "/reached"); err != nil { // the store alone must do
+				t.Fatal(err)
+			}
+
+			l.putBack(old)
+			l.start("history-0")
+			for range 5 {
+				l.save()
+			}
+			l.outgrow(seen + entry.BlocksPerSecond)
+			if pruned {
+				l.until("the batch is pruned", func() bool {
+					_, err := protocol.Block.Call(t.Context(), l.operator.Leader().Peer, &protocol.BlockRequest{Number: seen + 5})
+					return rpc.CodeOf(err) == rpc.Pruned
+				})
+				l.putBack(l.stop(l.sequencers...)) // which empties the relay's memory
+				l.save()
+			}
+			l.start(host)
+			l.mustBeStopped()
+			if reached := l.envs[host].Network.Reached(); reached.Position != 3 {
+				t.Errorf("the host has followed the other log: %+v", reached)
+			}
+		})
+	}
+}
+
+func TestRestartsRaiseNoAlarm(t *testing.T) {
+	l := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1, History: 1})
+	all := append(slices.Clone(l.sequencers), "host-0-0", "relay-0", "gateway-0", "history-0")
+	l.start(all...)
+	for _, names := range [][]string{all, l.sequencers, l.sequencers[:2], l.sequencers[1:], all} {
+		l.show("host-0-0")
+		// As a loss of power leaves them, and the sequencers' first, so that the others have seen more than those have synced.
+		disks := map[string]vfs.FS{}
+		for _, name := range names {
+			l.Stop(name)
+			disks[name] = l.FS(name).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		}
+		l.putBack(disks)
+	}
+	l.save()
+	l.says("", all...)
+}
+
+func TestALogIsFoundedOnlyOnce(t *testing.T) {
+	l := newLineage(t, cluster.Shape{})
+	const name = "sequencer-0"
+	l.start(name, "host-0-0")
+	l.says("", "host-0-0")
+	if _, err := os.Stat(cluster.FoundingToken(filepath.Dir(l.Path), name)); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("the token is not used up: %v", err)
+	}
+	l.stop("host-0-0")
+	l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
+	l.says("may not found one", name)
+
+	// A token that has come back is of no use while any node knows of a log.
+	if err := cluster.AllowFounding(filepath.Dir(l.Path), l.File.Nodes); err != nil {
+		t.Fatal(err)
+	}
+	l.start("host-0-0")
+	l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
+	l.says("host-0-0 follows one", name)
+	if _, err := l.try(time.Second); err == nil {
+		t.Error("a transaction was saved")
+	}
+}
+
+// grown returns a network that has grown from one sequencer to three, with the first machine's file and disks from before that.
+func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS) {
+	l = newLineage(t, cluster.Shape{Sequencers: 3})
+	whole, added := l.File, l.File.WithRole(cluster.Sequencer)[1:]
+	first = new(*whole)
+	first.Nodes = slices.DeleteFunc(slices.Clone(whole.Nodes), func(n cluster.Node) bool { return slices.Contains(added, n) })
+	l.File = first
+	l.start("sequencer-0", "host-0-0")
+	l.show("host-0-0")
+	old = l.stop("sequencer-0", "host-0-0")
+	l.start("sequencer-0")
+	for _, n := range added {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		roster, _, err := peers.AskLeader(ctx, l.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{n}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.File = new(*whole)
+		l.File.Nodes, l.File.Version = roster.Nodes, roster.Version
+		l.start(n.Name)
+		l.says("", n.Name)
+	}
+	l.outgrow(l.save().Seq + 3*entry.BlocksPerSecond)
+	return l, first, old
+}
+
+// While the others are down, nobody can tell the first machine that it has gone back. When they return, it must give way.
+func TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn(t *testing.T) {
+	l, first, old := grown(t)
+	whole, want := l.File, l.save().Position+1
+	l.stop(l.sequencers...)
+	l.File = first
+	l.putBack(old)
+	l.says("", "sequencer-0")
+	l.show("host-0-0")
+
+	l.File = whole
+	l.start(l.sequencers[1:]...)
+	l.says("Start it on an empty folder", "sequencer-0")
+	l.putBack(map[string]vfs.FS{"sequencer-0": vfs.NewCrashableMem()})
+	l.says("led a log of its own", "host-0-0")
+	if got := l.save().Position; got != want {
+		t.Errorf("the log went on at position %d, not %d", got, want)
+	}
+	l.says("", l.sequencers...)
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	// proofFile holds the newest proof that the node had a moment ago.
+	proofFile      = "reached"
+	saveProofEvery = time.Second
+	// A node whose proof has not moved for this long shows it to the sequencers.
+	showProofEvery = 2 * time.Second
+)
+
+// Testify answers protocol.AskProof with a proof.
+func (e *Env) Testify(question *protocol.Testimony, p protocol.Proof) *protocol.Testimony {
+	r, _ := e.Roster()
+	answer := &protocol.Testimony{Proof: p}
+	if p.Log == 0 {
+		answer.Proof.Log, answer.Proof.Roster = r.Log, r.Revision()
+	}
+	if r.Revision() > question.Proof.Roster {
+		answer.Roster = &r
+	}
+	return answer
+}
+
+// keepProof has the node remember how far it has seen the log, and tell the sequencers. They do that in their own way.
+func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
+	if e.Self.Role == cluster.Sequencer {
+		return
+	}
+	if e.trustsSenders() {
+		e.Network.ReachHeads()
+	}
+	var saved protocol.Proof
+	if err := e.LoadNote(proofFile, &saved); err != nil {
+		e.Log.Warn("can't read how far this node had seen the log", "err", err)
+	}
+	e.Network.Reach(saved)
+	protocol.AskProof.Handle(e.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
+		return e.Testify(question, e.Network.Reached()), nil
+	})
+	tasks.Go(func() { e.showProof(ctx) })
+	tasks.Go(func() {
+		for more := true; more; {
+			more = wait.For(ctx, saveProofEvery)
+			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
+			if p := e.Network.Reached(); p.Position > saved.Position && e.SaveNote(proofFile, p) == nil {
+				saved = p
+			}
+		}
+	})
+}
+
+// showProof speaks up at the start, and whenever the node gets no further: relays refuse a caller whose proof they lack.
+func (e *Env) showProof(ctx context.Context) {
+	for last := e.Network.Reached(); ; {
+		p := e.Network.Reached()
+		if p.Seq > 0 && p == last {
+			for _, m := range e.Network.WithRole(cluster.Sequencer) {
+				protocol.ShowProof.Go(m.Peer, &protocol.Testimony{Proof: p}, func(ruling *protocol.Ruling, err error) {
+					if err == nil && ruling.Astray != "" {
+						e.Stop(fmt.Errorf("%w: %s", entry.ErrFork, ruling.Astray))
+					}
+				})
+			}
+		}
+		if last = p; !wait.For(ctx, showProofEvery) {
+			return
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package logstore
+
+import (
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// Proof names the batch with a Seq, without reading its entries.
+func (v *View) Proof(seq uint64) (protocol.Proof, error) {
+	if oldest := v.Eras[0].Seq; seq < oldest {
+		return protocol.Proof{}, pruned("batch", seq, oldest)
+	}
+	if seq > v.Head.Seq {
+		return protocol.Proof{}, rpc.Errorf(rpc.NotReady, "the archive ends at batch %d", v.Head.Seq)
+	}
+	var count uint64
+	var b entry.Batch
+	in := v.Eras[v.find(func(e era) bool { return e.Seq > seq })]
+	if value, ok := v.need(in.table(batches).number(seq)); ok {
+		v.decode(unpack(value, &count), &b)
+	}
+	return protocol.ProofOf(&b), v.failure
+}

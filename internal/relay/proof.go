@@ -1,0 +1,92 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay/logstore"
+)
+
+// proofPatience bounds the wait for history, when a proof is older than the archive.
+const proofPatience = time.Second
+
+// Reached names the relay's newest batch.
+func (r *Relay) Reached() protocol.Proof {
+	head := r.recent.end()
+	return head.Proof()
+}
+
+// Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs differ.
+// It fails if the relay has not got so far, or with rpc.Pruned if neither it nor history can tell any more.
+func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
+	r.recent.mu.Lock()
+	own, ok := r.recent.proofAt(p.Seq)
+	r.recent.mu.Unlock()
+	if ok {
+		return own, nil
+	}
+	_, err := read(r, func(v *logstore.View) (_ *protocol.None, err error) {
+		own, err = v.Proof(p.Seq)
+		return nil, err
+	})
+	if rpc.CodeOf(err) != rpc.Pruned {
+		return own, err
+	}
+	// History keeps no batches. But a log that went back has made each lost block again at a later time.
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	block, failure := peers.AskHistory(ctx, r.env.Network, protocol.Block, &protocol.BlockRequest{Number: p.Block})
+	if failure != nil {
+		return own, err
+	}
+	if own = p; block.Time != p.Time || p.Position+1 < block.First || p.Position > block.Last {
+		own.Hash, own.Time, own.Position = ^p.Hash, block.Time, block.Last
+	}
+	return own, nil
+}
+
+// proofAt names a batch that is in memory. The lock is held.
+func (m *recent) proofAt(seq uint64) (_ protocol.Proof, ok bool) {
+	switch list := m.batches.list; {
+	case seq == m.head.Seq:
+		return m.head.Proof(), true
+	case seq < m.head.Seq && m.head.Seq-seq < uint64(len(list)):
+		return protocol.ProofOf(list[len(list)-1-int(m.head.Seq-seq)]), true
+	}
+	return protocol.Proof{}, false
+}
+
+// checkShown clears the poll's proof, or fails the poll, if the batch that it names is in memory. The lock is held.
+func (m *recent) checkShown(p *poll) {
+	if p.shown.Seq == 0 {
+		return
+	}
+	if own, ok := m.proofAt(p.shown.Seq); ok {
+		p.failure, p.shown = mismatch(own, p.shown), protocol.Proof{}
+	}
+}
+
+// followChecked looks for a poll's proof on the disk, and then takes the poll again.
+// What nobody can tell any more is let pass: a host must be able to return after any time.
+func (r *Relay) followChecked(p *poll) {
+	own, err := r.Counterpart(context.Background(), p.shown)
+	if err == nil {
+		err = mismatch(own, p.shown)
+	}
+	if err != nil && rpc.CodeOf(err) != rpc.Pruned {
+		p.reply(nil, err)
+		return
+	}
+	p.shown = protocol.Proof{}
+	r.recent.follow(p)
+}
+
+func mismatch(own, shown protocol.Proof) error {
+	if own.Hash == shown.Hash {
+		return nil
+	}
+	return rpc.Errorf(rpc.NotReady, "the caller has seen another batch %d than this relay has", shown.Seq)
+}

@@ -1,0 +1,181 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+const (
+	// canvassTime bounds the wait for nodes that neither answer nor refuse the connection. They show their proofs when they can.
+	canvassTime = time.Second
+	// listenTime is how long a sequencer leaves, after its start, for sequencers that it does not know of to call it.
+	listenTime = 300 * time.Millisecond
+)
+
+// A standstill is the loop's state for starting the log when no running leader vouches for it.
+//
+// Sequencers that have all gone back agree with each other, so then they canvass the other nodes, twice. Before the survey
+// ends, a sequencer asks for a newer list of nodes: one that is outvoted must not begin a term among those that it remembers.
+// And before a leader takes calls, it compares everybody's proof with its log.
+type standstill struct {
+	startedAt time.Time
+	asking    bool
+	askedAt   time.Time // when the last canvass for the survey ended
+	follower  string    // a node that then knew a log's name
+	waitsFor  string    // why the survey may not end, for the operator
+
+	// Records are lost only if a majority restarts before the log has grown again. These are the ones that have.
+	restarted map[uint64]bool
+	lives     map[uint64]uint64
+	toldAt    map[uint64]time.Time // when each peer was last told of the roster
+}
+
+func (s *sequencer) beginStandstill() {
+	s.standstill = standstill{
+		startedAt: time.Now(), restarted: map[uint64]bool{idOf(s.env.Self.Name): true},
+		lives: map[uint64]uint64{}, toldAt: map[uint64]time.Time{},
+	}
+}
+
+func (s *sequencer) seeds() (ids []uint64) {
+	for _, m := range s.env.Network.WithRole(cluster.Sequencer) {
+		ids = append(ids, idOf(m.Name))
+	}
+	return ids
+}
+
+// mayBegin is consensus.Config.MayBegin.
+func (s *sequencer) mayBegin(founding bool) bool {
+	st := &s.standstill
+	switch st.waitsFor = ""; {
+	case founding && !s.notes.read().MayFound:
+		st.waitsFor = "no sequencer that this one knows has a log, and it may not found one. If the network has other sequencers, " +
+			"it needs the present cluster file; see \"When sequencers wait\" in docs/nodes.md"
+	case founding && st.follower != "":
+		st.waitsFor = fmt.Sprintf("no sequencer that this one knows has a log, but %s follows one, so none is founded; see \"When sequencers wait\" in docs/nodes.md", st.follower)
+	}
+	if !st.asking && (st.askedAt.IsZero() || st.waitsFor != "" && time.Since(st.askedAt) > canvassTime) {
+		st.asking = true
+		go s.canvassForSurvey()
+	}
+	return st.waitsFor == "" && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listenTime)
+}
+
+func (s *sequencer) canvassForSurvey() {
+	var follower string
+	for _, a := range s.canvass() {
+		if a.Proof.Log != 0 {
+			follower = a.from.Name
+		}
+		if a.from.Role != cluster.Gateway && a.from.Role != cluster.Lane { // those that clients reach have no say in who is a member
+			s.learn(a.Roster)
+		}
+	}
+	s.post(func() {
+		s.standstill.asking, s.standstill.askedAt, s.standstill.follower = false, time.Now(), follower
+		s.raft.Seeds = s.seeds()
+	})
+}
+
+func (s *sequencer) learn(r *protocol.Roster) {
+	if r != nil && s.ctx.Err() == nil {
+		r.Log = 0 // a sequencer takes that from its own log alone
+		if err := s.env.Learn(r); err != nil {
+			s.env.Stop(err)
+		}
+	}
+}
+
+type answer struct {
+	*protocol.Testimony
+	from *peers.Member
+}
+
+// canvass returns the testimony of all other nodes that give one in time, the furthest first.
+func (s *sequencer) canvass() (answers []answer) {
+	members := s.env.Network.Others(s.env.Network.Members())
+	question := &protocol.Testimony{Proof: protocol.Proof{Roster: s.env.Network.Revision()}}
+	replies := make(chan answer, len(members))
+	for _, m := range members {
+		protocol.AskProof.Go(m.Peer, question, func(t *protocol.Testimony, _ error) { replies <- answer{t, m} })
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, canvassTime)
+	defer cancel()
+	for left := len(members); left > 0 && (ctx.Err() == nil || len(replies) > 0); {
+		select {
+		case a := <-replies:
+			if left--; a.Testimony != nil {
+				answers = append(answers, a)
+			}
+		case <-ctx.Done():
+		}
+	}
+	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(b.Proof.Seq, a.Proof.Seq) })
+	return answers
+}
+
+// canvassAsLeader lets a leadership open, unless it ends first or some node has a batch that the log lacks.
+func (s *sequencer) canvassAsLeader(l *leadership) {
+	answers := s.canvass()
+	lookups, cancel := context.WithTimeout(s.ctx, canvassTime) // in history
+	defer cancel()
+	var err error
+	for _, a := range answers {
+		if err == nil && s.notes.read().Loss == nil {
+			_, err = s.examine(lookups, a.from.Name, a.Proof)
+		}
+	}
+	s.post(func() { l.checking, l.canvassed = false, err == nil })
+}
+
+// inDoubt reports whether a majority may have forgotten the end of the log.
+func (s *sequencer) inDoubt() bool {
+	voters, restarted := s.status.Members.Voters, 0
+	for _, id := range voters {
+		if s.standstill.restarted[id] {
+			restarted++
+		}
+	}
+	return restarted > len(voters)/2
+}
+
+// noteSurvey learns of a peer's restart.
+func (s *sequencer) noteSurvey(peer uint64, survey *protocol.Survey) {
+	st := &s.standstill
+	if survey == nil || st.lives[peer] == survey.Life {
+		return
+	}
+	st.lives[peer], st.restarted[peer] = survey.Life, true
+	if s.lead != nil && s.inDoubt() {
+		s.stepDown() // and up again, if Raft still has it lead
+	}
+}
+
+// noteGrowth ends the doubt with a proposal of the present leader, which makes none before it has canvassed.
+func (s *sequencer) noteGrowth(r *consensus.Record) {
+	if r.Kind == consensus.Proposed && len(r.Data) > 0 && r.Term == s.status.Term && s.status.Leader != 0 && s.status.Recovered {
+		clear(s.standstill.restarted)
+	}
+}
+
+// tellStranger shows the roster and the log's end to a peer that refuses this sequencer as unknown.
+// That one has gone back to before this one was added, and may be about to lead a log of its own.
+func (s *sequencer) tellStranger(peer *peers.Member, refusal error) {
+	id, st := idOf(peer.Name), &s.standstill
+	if rpc.CodeOf(refusal) != rpc.NotMember || time.Since(st.toldAt[id]) < listenTime/6 {
+		return
+	}
+	st.toldAt[id] = time.Now()
+	go func() { // the roster's lock may wait for the disk
+		protocol.ShowProof.Go(peer.Peer, s.env.Testify(new(protocol.Testimony), s.applier.relay.Reached()), func(*protocol.Ruling, error) {})
+	}()
+}

@@ -1,0 +1,31 @@
+# Bug 4: one old disk, from before sequencers were added, led a second log
+
+## How it showed
+A network grew from one sequencer to three, and the first came back with a copy of its disk from before that. It elected itself, and two leaders gave
+out positions under one name. A transaction ran twice. From three to five it took two old disks.
+
+## Cause
+The survey waited only for the voters of the newest membership that it had heard of, which at first is the old disk's own.
+
+## Fix
+Unless a running leader vouches for the voters, a survey now needs more before it ends (`mayBegin`, in `consensus/recovery.go` and `sequencer/standstill.go`).
+- It waits for the learners, and for each sequencer on the newest list of nodes that its log has never named. That mends the cases with a current cluster file.
+- It asks every node that it knows for a newer list, for up to a second. That mends those with the first file, if any host, relay or history node of that file knows better.
+- It listens for 0.3 s. A sequencer that is refused as a stranger sends its list and its proof, which are taken unless the log has retired its name.
+  That mends a whole machine that has gone back.
+
+In all these cases the sequencer then catches up as a follower. If it hears from nobody, it can't know, and leads. When the others are heard again, their proof
+([bug 6](bug-06-a-log-that-has-gone-back-is-continued.md)) stops it, and it stays out of Raft until it is wiped, since its terms could win elections.
+Nodes that followed it stop too, and the true log goes on: their proofs have an older list of nodes, and more time without blocks, than the true log's.
+
+## Tests
+`TestALearnerIsHeardBeforeALoneVoterLeads`, `TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn`, and the cases that first showed it:
+`TestAuditOldDiskFromBeforeGrowthLeadsASecondLog`, `TestAuditOldDiskAndFirstFileLeadASecondLog`, `TestAuditOldDisksFromBeforeGrowthToFive`.
+
+## Cost
+A start without a running leader takes at least 0.3 s, and up to a second while some node neither answers nor refuses; those are the constants, not measurements.
+Such a start now also waits for a sequencer that was added and never started.
+
+## What no fix can reach
+A lone sequencer with an old disk and its first file, which hears from nobody who knows better, is in exactly the state of a network that never grew. Until it
+does hear, it answers the gateways that have gone back with it.

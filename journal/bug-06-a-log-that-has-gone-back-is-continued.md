@@ -1,0 +1,41 @@
+# Bug 6: a log that had gone back was continued
+
+## How it showed
+All sequencers went back to older disks; or two were wiped beside a laggard; or they were restarted while they waited for a lost record. Each time the log went on, though
+hosts, gateways and relays had seen more. Positions were used twice, transactions ran twice or got receipts and had no effect, and the status said that all was healthy.
+
+## Cause
+The only check was against the leader's own relay. No other node showed what it had seen, and the knowledge that a record was missing was only in memory.
+
+## Fix
+- **Every node has a proof** (`protocol.Proof`): the newest batch that it has seen. A host's is saved in the same write as its state, and travels with
+  copies and results. A relay's is its head, history's its last sealed block, and a gateway's or lane's its newest head from the leader. Each also saves it in a file, once a second.
+- **It goes ahead of every call** to a sequencer or relay, in the frame that names the log. The leader answers only if its log has that batch, and a relay
+  gives a host entries only then. A node that starts, or gets no further for two seconds, shows it to all sequencers. An old proof is looked up in the archive, and
+  beyond the retention in history: a block that was made a second time has another time.
+- **A leader canvasses all nodes before it opens,** if most sequencers have restarted since the log last grew. So a gateway that remembers nothing is safe too.
+- **A log that lacks a proof stops.** All sequencers note that on their disks, and say it on `/readyz` and so in `weft status`. They go on only once their log has that batch. A commit index that a
+  survey has heard of is saved too. The only way to go on without the record is `weft recover`, which gives the log a new name; proofs of another name count for nothing.
+
+Against false alarms: only a leader that a quorum has confirmed after the proof came may conclude that it is missing, and only members are believed. If the two batches
+have the same number, block and time, they stem from one record and two binaries, which is a fork. Then the node that has seen the odd one stops, and the log goes on.
+
+## Tests
+`TestAnyOneNodeStopsALogThatHasGoneBack` (a host, a relay, a gateway or history alone; then a restart; then newer disks), `TestAHostThatReturnsLateStopsALogThatDiffers`
+(within and beyond the retention), `TestAMissingRecordIsRememberedAcrossRestarts`, `TestRestartsRaiseNoAlarm`. The cases that first showed it: `TestAuditAllSequencersGoBack`,
+`TestAuditMajorityWipedBesideALaggard`, `TestAuditRestartForgetsThatRecordsAreMissing`, `TestAuditSequencersThatAllGoBackAreNoticed`.
+The planted bug for P7 in `lab/chaos` now also takes out the proofs, which would hide it.
+
+## Cost
+None of this was measured.
+- A frame of about 60 bytes before a call whenever the proof has moved, a proof in each reply to `Follow` and `Outcomes`, and one more record in each of a store's spills.
+- One small synced file a second on each node but the sequencers, while transactions come.
+- After a restart of most sequencers the log opens up to a second later, if some node neither answers nor refuses.
+- A host waits for a relay that is behind the one that it last heard.
+- A log that has gone back now stops for good, where it went on and was wrong.
+- Two new methods and two new files. Sequencers and relays may ask history for a block.
+
+## What is left
+- The log goes on while nobody who knows better can be heard, and stops when one returns.
+- A proof from beyond the retention passes if history is down, or has dropped that block.
+- A log that goes back by under a second, and is past the proof within that same second, is taken for a fork: only the witness stops.
