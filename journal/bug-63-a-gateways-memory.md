@@ -24,6 +24,9 @@ whatever its method. One with more values than `requestBytes` / 32 is too large.
 | A large receipt that waits for its turn to be encoded | Counted. Without room the send gets "unknown", and says that it is saved |
 | A tracer | Not kept beyond its run: see [bug 71](bug-71-traces-wait-for-others.md) |
 
+**Replies.** With all that, one reproducer still reached 6 GB. go-ethereum's server sets a timer for a request's deadline, which refers to its copies of the reply, and the runtime keeps
+a stopped timer for long while thousands of others are pending. So the server is no longer told the deadline, and `jsonrpc` words the time-out itself. Large outputs also take turns to be encoded.
+
 ## Tests
 
 `internal/gateway/jsonrpc/weight_test.go` measures the live heap of waiting requests, and `internal/gateway/dryrun/waiting_test.go` counts the results that are still reachable.

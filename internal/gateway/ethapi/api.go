@@ -50,6 +50,7 @@ type backend struct {
 	fresh    freshReceipts
 	// largeReceipts are those of sends. A read may wait for a group during its turn, so they do not share large.
 	largeReceipts *share.Turns
+	largeOutputs  *share.Turns // likewise
 }
 
 // costlyAtOnce bounds one client's costly requests at each source: see share.Work.
@@ -68,6 +69,17 @@ func (b *backend) awaitRoom(ctx context.Context) error {
 		return err
 	}
 	return b.large.Take(ctx, identity.Of(ctx))
+}
+
+// largeOutputBytes is how much a call may return without a turn.
+const largeOutputBytes = 256 << 10
+
+// awaitEncoding takes a turn if a call has much output, of which encoding makes ten copies. The caller waits for nothing afterwards.
+func (b *backend) awaitEncoding(ctx context.Context, outputBytes int) error {
+	if outputBytes <= largeOutputBytes {
+		return nil
+	}
+	return b.largeOutputs.Take(ctx, identity.Of(ctx))
 }
 
 // awaitDebt waits until the client has paid for its earlier costly reads.
@@ -97,6 +109,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		large:    share.NewTurns(largeAtOnce),
 
 		largeReceipts: share.NewTurns(largeReceiptsAtOnce),
+		largeOutputs:  share.NewTurns(largeAtOnce),
 	}
 	b.hub = subscriptions.NewHub(subscriptions.Config{
 		Source: b.chain, EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,

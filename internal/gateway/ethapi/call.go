@@ -125,6 +125,9 @@ func (e eth) Call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
+	if err := e.awaitEncoding(ctx, len(result.Output)); err != nil {
+		return nil, err
+	}
 	return result.Output, failure(result)
 }
 

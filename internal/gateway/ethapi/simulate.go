@@ -110,7 +110,7 @@ func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]
 			}
 		}
 	}
-	return s.blocks, nil
+	return s.blocks, e.awaitEncoding(ctx, s.bytes)
 }
 
 // begin adds a block, by default a second after the last, and empty blocks for any numbers that it skips.

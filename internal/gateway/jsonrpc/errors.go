@@ -16,6 +16,7 @@ const (
 	InvalidParams  = -32602
 	Internal       = -32603
 	Failed         = -32000 // any error without a code of its own
+	TimedOut       = -32002 // as go-ethereum uses it
 	LimitExceeded  = -32005
 	// Unknown is the code of EIP-7966 for a send that has neither a receipt nor a refusal.
 	Unknown = 4

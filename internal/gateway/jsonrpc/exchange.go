@@ -268,9 +268,19 @@ func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) 
 		Body:          io.NopCloser(strings.NewReader(c.raw)),
 		ContentLength: int64(len(c.raw)),
 	}
-	e.api.Reads.ServeHTTP(reply, request.WithContext(share.WithReply(ctx, room)))
+	e.api.Reads.ServeHTTP(reply, request.WithContext(withoutDeadline{share.WithReply(ctx, room)}))
+	if ctx.Err() == context.DeadlineExceeded && gjson.GetBytes(reply.Bytes(), "error").Exists() {
+		_ = room.Resize(0) // shrinking never fails
+		return nil, Errorf(TimedOut, "request timed out")
+	}
 	return bytes.TrimSpace(reply.Bytes()), e.keep(room, reply.Len())
 }
+
+// withoutDeadline ends when its context does, but does not say when that will be. For a deadline, go-ethereum sets a timer that refers
+// to its copies of the reply. The runtime drops a stopped timer only much later if many others are pending, so gigabytes would stay uncounted.
+type withoutDeadline struct{ context.Context }
+
+func (withoutDeadline) Deadline() (_ time.Time, ok bool) { return }
 
 // keep makes room for a finished reply until the exchange ends.
 func (e *exchange) keep(room *share.Reply, bytes int) error {

@@ -2,11 +2,13 @@ package jsonrpc
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -16,11 +18,12 @@ import (
 // stalled is a namespace whose calls wait until it is closed.
 type stalled chan struct{}
 
-func (s stalled) Wait(ctx context.Context, _ *[]struct{ Room [200]byte }) {
+func (s stalled) Wait(ctx context.Context, _ *[]struct{ Room [200]byte }) error {
 	select {
 	case <-s:
 	case <-ctx.Done():
 	}
+	return ctx.Err()
 }
 
 func liveBytes() int {
@@ -82,4 +85,44 @@ func TestACallWithTooManyValuesIsNotDecoded(t *testing.T) {
 	if _, reply := post(s, "/", request(7, "test_echo", `"`+text+`"`)); gjson.Get(reply, "result").Raw != `"`+text+`"` {
 		t.Errorf("what is in a string was counted: %.200s", reply)
 	}
+}
+
+type sized struct{ t *testing.T }
+
+// Text leaves timers behind, which stand for other calls that wait. The runtime sweeps stopped ones only once they are a good part of all.
+func (s sized) Text(n int) string {
+	for range 100 {
+		pending := time.AfterFunc(2*readTimeout, func() {})
+		s.t.Cleanup(func() { pending.Stop() })
+	}
+	return strings.Repeat("x", n)
+}
+
+func TestAReplyThatHasBeenSentIsNotKept(t *testing.T) {
+	const replies, each = 40, 1 << 20
+	s := newServer(t, cluster.Limits{}, nil)
+	if err := s.api.Reads.RegisterName("sized", sized{t}); err != nil {
+		t.Fatal(err)
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer time.AfterFunc(readTimeout/2, func() {}).Stop() // the next that is due
+	before := liveBytes()
+	for range replies {
+		post(s, "/", request(1, "sized_text", fmt.Sprint(each)))
+	}
+	if kept := liveBytes() - before; kept > replies*each/2 {
+		t.Errorf("%d MiB are kept", kept>>20)
+	}
+}
+
+func TestAReadThatTimesOutSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(t, cluster.Limits{}, nil)
+		if err := s.api.Reads.RegisterName("stalled", make(stalled)); err != nil {
+			t.Fatal(err)
+		}
+		if _, reply := post(s, "/", request(1, "stalled_wait", "")); gjson.Get(reply, "[id,error.code]").Raw != "[1,-32002]" {
+			t.Errorf("got %s", reply)
+		}
+	})
 }

@@ -117,6 +117,7 @@ func TestSavedTransactionsCannotUseUpASharedQuota(t *testing.T) {
 	}
 	n.pass(promptly)
 	spring()
+	n.pass(promptly)
 	g.holdQuestions[submissions] = false
 	for _, s := range all {
 		s.await(time.Minute)
