@@ -46,6 +46,9 @@ func (w *world) planFaults() {
 		for range 3 {
 			w.schedule(w.between(0, busyTime), w.backUp)
 		}
+		for at := 500 * ms; w.report.Seed%16 == 3 && at < busyTime; at += time.Second {
+			w.schedule(at, w.delayCopies)
+		}
 	}
 }
 
@@ -192,6 +195,13 @@ func (w *world) fillLog() {
 	w.mark("fault: the log is full")
 	w.weather.full = true
 	w.later(func() { w.weather.full = false })
+}
+
+// delayCopies has the log turn down submissions whose copies it takes a moment later. Those must not have been refused.
+func (w *world) delayCopies() {
+	const lasts = 200 * ms
+	w.weather.full, w.weather.lateCopies = true, lasts+50*ms
+	w.schedule(lasts, func() { w.weather.full, w.weather.lateCopies = false, 0 })
 }
 
 // slowHost lets a host run for a tenth of the time.

@@ -23,8 +23,9 @@ type weather struct {
 	errors                      float64       // how many of gateways' and lanes' calls fail, though they have had their effect
 	witnessDelay                time.Duration // added to each fetch from slowGroup
 	slowGroup                   entry.Group
-	full                        bool // the log takes no new transactions
-	oneWay                      bool // the partition stops only what goes from a lower side to a higher
+	full                        bool          // the log takes no new transactions
+	lateCopies                  time.Duration // unless it is 0, an unanswered copy of each request with attempts reaches the leader so much later
+	oneWay                      bool          // the partition stops only what goes from a lower side to a higher
 }
 
 // A spoilage is how often a settlement leaves the relays' memory before any host has asked

@@ -92,8 +92,13 @@ func (o remote) Submit(request *protocol.SubmitRequest, done func(*protocol.Subm
 	var reply *protocol.SubmitReply
 	var ambiguous bool
 	fails := w.chance(w.weather.errors) // as when the last piece of a large request is rejected
+	copied := w.weather.lateCopies > 0 && len(request.Submissions) > 0
+	if copied {
+		o.sendCopy(request)
+	}
 	o.background(func() {
 		reply, ambiguous = askLeader(o.node, func(s *sequencer, reply func(*protocol.SubmitReply, status)) { s.submit(request, reply) })
+		ambiguous = ambiguous || copied
 		o.hear(reply.Head)
 		for i, a := range reply.Admissions {
 			hash := request.Submissions[i].Attempt.Hash
@@ -111,6 +116,19 @@ func (o remote) Submit(request *protocol.SubmitRequest, done func(*protocol.Subm
 			done(nil, true, errPlanted)
 		} else {
 			done(reply, ambiguous, nil)
+		}
+	})
+}
+
+// sendCopy stands for a try that has timed out, and is still on its way. It arrives even if its node has died.
+func (o remote) sendCopy(request *protocol.SubmitRequest) {
+	w := o.w
+	w.schedule(w.weather.lateCopies, func() {
+		for _, s := range w.sequencers {
+			if s.up && !s.paused && s.leads != 0 {
+				w.mark("fault: an unanswered submission arrives late", o, "at", s)
+				s.submit(request, func(*protocol.SubmitReply, status) {})
+			}
 		}
 	})
 }

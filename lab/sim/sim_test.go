@@ -41,7 +41,7 @@ func TestSeeds(t *testing.T) {
 		"gateway has an outcome from another participant than the lead",
 		"submission is a duplicate", "submission has a used nonce", "submission needs its code",
 		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
-		"submission went unanswered",
+		"submission went unanswered", "fault: an unanswered submission arrives late",
 		"submission must be exact", "pool loads a page", "passer-by is served",
 		"follower restarts after acknowledging what is not yet committed",
 	}

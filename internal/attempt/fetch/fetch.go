@@ -71,6 +71,7 @@ type group struct {
 	prompt, patient *Fetch
 	unanswered      int // prompt fetches that have been given up on. It is suspected while there are any
 	suspectedAt     time.Duration
+	reached         entry.Position // by its newest witness
 }
 
 func (g *group) isSuspected() bool { return g.unanswered > 0 }
@@ -165,6 +166,14 @@ func (f *Fetcher) Want(k *entry.Key, after entry.Position) *Fetch {
 		*next = nil
 	}
 	return fetch
+}
+
+// WantProgress has the address's group asked for a witness, unless it has given one that is as new as after. It returns nil if so.
+func (f *Fetcher) WantProgress(address common.Address, after entry.Position) *Fetch {
+	if f.groupOf(address).reached >= after {
+		return nil
+	}
+	return f.Want(&entry.Key{Address: address, Kind: entry.Nonce}, after)
 }
 
 // CheckOn asks for a witness only to see whether the address's group gives one.
@@ -265,6 +274,9 @@ func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
 		}
 		if witnesses != nil {
 			f.witness(k, witnesses[i])
+			if asOf := witnesses[i].AsOf; asOf != entry.Forever {
+				fetch.group.reached = max(fetch.group.reached, asOf)
+			}
 		}
 	}
 	if g := fetch.group; fetch.Over && fetch.prompt {

@@ -38,6 +38,26 @@ const lateNonceFlow = 2
 
 func lateFlowOf(id entry.Group) uint64 { return lateNonceFlow + 2*(uint64(id)+1) }
 
+// parkIfSure deals with a job whose run leads into a group that is down. A parked job is not looked at for seconds. So it is parked
+// only if that run was on the state that it would really find: after its sender's earlier nonces and, the first time, after the writes under way.
+func (p *Pool) parkIfSure(j *job, f *findings) {
+	s, isNew := &j.search, j.nature.lateFlow != lateFlowOf(f.group)
+	switch {
+	case j.tx.Nonce > 0 && !j.sender.known:
+		p.probe(j.sender)
+		p.awaitProbe(j)
+	case !j.sender.isNext(j):
+		p.awaitNonce(j)
+	case isNew && f.written != 0 && !s.listened:
+		p.awaitWrite(j, f.written)
+	case isNew && f.overtaken && s.overtaken == 0:
+		s.overtaken++
+		p.awaitCore(j)
+	default:
+		p.awaitGroup(j, f.group)
+	}
+}
+
 func (p *Pool) awaitGroup(j *job, id entry.Group) {
 	i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id })
 	if i < 0 {
@@ -46,6 +66,7 @@ func (p *Pool) awaitGroup(j *job, id entry.Group) {
 	j.nature.group, j.nature.needsGroup, j.nature.lateFlow = id, true, lateFlowOf(id)
 	p.enqueue(j, awaitingGroup, p.parked.groups[i].queue, 0)
 	p.watchSender(j.sender)
+	p.trimRivals(j.sender, j.tx.Nonce)
 }
 
 // unpark lets all who wait for a group try again.

@@ -145,7 +145,37 @@ func (p *Pool) inspect(d *draft) findings {
 			f.written = r.tag
 		}
 	}
+	if !f.absent && d.run.IsWhole() {
+		p.inspectParticipants(d.run, &f)
+	}
 	return f
+}
+
+// inspectParticipants has a run wait for the groups that will repeat it, though it may need no witness of theirs that can expire.
+// Otherwise nothing would hold it back while they lag. Those are the groups of the contracts that
+// only log or, if it neither writes nor logs, that of any of its keys. Its sender's group must hold up nothing (P5).
+func (p *Pool) inspectParticipants(run *predict.Run, f *findings) {
+	await := func(address common.Address) {
+		if group, absent := p.fetcher.Absent(address); absent {
+			f.group, f.absent = group, true
+		} else if fetch := p.fetcher.WantProgress(address, p.log.Renew); fetch != nil {
+			f.fetches = append(f.fetches, fetch)
+		}
+	}
+	for i := range run.Extra {
+		if c := &run.Extra[i]; c.Kind == entry.Logs {
+			await(c.Address)
+		}
+	}
+	accesses := run.Result.Accesses
+	if len(run.Extra) > 0 || slices.ContainsFunc(accesses, func(a evm.Access) bool { return predict.Writes(&a) }) {
+		return
+	}
+	for i := range accesses {
+		if p.witnesses[i].AsOf == entry.Forever {
+			await(accesses[i].Key.Address)
+		}
+	}
 }
 
 // mustReach returns the position as of which a key needs a witness, at least. No update tells new code, so its host has to.
@@ -202,7 +232,7 @@ func (p *Pool) advancePrepared(j *job) {
 
 	switch {
 	case f.absent && f.astrayAt < 0 && f.fetches == nil:
-		p.awaitGroup(j, f.group)
+		p.parkIfSure(j, &f)
 	case forLane && !p.takeCredit(j):
 		p.awaitCredit(j)
 	case f.fetches != nil:

@@ -72,7 +72,30 @@ func (p *Pool) findSender(address common.Address) (*sender, uint64) {
 
 func (p *Pool) hasTooManyRivals(j *job) bool {
 	s, _ := p.findSender(j.tx.From)
-	return s != nil && len(s.jobs.At(j.tx.Nonce)) >= maxRivals
+	if s == nil {
+		return false
+	}
+	rivals := s.jobs.At(j.tx.Nonce)
+	return len(rivals) >= 2*maxRivals || len(rivals) >= maxRivals && !slices.ContainsFunc(rivals, (*job).hasWaitedForGroup)
+}
+
+func (j *job) hasWaitedForGroup() bool { return j.nature.lateFlow > lateNonceFlow }
+
+// trimRivals drops the oldest of the rivals that wait for a group, while there are too many. They
+// must not keep out a newcomer, which may avoid that group. The answer promises nothing.
+func (p *Pool) trimRivals(s *sender, nonce uint64) {
+	for len(s.jobs.At(nonce)) > maxRivals {
+		var oldest *job
+		for _, j := range s.jobs.At(nonce) {
+			if j.state == awaitingGroup && j.exposure != saved && (oldest == nil || j.serial < oldest.serial) {
+				oldest = j
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		p.end(oldest, errRivals)
+	}
 }
 
 func (p *Pool) joinSender(j *job) {

@@ -1,0 +1,22 @@
+# Bug 54: sixteen parked rivals kept out the one that avoids the group
+
+## How it showed
+
+A relayer raised the price of a parked transaction 16 times. It could then not cancel it at that gateway while the group was down.
+
+## Cause
+
+A gateway keeps 16 transactions for one nonce, and turned away any newer one, whatever the others waited for.
+
+## Fix
+
+If some of the 16 have waited for a group, a newcomer is taken, up to 32 in all. When one is parked and there are more than 16, the oldest that is parked
+and not saved is dropped, with an answer that promises nothing (`trimRivals`, in `gateway/txpool/sender.go`).
+
+## Tests
+
+In `gateway/txpool`: `TestParkedRivalsMakeWayAndStayBounded` and the reviewers' `TestAuditRivalsThatWaitForAGroupDoNotKeepOutOneThatAvoidsIt`. Both fail without the fix.
+
+## Cost
+
+A nonce can have 32 jobs for a moment. No format changes.
