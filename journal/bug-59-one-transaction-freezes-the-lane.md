@@ -23,7 +23,10 @@ Other clients' mints, on an unrelated contract, then waited for 12 to 54 s at a 
   clients, and together they take a third of the time at most.
 
 An attempt needs all its witnesses before it is ordered. So a transaction whose keys follow a busy key, through many links, can run only if that key stands still for as
-many round trips. That cannot be avoided: the key's writers wait for that long, for a third of the time at most. While two lanes work at once, one does not know the other's reservation.
+many round trips. That cannot be avoided: the key's writers wait for that long, for a third of the time at most. Beyond a minute, a reservation grows only if the job got further in it.
+
+Two limits are left. A job can't aim more than 30 s ahead, so one whose keys follow the block and take longer than that to find still never ends, and keeps getting its share of reservations.
+And while two lanes work at once, one does not know the other's reservation.
 
 ## Tests
 
@@ -33,7 +36,7 @@ many round trips. That cannot be avoided: the key's writers wait for that long, 
 - The reviewers' `TestAuditAHoldForOneTransactionDoesNotStopOtherHotContracts` and `TestAuditASavedTransactionRunsThoughHeavyOnesKeepMovingItsKeys`, and on real
   processes `TestAuditOneSavedTransactionDoesNotFreezeTheLane` and `TestAuditOneHeavyTransactionDoesNotStopTheLane`.
 
-On the scripted network the long call now ends after about 4 s, and another client's swap waits for a quarter of a second at most.
+On the scripted network the long call now ends after about 4 s, and another client's swap waits for about a quarter of a second at most.
 
 ## Cost
 

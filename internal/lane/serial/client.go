@@ -167,6 +167,7 @@ func (j *job) runTime() time.Duration { return max(j.cost, min(j.took, 8*j.cost)
 func (l *Lane) rest(j *job, until time.Duration) {
 	c := j.client
 	j.stage, c.resting = deferred, append(c.resting, j)
+	l.queue.Charge(c.id, -int64(j.cost)) // it has not been served
 	if len(c.resting) == 1 {
 		l.clock.After(max(until-l.clock.Now(), sweepEvery), func() { l.admitAll(&c.resting) })
 	}

@@ -81,6 +81,7 @@ type job struct {
 	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
 
 	outlasted uint8 // its reservations that were too short
+	furthest  int   // the most keys that it has had witnesses of in them, before its first guess
 
 	structure *common.Address // see finish.Attempt
 	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.

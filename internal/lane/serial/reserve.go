@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -33,6 +34,7 @@ type reservations struct {
 	job          *job // nil if there is none
 	since, until time.Duration
 	cells        []*cell
+	furthest     int // see job.furthest
 	announcedAt  time.Duration
 	writers      []*job // wait for its end
 }
@@ -51,11 +53,15 @@ func (l *Lane) sweepReservation() {
 		l.Counts.Reservations++
 		j = r.waiting.Pop()
 		length := (firstReservation + 4*l.log.Overdue() + 8*j.runTime()) << j.outlasted
-		r.job, r.since, r.until, j.aim = j, now, now+length, 0
+		r.job, r.since, r.until, r.furthest, j.aim = j, now, now+length, 0, 0
 		l.admit(j)
 	case j == nil:
 	case now >= r.until:
-		j.outlasted = min(j.outlasted+1, 16)
+		// Beyond the furthest aim, more time is of use only to a job that gets further with it.
+		if r.until-r.since < 2*mostAhead || r.furthest > j.furthest*5/4 {
+			j.outlasted++
+		}
+		j.furthest = max(j.furthest, r.furthest)
 		l.endReservation(j)
 		if j.stage == deferred { // for its block
 			l.admit(j)
@@ -85,6 +91,7 @@ func (l *Lane) reserve(cells []*cell) {
 			added = append(added, c)
 		}
 	}
+	r.furthest = max(r.furthest, slices.IndexFunc(cells, func(c *cell) bool { return !c.witnessed }))
 	r.setCells(cells)
 	l.announce(added)
 }
