@@ -35,6 +35,8 @@ type exchange struct {
 	from   *client
 	socket *socket // nil over HTTP
 
+	request    []byte // until it is parsed
+	held       holding
 	isBatch    bool
 	budget     share.Budget
 	overflowed atomic.Bool   // its replies have passed ReplyBytes, so no more are built
@@ -44,6 +46,18 @@ type exchange struct {
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
 	return &exchange{Server: s, name: name, from: from, socket: k, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+}
+
+// of gives the exchange a request from hold. The caller must release what is held.
+func (e *exchange) of(request []byte) *exchange {
+	e.request, e.held = request, holding{pool: e.heldBytes, client: e.name, bytes: e.weightOf(request)}
+	return e
+}
+
+func (e *exchange) parse() gjson.Result {
+	request := e.request
+	e.request = nil
+	return parse(request)
 }
 
 // A call is one well-formed element of a request.
@@ -79,7 +93,10 @@ func (e *exchange) answer(ctx context.Context, parsed gjson.Result, deliver func
 		deliver(e.batch(ctx, parsed))
 		return
 	}
-	withBuffer(func(b []byte) []byte { return e.pledges.check(parsed.Index, e.run(ctx, parsed, b)) }, deliver)
+	withBuffer(func(b []byte) []byte {
+		index := parsed.Index
+		return e.pledges.check(index, e.run(ctx, parsed, b))
+	}, deliver)
 }
 
 func withBuffer(fill func([]byte) []byte, deliver func([]byte)) {
@@ -111,8 +128,9 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	if e.batches.Take(starting, e.name) != nil {
 		return nil // the client has left
 	}
-	var reads []int
+	reads, indexes, begun := []int(nil), make([]int, len(elements)), e.held.use(batchBytes)
 	for i, element := range elements {
+		indexes[i] = element.Index
 		c, err := parseCall(element)
 		if send := e.api.Sends[c.method]; err == nil && send != nil {
 			running.Add(1)
@@ -122,12 +140,15 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 			})
 		} else {
 			reads = append(reads, i)
+			e.held.use(valueBytes + len(c.id))() // for its answer, if that is an error
 		}
 	}
 	// A goroutine takes a hundred times the memory of a short call, so only those that run have one.
 	var taken atomic.Int64
 	for range min(len(reads), readsAtOnce) {
+		done := e.held.use(0)
 		running.Go(func() {
+			defer done()
 			for n := int(taken.Add(1)); n <= len(reads); n = int(taken.Add(1)) {
 				i := reads[n-1]
 				answers[i] = e.run(ctx, elements[i], nil)
@@ -135,10 +156,11 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 		})
 	}
 	started()
+	begun()
 	running.Wait()
 	size := 1
 	for i := range answers {
-		answers[i] = e.pledges.check(elements[i].Index, answers[i])
+		answers[i] = e.pledges.check(indexes[i], answers[i])
 		size += len(answers[i]) + 1
 	}
 	reply := make([]byte, 0, size)
@@ -193,10 +215,12 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 	var over atomic.Bool
 	admitted, params := false, first(c.params, maxParams)
 	c = &call{id: strings.Clone(c.id), method: strings.Clone(c.method)} // a long wait must not keep the request's text
+	ctx, handedOver := e.held.lend(ctx, c)
 	done := func(result Result, err error) {
 		if over.Swap(true) {
 			return
 		}
+		handedOver()
 		if admitted {
 			e.sends.Return(e.name, 1)
 		}

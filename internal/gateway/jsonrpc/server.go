@@ -210,10 +210,10 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 		respond(w, status, appendFailure(nil, nullID, err))
 		return
 	}
-	defer s.release(name, request)
 	setDeadline(w, time.Time{})
-	e := s.newExchange(name, from, nil)
-	e.answer(r.Context(), parse(request), func(reply []byte) {
+	e := s.newExchange(name, from, nil).of(request)
+	defer e.held.release()
+	e.answer(r.Context(), e.parse(), func(reply []byte) {
 		listens := r.Context().Err() == nil // afterwards it may hang up because it has the reply
 		setDeadline(w, time.Now().Add(s.stall))
 		respond(w, http.StatusOK, reply)
@@ -239,7 +239,7 @@ var (
 	errNoRoom   = &Error{Code: LimitExceeded, Message: "this gateway has no room for the request: try again"}
 )
 
-// hold reads a request, which counts against its client's share of HeldBytes from its first byte until release.
+// hold reads a request, which counts against its client's share of HeldBytes from its first byte: see holding.
 func (s *Server) hold(client string, body io.Reader) (request []byte, err error) {
 	for err == nil {
 		if len(request) == cap(request) {
@@ -269,9 +269,8 @@ func (s *Server) hold(client string, body io.Reader) (request []byte, err error)
 	return nil, err
 }
 
-func (s *Server) release(client string, request []byte) {
-	s.heldBytes.Return(client, cap(request)+s.batchWeight(request))
-}
+// weightOf returns what hold has taken for a request.
+func (s *Server) weightOf(request []byte) int { return cap(request) + s.batchWeight(request) }
 
 // exceeded counts a call that a limit turns away, and words its error.
 func (s *Server) exceeded(limit string) error {

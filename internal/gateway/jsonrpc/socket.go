@@ -78,23 +78,23 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			}
 			return
 		}
+		e := s.newExchange(name, from, k).of(request)
 		if !k.calls.begin() {
-			s.release(name, request)
+			e.held.release()
 			continue
 		}
 		s.starting <- struct{}{}
-		workers.Go(func() { s.newExchange(name, from, k).start(request) })
+		workers.Go(e.start)
 	}
 }
 
 // start answers a socket's request. A lone send, which is most of the traffic, waits without a goroutine.
-func (e *exchange) start(request []byte) {
-	k, parsed := e.socket, parse(request)
+func (e *exchange) start() {
+	k, parsed := e.socket, e.parse()
 	if c, err := parseCall(parsed); err == nil && e.api.Sends[c.method] != nil {
-		held := cap(request) // it stands for what the pipeline keeps
 		e.send(k.ctx, &c, e.api.Sends[c.method], func(reply []byte) {
 			k.push(reply)
-			e.heldBytes.Return(e.name, held)
+			e.held.release()
 			k.calls.end()
 		})
 		<-e.starting
@@ -102,7 +102,7 @@ func (e *exchange) start(request []byte) {
 	}
 	<-e.starting
 	defer k.calls.end()
-	defer e.release(e.name, request)
+	defer e.held.release()
 	e.answer(k.ctx, parsed, func(reply []byte) {
 		taken := k.write(reply)
 		e.pledges.settle(func() bool { return taken && k.conn.NetConn().(*coalescer).awaitWritten() })

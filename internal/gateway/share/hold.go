@@ -54,3 +54,17 @@ func (p *Pool) takeSpare(client string, n int) bool {
 	p.add(client, n)
 	return true
 }
+
+type handOverKey struct{}
+
+// WithHandOver returns the context for a call whose request is counted until HandOver calls done.
+func WithHandOver(ctx context.Context, done func()) context.Context {
+	return context.WithValue(ctx, handOverKey{}, done)
+}
+
+// HandOver says that whatever a call keeps of its request is now counted elsewhere. It does not block.
+func HandOver(ctx context.Context) {
+	if done, ok := ctx.Value(handOverKey{}).(func()); ok {
+		done()
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/quota"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/entry"
@@ -137,6 +138,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 	p.intake.add(r.Client, func() {
 		stop = context.AfterFunc(ctx, func() { p.intake.add(r.Client, func() { p.pool.Abandon(r, ctx.Err()) }) })
 		p.pool.Receive(r)
+		share.HandOver(ctx) // the pool counts its transactions itself
 	})
 }
 

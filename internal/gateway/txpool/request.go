@@ -58,6 +58,7 @@ func (p *Pool) Receive(r *Request) {
 		}
 		p.wake(j)
 	}
+	r.Tx = j.tx // only one copy of its bytes is counted
 	r.job, r.place, j.requests = j, len(j.requests), append(j.requests, r)
 	if r.Patience > 0 {
 		p.deadlines.add(r, p.clock.Now())

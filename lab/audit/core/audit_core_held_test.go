@@ -13,7 +13,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // While a group is down, one client has 2,200 transactions of 40 KB waiting for it: 90 MB, of the 245 MB that "waiting" allows.
@@ -22,7 +21,6 @@ import (
 // Each waiting request keeps its share of "heldBytes" too, and that runs out first. It does so with the same effect for
 // any transaction of over about 1 KB, of which it takes 65,536.
 func TestAuditRequestsThatWaitForAGroupLeaveTheirClientRoomForOthers(t *testing.T) {
-	known.Bug(t, 52)
 	n := coreStart(t, cluster.Shape{Replicas: 1}, nil, false)
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	send := func(raw string) string {

@@ -1,0 +1,41 @@
+# Bug 29: after "unknown", a refused transaction can still run
+
+**Open. No fix is possible within this API; the pages that promised more are mended.**
+
+## How it showed
+
+A client sends a transaction to a gateway that is paused, and hears nothing. It sends the same bytes to another, which refuses them for its quota. The first gateway wakes, and runs the transaction.
+The refused *submission* never executed, so P4 holds. But dapps.md said that such a transaction never runs, and teams.md that its nonce stays free.
+
+## Cause
+
+The refusing gateway can't know of the earlier submission.
+
+## Why no fix can work
+
+After a refusal for a quota, for overload or for a gap, the client is told to send the same bytes again, and they must then run. Compare two histories, in both of which gateway B refuses at noon and gateway A reads the bytes from a socket a second later:
+
+1. The client wrote them before noon, and they waited in a proxy, in the network, or in A's socket while A was paused.
+2. The client wrote them after the refusal, as it was told to.
+
+No node can tell these apart: the bytes are the same, and `eth_sendRawTransaction` has no number or time of a submission. The transaction must not run in the first, and must run in the second.
+
+## Attempts that failed
+
+These were worked through, and not built.
+
+- **A tombstone for the hash in the log, for good.** It decides the first history rightly and the second wrongly: no "try again" could be followed. Anybody who had seen a transaction could also kill it by sending it on an empty quota, and each refusal, which exists to shed load, would cost a record.
+- **A tombstone with a position,** against submissions that a gateway had read before it. That misses the case that was seen, in which the paused gateway has not read its socket yet.
+- **To ask all gateways before refusing.** The paused one does not answer, so nothing could be refused while any gateway is away, and a proxy may hold the bytes as well.
+
+## What was done
+
+developers.md says what a refusal means after an "unknown", and how to get certainty: another transaction with the same nonce, of which exactly one runs. dapps.md and teams.md speak of the submission.
+
+## Tests
+
+In `internal/gateway/txpool`, `TestARefusalCancelsAnEarlierSubmissionToo` shows the bug, and is expected to fail. `TestAnotherTransactionWithItsNonceCancelsAnUnknownOne` shows the way out.
+
+## Cost
+
+None.
