@@ -51,6 +51,7 @@ func (a *assembler) add(b *entry.Batch) {
 	}
 	last := a.open[len(a.open)-1]
 	last.Last, last.Seq, last.Hash, last.unsettled = b.Last, b.Seq, b.Hash, last.unsettled+len(b.Entries)
+	last.Rules = b.Rules
 	last.entries, last.code = append(last.entries, b.Entries...), append(last.code, b.Code...)
 	last.notes = append(last.notes, make([]*entry.Settlement, len(b.Entries))...)
 	for k := range b.Settled {

@@ -83,7 +83,7 @@ func NewRunner(chainID uint64, library *Library) *Runner {
 
 // Run returns the whole outcome, as the entry's participants computed it.
 func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error) {
-	if err := compat.Rules.Check(w.Entry.Rules); err != nil {
+	if err := compat.PastRules().Check(w.Entry.Rules); err != nil {
 		return nil, err
 	}
 	var message *evm.Message

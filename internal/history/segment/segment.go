@@ -19,6 +19,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -28,6 +29,7 @@ import (
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
 //msgp:replace entry.Verdict with:uint8
+//msgp:replace compat.Version with:uint8
 //msgp:replace entry.Ancestry with:string
 
 // A Block covers the positions from First to Last; Last is First-1 if there are none.
@@ -36,7 +38,8 @@ type Block struct {
 	Time        uint64
 	Ancestry    entry.Ancestry
 	First, Last entry.Position
-	Seq, Hash   uint64 // of its last batch
+	Seq, Hash   uint64         // of its last batch
+	Rules       compat.Version // likewise
 }
 
 // A Record is an entry with what went into it and what a client sees of its outcome.

@@ -58,6 +58,10 @@ var (
 	Backup            = Format{"the backup's format", Span{1, 1}}
 )
 
+// PastRules are those under which this binary can run an entry again. History is never rewritten, so they
+// begin with the first, whichever a log may still follow. For the same reason Segment's Oldest never rises.
+func PastRules() Format { return Format{Rules.Name, Span{1, Rules.Newest}} }
+
 // ErrUnknown means that something is intact, but made for another release. It must be left as it is.
 var ErrUnknown = errors.New("unknown version")
 

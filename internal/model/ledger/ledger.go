@@ -155,8 +155,11 @@ func (l *Ledger) addStep(e *entry.Entry) {
 }
 
 // EndBlock takes the head of the log at the end of the block whose last entry has just been added.
-// The ledger fills in the head's rules and its count of placements.
+// The ledger fills in where the head's rules began, and its count of placements.
 func (l *Ledger) EndBlock(head protocol.Head) {
+	if head.Rules > l.Head.Rules { // no entry has followed the switch yet
+		l.Head.Rules, l.Head.RulesFrom = head.Rules, head.Position+1
+	}
 	head.Rules, head.RulesFrom, head.Placements = l.Head.Rules, l.Head.RulesFrom, len(l.Placements)
 	if head.Rules == 0 { // the log has no entry yet
 		head.Rules, head.RulesFrom = compat.Rules.Oldest, 1

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math"
 	"slices"
@@ -38,6 +39,17 @@ type identity struct {
 	Former *identity `json:",omitempty"`
 }
 
+// A storedIdentity is the content of identityFile. A changed digit in Past would bring lost blocks back, so it has a checksum.
+type storedIdentity struct {
+	identity
+	Checksum uint32
+}
+
+func (id identity) checksum() uint32 {
+	data, _ := json.Marshal(id) // it holds only numbers
+	return crc32.ChecksumIEEE(data)
+}
+
 // knows reports whether a log is this one, or one before it.
 func (id identity) knows(log uint64) bool {
 	_, before := id.Past[log]
@@ -60,8 +72,12 @@ func (b *Backup) identity() (id identity, _ error) {
 	if err := cmp.Or(err, compat.Backup.Check(version)); err != nil {
 		return id, fmt.Errorf("%s: %w", b.Dir, err)
 	}
-	if err := stored.readJSON(&id); err != nil {
+	var content storedIdentity
+	if err := stored.readJSON(&content); err != nil {
 		return id, err
+	}
+	if id = content.identity; id.checksum() != content.Checksum {
+		return id, fmt.Errorf("%s is damaged", stored.path)
 	}
 	if id.Settings != b.settings() {
 		return id, fmt.Errorf("%s is the backup of another network", b.Dir)
@@ -70,7 +86,7 @@ func (b *Backup) identity() (id identity, _ error) {
 }
 
 func (b *Backup) saveIdentity(id identity) error {
-	return b.root().in(identityFile).writeJSON(id)
+	return b.root().in(identityFile).writeJSON(storedIdentity{id, id.checksum()})
 }
 
 // claim ties a new folder to the log that the network follows, or makes sure that an old one is of that log.

@@ -216,6 +216,9 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := k.sealed.Refresh(ctx, true); err != nil { // to notice what has been dropped
+		return err
+	}
 	l := k.loadLedger()
 	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	if _, isGap := errors.AsType[*gapError](err); !isGap {

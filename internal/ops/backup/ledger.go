@@ -101,7 +101,7 @@ func advance(ctx context.Context, l *ledger.Ledger, store objects.Store, ref seg
 	}
 	l.EndBlock(protocol.Head{
 		Seq: last.Seq, Hash: last.Hash, Position: last.Last, Sealed: last.First - 1,
-		Block: last.Number, Time: last.Time, Ancestry: last.Ancestry,
+		Block: last.Number, Time: last.Time, Ancestry: last.Ancestry, Rules: last.Rules,
 	})
 	return nil
 }

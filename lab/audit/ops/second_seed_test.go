@@ -1,0 +1,49 @@
+//go:build slow
+
+package ops_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// A copy of the backup from before the first restore can't know that the recovered log has run. The host that survives does.
+func TestASecondSeedFromAFreshCopyOfTheBackupRunsNothingTwice(t *testing.T) {
+	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 1, History: 2}, Retention: 20 * time.Second})
+	backup, fresh, counter := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "copy"), n.counterIn(1)
+	n.weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.do(launch.Wipe, launch.All)
+	out := t.TempDir()
+	n.weft("recover", "--from", backup, "--out", out)
+	n.must(exec.Command("cp", "-a", backup, fresh).Run())
+	n.restoreAndStart(backup, out)
+
+	once := opsNewSender().sign(counter, nil)
+	n.send(once)
+	n.until("the host has stored it", func() bool { count, _ := n.countOf(counter); return count == 1 })
+	n.Stop()
+	for _, lost := range n.File.Nodes {
+		if dir := launch.NodeFolder(out, lost.Name); lost.Name != "host-1-0" {
+			n.must(os.RemoveAll(dir))
+			n.weft("restore", "--cluster", n.ClusterFile, "--from", fresh, "--name", lost.Name, "--dir", dir)
+		}
+	}
+	n.launch(devnet.Config{Dir: out})
+	if receipt, err := n.call("eth_sendRawTransactionSync", once); err == nil {
+		t.Errorf("the transaction has run again, at position %s", receipt.Get("position"))
+	}
+	for _, sequencer := range n.File.WithRole(cluster.Sequencer) {
+		if why := n.says(sequencer.Name); why == "" {
+			t.Errorf("%s goes on with the second log", sequencer.Name)
+		} else {
+			t.Logf("%s says: %s", sequencer.Name, why)
+		}
+	}
+}
