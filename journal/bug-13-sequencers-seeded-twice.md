@@ -14,11 +14,11 @@ The seed is used up (`internal/ops/backup/seed.go`). Before it seeds a sequencer
 A later restore of that sequencer is refused unless its folder has the same number, which it loses once the seed is whole. So an interrupted restore can be repeated, and a finished one can't be on another disk.
 A backup that has seen the new log run seeds nobody. Each `weft recover` names a new log, and so makes new seeds.
 
-A fresh copy of the backup, taken before any restore, has no such record. No file can prevent that. There the proofs of [bug 6](README.md) apply: a survivor that has seen more of the log, or another hash, stops the sequencers.
+A fresh copy of the backup, taken before any restore, has no such record. No file can prevent that. There the proofs of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) apply: a survivor that has seen more of the log, or another hash, stops the sequencers.
 
 ## Tests
 
-`TestAuditSequencersAreNotSeededTwiceUnderOneName`, on real processes, and `TestASequencerIsSeededOnlyOnce`, which also interrupts the restore and loses power.
+`TestAuditSequencersAreNotSeededTwiceUnderOneName`, on real processes, and `TestASequencerIsSeededOnlyOnce`, which also interrupts the restore and loses power. `TestASecondSeedFromAFreshCopyOfTheBackupIsStopped` shows the other case, on real processes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A recovery has three steps (`internal/ops/backup/recover.go`).
 2. It adds to the backup, which stays one of the old log.
 3. It saves the new identity, and relabels the stores. A restore refuses until that has ended, and says to run it again.
 
-The identity keeps the former log until the new one is seen to run, so a repeated recovery takes that log's survivors, and keeps whichever plan goes further. The new list of nodes is saved in the backup.
+The identity keeps the former log until the new one is seen to run, so a repeated recovery takes that log's survivors, and keeps whichever plan goes further. It has a checksum now. The new list of nodes is saved in the backup.
 An `--out` that was left half-written is written again. `--until-gap` replaces the deleting of segments by hand.
 
 `weft backup` reads through what earlier rounds copied, fetches damaged segments again, and replaces damaged snapshots. `weft restore` passes over a damaged snapshot, and mends damaged objects in a store that it fills.

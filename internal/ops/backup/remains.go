@@ -25,6 +25,10 @@ type remnant struct {
 	raft    *sequencer.Remains
 }
 
+func (r *remnant) String() string {
+	return fmt.Sprintf("%s (up to position %d)", r.origin, max(r.archive.Head().Position, r.raft.Head.Position))
+}
+
 // logFolders returns the folders of relays and sequencers: the given one, or else those of the machine that it is the folder of.
 func logFolders(f folder) (found []folder, _ error) {
 	holdsLog := func(f folder) bool { return f.in(archiveFolder).exists() || f.in(sequencer.RaftFolders[0]).exists() }
@@ -99,19 +103,29 @@ type remnants []*remnant
 // errUnreachable means that some survivor has transactions which nothing leads up to.
 var errUnreachable = errors.New("saved transactions would be lost")
 
-// next returns batches that follow a head: committed ones from whoever has them, and at the end the rest of the best Raft log.
+// next returns batches that follow a head: committed ones from whoever has them, if all agree, and at the end the rest of the best Raft log.
 // A follower hears late that a record is committed, so that rest may hold transactions that had receipts.
 func (all remnants) next(head protocol.Head) (_ []*entry.Batch, committed bool, _ error) {
 	var failures error
+	var longest []*entry.Batch
+	var source *remnant
 	for _, r := range all {
 		batches, err := r.committed(head.Seq)
-		if len(batches) > 0 {
-			if err := head.CheckNext(batches[0]); err != nil {
-				return nil, false, fmt.Errorf("%s does not continue history, so leave it out: %w", r.origin, err)
-			}
-			return batches, true, nil
+		if failures = errors.Join(failures, err); len(batches) == 0 {
+			continue
 		}
-		failures = errors.Join(failures, err)
+		if err := head.CheckNext(batches[0]); err != nil {
+			return nil, false, fmt.Errorf("%v does not continue history and the other survivors, so one side must be left out: %w", r, err)
+		}
+		if n := min(len(batches), len(longest)); n > 0 && batches[n-1].Hash != longest[n-1].Hash {
+			return nil, false, fmt.Errorf("%w: %v and %v differ by batch %d. Leave out the one that had gone back", entry.ErrFork, source, r, batches[n-1].Seq)
+		}
+		if len(batches) > len(longest) {
+			longest, source = batches, r
+		}
+	}
+	if longest != nil {
+		return longest, true, nil
 	}
 	var best *remnant
 	for _, r := range all {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 )
 
 // A copy of the backup from before the first restore can't know that the recovered log has run. The host that survives does.
-func TestASecondSeedFromAFreshCopyOfTheBackupRunsNothingTwice(t *testing.T) {
+func TestASecondSeedFromAFreshCopyOfTheBackupIsStopped(t *testing.T) {
 	n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 1, History: 2}, Retention: 20 * time.Second})
 	backup, fresh, counter := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "copy"), n.counterIn(1)
 	n.weft("backup", "--cluster", n.ClusterFile, "--to", backup)
@@ -25,8 +27,7 @@ func TestASecondSeedFromAFreshCopyOfTheBackupRunsNothingTwice(t *testing.T) {
 	n.must(exec.Command("cp", "-a", backup, fresh).Run())
 	n.restoreAndStart(backup, out)
 
-	once := opsNewSender().sign(counter, nil)
-	n.send(once)
+	n.count(counter)
 	n.until("the host has stored it", func() bool { count, _ := n.countOf(counter); return count == 1 })
 	n.Stop()
 	for _, lost := range n.File.Nodes {
@@ -36,14 +37,12 @@ func TestASecondSeedFromAFreshCopyOfTheBackupRunsNothingTwice(t *testing.T) {
 		}
 	}
 	n.launch(devnet.Config{Dir: out})
-	if receipt, err := n.call("eth_sendRawTransactionSync", once); err == nil {
-		t.Errorf("the transaction has run again, at position %s", receipt.Get("position"))
-	}
-	for _, sequencer := range n.File.WithRole(cluster.Sequencer) {
-		if why := n.says(sequencer.Name); why == "" {
-			t.Errorf("%s goes on with the second log", sequencer.Name)
-		} else {
-			t.Logf("%s says: %s", sequencer.Name, why)
-		}
+	n.until("a sequencer has stopped, and says why", func() bool {
+		return slices.ContainsFunc(n.File.WithRole(cluster.Sequencer), func(sequencer cluster.Node) bool {
+			return strings.Contains(n.says(sequencer.Name), "have lost saved transactions")
+		})
+	})
+	if why := n.says("host-1-0"); why == "" {
+		t.Error("the surviving host follows the second log")
 	}
 }

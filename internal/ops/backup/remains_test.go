@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/relay/logstore"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// raftRemnant returns a sequencer's, with an empty archive and batches of these hashes.
+func raftRemnant(t *testing.T, term, committed uint64, hashes ...uint64) *remnant {
+	archive, err := logstore.Open(logstore.Options{FS: vfs.NewMem(), Dir: "/relay", Log: slog.New(slog.DiscardHandler), Damaged: func(error) {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = archive.Close() })
+	raft := &sequencer.Remains{Committed: committed, End: protocol.LogEnd{Term: term, Index: uint64(len(hashes))}}
+	for _, hash := range hashes {
+		raft.Batches = append(raft.Batches, &entry.Batch{Seq: raft.Head.Seq + 1, Parent: raft.Head.Hash, Hash: hash})
+		raft.Head = protocol.Head{Seq: raft.Head.Seq + 1, Hash: hash}
+	}
+	return &remnant{archive: archive, raft: raft}
+}
+
+func TestSurvivorsThatDifferAreAnError(t *testing.T) {
+	all := remnants{raftRemnant(t, 1, 3, 10, 21, 31), raftRemnant(t, 1, 2, 10, 20)}
+	if _, _, err := all.next(protocol.Head{}); !errors.Is(err, entry.ErrFork) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheUncommittedRestComesFromTheBestRaftLog(t *testing.T) {
+	all := remnants{raftRemnant(t, 1, 1, 10, 21, 31), raftRemnant(t, 2, 1, 10, 20)}
+	batches, committed, err := all.next(protocol.Head{Seq: 1, Hash: 10})
+	if err != nil || committed || len(batches) != 1 || batches[0].Hash != 20 {
+		t.Errorf("got %v, committed %t, %v", batches, committed, err)
+	}
+	if batches, _, err = all.next(protocol.Head{Seq: 2, Hash: 20}); err != nil || len(batches) > 0 {
+		t.Errorf("a replaced record follows: %v, %v", batches, err)
+	}
+}
