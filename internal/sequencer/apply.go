@@ -101,9 +101,11 @@ func (a *applier) run() (err error) {
 	for {
 		select {
 		case t := <-a.tasks:
+			a.s.progress.applyingSince.Store(int64(uptime()))
 			if err := a.do(t); err != nil {
 				return fmt.Errorf("apply record %d of the Raft log: %w", t.record.Index, err)
 			}
+			a.s.progress.applyingSince.Store(0)
 		case <-a.s.ctx.Done():
 			return nil
 		}

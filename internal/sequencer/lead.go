@@ -335,7 +335,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		r, more = s.inbox.takeRound()
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
 		r.proposal.Rules, r.proposal.Derived = l.rules, *s.applier.chain.last.Load()
-		r.proposal.Full = s.applier.relay.Full() != "" || !s.applier.takesRecords()
+		r.proposal.Full = s.full() != "" || !s.applier.takesRecords()
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
 			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))

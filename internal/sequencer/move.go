@@ -31,7 +31,8 @@ func (s *sequencer) serveMoves() {
 }
 
 // driveMoves has the leader see each move to its end, whatever becomes of the operator who began it.
+// While the log is full, moves wait: their pages would use up the disks' reserve, even if they were refused.
 func (s *sequencer) driveMoves() error {
-	mover.Run(s.ctx, s.env.Network, s.env.Log, func() bool { return s.leads.Load() && s.applier.moving.Load() })
+	mover.Run(s.ctx, s.env.Network, s.env.Log, func() bool { return s.leads.Load() && s.applier.moving.Load() && s.full() == "" })
 	return nil
 }

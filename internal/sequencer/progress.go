@@ -22,10 +22,11 @@ const (
 // A progress tells whether the log moves and saved transactions finish. Each stage of the pipeline leaves
 // its part where any goroutine can read it, so the answer comes even if that stage is the one that hangs.
 type progress struct {
-	appliedAt    atomic.Int64 // on the clock of uptime
-	writingSince atomic.Int64 // 0 while the writer is idle
-	unconfirmed  atomic.Pointer[string]
-	survey       atomic.Pointer[protocol.LogHealth]
+	appliedAt     atomic.Int64 // on the clock of uptime
+	writingSince  atomic.Int64 // 0 while the writer is idle
+	applyingSince atomic.Int64 // likewise for the applier
+	unconfirmed   atomic.Pointer[string]
+	survey        atomic.Pointer[protocol.LogHealth]
 
 	// These are the applier's.
 	surveyedAt time.Duration

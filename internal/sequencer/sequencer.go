@@ -37,7 +37,7 @@ import (
 const (
 	maxEvents = 4096
 	// If the disk or the applier is this many steps behind, the loop waits for it,
-	// falls silent, and so gives up the lead.
+	// falls silent, and so gives up the lead. It usually has by then: see fitness.
 	maxBacklog = 8192
 )
 
@@ -57,6 +57,7 @@ type sequencer struct {
 	progress progress
 	notes    notebook
 	proofs   proofs
+	fitness  fitness
 
 	// The rest belongs to the loop.
 	raft       *consensus.Node
@@ -106,6 +107,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
 	s.clock = clock.New(s.moment(time.Now()))
 	s.applier = newApplier(s, embedded, c)
+	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
 	s.reportTable()
 	s.watchProgress()
@@ -116,7 +118,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.servePeers()
 	s.serveProofs()
 	s.serveOperator()
-	env.OnHealth(func(health *protocol.HealthReply) { health.Leads = s.leads.Load() })
+	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, embedded.Wait} {
 		workers.Go(work)
 	}
@@ -178,6 +180,7 @@ func (s *sequencer) tick() {
 	default:
 		s.prepare()
 	}
+	s.judgeFitness()
 	s.report()
 }
 

@@ -52,6 +52,7 @@ func (s *sequencer) nameOf(id uint64) string {
 // encode returns a request that is good until the next call.
 func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
 	request := &protocol.RaftRequest{From: m.From, WallMs: s.clock.Read(s.moment(time.Now())).Milliseconds(), Survey: m.Survey, Report: m.Report}
+	request.Fitness = s.fitness.own
 	if m.Raft != nil {
 		s.transport.buffer, _ = proto.MarshalOptions{}.MarshalAppend(s.transport.buffer[:0], m.Raft) // every message is valid
 		request.Raft = s.transport.buffer
@@ -114,7 +115,7 @@ func (s *sequencer) resign() {
 }
 
 func (s *sequencer) servePeers() {
-	s.transport.inbound = map[uint64]context.Context{}
+	s.transport.inbound, s.fitness.peers = map[uint64]context.Context{}, map[uint64]heardFitness{}
 	protocol.Raft.HandleInline(s.env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
 		m := consensus.Message{From: request.From, Survey: request.Survey, Report: request.Report}
 		if len(request.Raft) > 0 {
@@ -126,7 +127,10 @@ func (s *sequencer) servePeers() {
 		}
 		done := func(err error) { reply(&protocol.None{}, err) }
 		if m.Raft.GetType() != pb.MsgSnap {
-			done(s.offer(func() { s.receive(connection, m, request.WallMs) }))
+			done(s.offer(func() {
+				s.fitness.peers[m.From] = heardFitness{request.Fitness, time.Now()}
+				s.receive(connection, m, request.WallMs)
+			}))
 		} else if err := s.offer(func() { s.receiveSnapshot(m, done) }); err != nil {
 			done(err)
 		}

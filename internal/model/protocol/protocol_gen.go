@@ -2669,6 +2669,48 @@ func (z *Finished) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Fitness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Hangs)
+	o = msgp.AppendBool(o, z.Full)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Hangs, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hangs")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Fitness) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -8453,10 +8495,14 @@ func (z *Quarantines) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendInt64(o, z.WallMs)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Fitness.Hangs)
+	o = msgp.AppendBool(o, z.Fitness.Full)
 	o = msgp.AppendBytes(o, z.Raft)
 	if z.Survey == nil {
 		o = msgp.AppendNil(o)
@@ -8486,8 +8532,8 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.From, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8498,6 +8544,26 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "WallMs")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Fitness.Hangs, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness", "Hangs")
+		return
+	}
+	z.Fitness.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness", "Full")
 		return
 	}
 	z.Raft, bts, err = msgp.ReadBytesBytes(bts, z.Raft)
@@ -8515,14 +8581,14 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Survey == nil {
 			z.Survey = new(Survey)
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8558,7 +8624,7 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Raft)
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Raft)
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {

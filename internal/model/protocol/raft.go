@@ -2,7 +2,7 @@ package protocol
 
 import "weft.dev/weft/internal/platform/rpc"
 
-//msgp:tuple RaftRequest LogEnd Survey Report Membership RaftSnapshotRequest RaftSnapshotReply
+//msgp:tuple RaftRequest Fitness LogEnd Survey Report Membership RaftSnapshotRequest RaftSnapshotReply
 
 // Sequencers call these on each other.
 var (
@@ -14,11 +14,18 @@ var (
 
 // A RaftRequest holds one of Raft, Survey and Report.
 type RaftRequest struct {
-	From   uint64
-	WallMs int64  // the sender's opinion of the time
-	Raft   []byte // a raftpb.Message
-	Survey *Survey
-	Report *Report
+	From    uint64
+	WallMs  int64 // the sender's opinion of the time
+	Fitness Fitness
+	Raft    []byte // a raftpb.Message
+	Survey  *Survey
+	Report  *Report
+}
+
+// A Fitness says what keeps a sequencer from its work. The zero value is a healthy one's.
+type Fitness struct {
+	Hangs bool // a write, or the applying of a record, has taken seconds
+	Full  bool // it has too little room for new transactions
 }
 
 // A LogEnd names the last record of a Raft log.

@@ -79,10 +79,13 @@ func (n *Node) Disconnected(peer uint64) {
 }
 
 // Resign asks the voter that is furthest along to take the lead at once.
-func (n *Node) Resign() {
+func (n *Node) Resign() { n.ResignFor(func(Follower) bool { return true }) }
+
+// ResignFor is Resign among the voters that pass a test. It reports whether there was one.
+func (n *Node) ResignFor(fit func(Follower) bool) bool {
 	var heir Follower
 	for _, f := range n.Followers() {
-		if f.Voter && f.Live && f.Match > heir.Match {
+		if f.Voter && f.Live && f.Match > heir.Match && fit(f) {
 			heir = f
 		}
 	}
@@ -90,4 +93,5 @@ func (n *Node) Resign() {
 		n.collect() // the heir must get the last records first
 		n.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &n.ID, To: &heir.ID, Term: n.raft.BasicStatus().Term})
 	}
+	return heir.ID != 0
 }

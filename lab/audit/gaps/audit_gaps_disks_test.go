@@ -24,7 +24,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/health"
-	"weft.dev/weft/lab/known"
 )
 
 // P5. Group 1's disks hang. Two heavy calls of one of its contracts are saved, and the second also counts on a contract of group 2.
@@ -73,7 +72,6 @@ func TestAuditAGroupWhoseDisksHangHoldsUpNobodyElse(t *testing.T) {
 
 // The leader's disk hangs, and two healthy sequencers are a quorum. The operator changes the list of nodes, to replace it.
 func TestAuditALeaderWhoseDiskHangsDoesNotStopTheLog(t *testing.T) {
-	known.Bug(t, 38)
 	counter := gapsAddressIn(2, "counter")
 	n := gapsStart(t, devnet.Config{Shape: cluster.Shape{Replicas: 1}, Genesis: map[common.Address]cluster.Account{counter: {Code: gapsCounter()}}})
 	count := func(within time.Duration) error {
@@ -106,7 +104,6 @@ func TestAuditALeaderWhoseDiskHangsDoesNotStopTheLog(t *testing.T) {
 
 // A sequencer whose disk hangs saves nothing, so the others have no spare. The operator must be told.
 func TestAuditASequencerWhoseDiskHangsIsNotCalledHealthy(t *testing.T) {
-	known.Bug(t, 38)
 	counter := gapsAddressIn(2, "counter")
 	n := gapsStart(t, devnet.Config{Shape: cluster.Shape{Replicas: 1}, Genesis: map[common.Address]cluster.Account{counter: {Code: gapsCounter()}}})
 	leader := n.leader()

@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 const gapsSlotsPerFill = 700
@@ -47,7 +46,6 @@ func (n *gapsNet) fill(contract common.Address, slots int) {
 // When the sequencers' disks are nearly full, new transactions are refused, so that the nodes stay up.
 // A move must wait then too.
 func TestAuditAMoveDoesNotFillTheSequencersDisks(t *testing.T) {
-	known.Bug(t, 47)
 	large := gapsAddressIn(1, "large")
 	n := gapsStart(t, devnet.Config{Shape: cluster.Shape{Replicas: 1}, Genesis: map[common.Address]cluster.Account{large: {Code: gapsFiller()}}})
 	n.fill(large, 200_000)
