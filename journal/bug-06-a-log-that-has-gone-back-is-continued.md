@@ -11,7 +11,7 @@ The only check was against the leader's own relay. No other node showed what it 
 - **Every node has a proof** (`protocol.Proof`): the newest batch that it has seen. A host's is saved in the same write as its state, and travels with
   copies and results. A relay's is its head, history's its last sealed block, and a gateway's or lane's its newest head from the leader. Each also saves it in a file, once a second.
 - **It goes ahead of every call** to a sequencer or relay, in the frame that names the log. The leader answers only if its log has that batch, and a relay
-  gives a host entries only then. A node that starts, or gets no further for two seconds, shows it to all sequencers. An old proof is looked up in the archive, and
+  gives a host entries only then. A node that starts, or gets no further for 1.5 s, shows it to all sequencers, also once it has stopped as forked. An old proof is looked up in the archive, and
   beyond the retention in history: a block that was made a second time has another time.
 - **A leader canvasses all nodes before it opens,** if most sequencers have restarted since the log last grew. So a gateway that remembers nothing is safe too.
 - **A log that lacks a proof stops.** All sequencers note that on their disks, and say it on `/readyz` and so in `weft status`. They go on only once their log has that batch. A commit index that a
@@ -36,6 +36,7 @@ None of this was measured.
 - Two new methods and two new files. Sequencers and relays may ask history for a block.
 
 ## What is left
-- The log goes on while nobody who knows better can be heard, and stops when one returns.
+- The log goes on while nobody who knows better can be heard, and stops when one returns. A host that was only paused can answer a read from its own
+  branch in the moment between its return and that stop.
 - A proof from beyond the retention passes if history is down, or has dropped that block.
 - A log that goes back by under a second, and is past the proof within that same second, is taken for a fork: only the witness stops.

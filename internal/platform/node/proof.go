@@ -16,8 +16,10 @@ const (
 	// proofFile holds the newest proof that the node had a moment ago.
 	proofFile      = "reached"
 	saveProofEvery = time.Second
-	// A node whose proof has not moved for this long shows it to the sequencers.
-	showProofEvery = 2 * time.Second
+	// A node whose proof has not moved for stuckAfter shows it to the sequencers, and again every showAgainAfter.
+	stuckAfter     = 1500 * time.Millisecond
+	showAgainAfter = time.Second
+	lookEvery      = 250 * time.Millisecond
 )
 
 // Testify answers protocol.AskProof with a proof.
@@ -61,21 +63,33 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	})
 }
 
-// showProof speaks up at the start, and whenever the node gets no further: relays refuse a caller whose proof they lack.
+// showProof speaks up at the start, while the role finds what its disk has, and whenever
+// the node gets no further: relays refuse a caller whose proof they lack.
 func (e *Env) showProof(ctx context.Context) {
-	for last := e.Network.Reached(); ; {
+	var last protocol.Proof
+	var movedAt, shownAt time.Time
+	for began, more := time.Now(), true; more; more = wait.For(ctx, lookEvery) {
 		p := e.Network.Reached()
-		if p.Seq > 0 && p == last {
-			for _, m := range e.Network.WithRole(cluster.Sequencer) {
-				protocol.ShowProof.Go(m.Peer, &protocol.Testimony{Proof: p}, func(ruling *protocol.Ruling, err error) {
-					if err == nil && ruling.Astray != "" {
-						e.Stop(fmt.Errorf("%w: %s", entry.ErrFork, ruling.Astray))
-					}
-				})
-			}
+		due := time.Since(movedAt) > stuckAfter && time.Since(shownAt) > showAgainAfter
+		if p != last {
+			last, movedAt, due = p, time.Now(), time.Since(began) < stuckAfter
 		}
-		if last = p; !wait.For(ctx, showProofEvery) {
-			return
+		if !due || p.Seq == 0 {
+			continue
+		}
+		shownAt = time.Now()
+		for _, m := range e.Network.WithRole(cluster.Sequencer) {
+			protocol.ShowProof.Go(m.Peer, &protocol.Testimony{Proof: p}, func(ruling *protocol.Ruling, err error) {
+				if err == nil && ruling.Astray != "" {
+					go e.stopAstray(ruling.Astray)
+				}
+			})
 		}
 	}
+}
+
+func (e *Env) stopAstray(why string) {
+	e.roster.mu.Lock() // the role may be starting again, after a quarantine
+	defer e.roster.mu.Unlock()
+	e.roster.stop(fmt.Errorf("%w: %s", entry.ErrFork, why))
 }

@@ -155,6 +155,7 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 	fork = fmt.Errorf("stopped, because %w; see \"A fork\" in docs/upgrades.md", fork)
 	e.Log.Error(fork.Error())
 	e.trouble.Store(&fork)
+	go e.showProof(ctx) // it may be the sequencers that have left the true log
 	e.mu.Lock()
 	e.describers = []func(*protocol.HealthReply){func(health *protocol.HealthReply) { health.Forked = true }}
 	e.mu.Unlock()

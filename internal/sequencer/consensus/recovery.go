@@ -294,7 +294,9 @@ func (n *Node) admit(m *pb.Message) bool {
 		}
 		fallthrough
 	case pb.MsgVote:
-		return m.GetTerm() > r.abstain && r.reaches(protocol.LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()})
+		// A log that ends before a committed record can have a later term only if it was led apart, from an old disk.
+		whole := m.GetIndex() >= n.raft.BasicStatus().GetCommit()
+		return whole && m.GetTerm() > r.abstain && r.reaches(protocol.LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()})
 	case pb.MsgTimeoutNow:
 		return r.done
 	case pb.MsgHeartbeat:

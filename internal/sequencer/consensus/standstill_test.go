@@ -58,3 +58,16 @@ func TestAMissingRecordIsRememberedAcrossRestarts(t *testing.T) {
 		t.Errorf("the one without the records has %+v", laggard.Status())
 	}
 }
+
+// That is the log of a sequencer which went back, led apart from the others, and has a later term to show for it.
+func TestNoVoteForALogThatEndsBeforeTheCommit(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	leader, others := w.roles()
+	voter, outvoted := others[0], others[1]
+	voter.Disconnected(leader.id)
+	term := voter.Status().Term + 5
+	voter.Step(Message{Raft: &pb.Message{Type: pb.MsgVote.Enum(), From: &outvoted.id, Term: &term, LogTerm: new(term - 1), Index: new(voter.Status().Commit - 1)}})
+	if voter.raft.BasicStatus().GetVote() == outvoted.id && voter.Status().Term == term {
+		t.Error("it got the vote")
+	}
+}
