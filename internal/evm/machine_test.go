@@ -85,7 +85,7 @@ func TestAccesses(t *testing.T) {
 		"nor is a contract":        {a: codeHash(b), b: p().Op(vm.STOP), msg: Message{Nonce: 5}, want: "A.code B.code"},
 		"an empty account":         {a: codeHash(nobody), msg: Message{Nonce: 5}, want: "A.code N.code N.nonce N.balance"},
 		"created, then destructed": {a: p().Create2(shortLived, 0), b: p().Op(vm.STOP), msg: Message{Nonce: 5}, want: "A.code A.nonce=1 new.code new.nonce new.1 B.code new.balance"},
-		"a call from a contract":   {a: p().Create2(nil, 0), msg: Message{From: a, Nonce: 5, Call: true}, want: "A.code A.nonce=1 new.code new.nonce=1"},
+		"a call from a contract":   {a: p().Create2(nil, 0), msg: Message{From: a, Nonce: 5, Call: true}, want: "A.code A.nonce=2 new.code new.nonce=1"},
 	} {
 		if c.msg.To = &a; c.msg.From != a {
 			c.msg.From = sender

@@ -29,6 +29,9 @@ func precompileAt(a common.Address) vm.PrecompiledContract {
 	return precompiles[a]
 }
 
+// IsPrecompile reports whether a call of the address runs no code of the state.
+func IsPrecompile(a common.Address) bool { return isPrecompile(a) }
+
 func isPrecompile(a common.Address) bool { return precompileAt(a) != nil }
 
 // isHashOrCopy reports whether a precompile is SHA-256, RIPEMD-160 or the identity, which are cheap.

@@ -44,7 +44,12 @@ func (w *world) GetNonce(a common.Address) uint64 {
 	if w.hasLocalNonce(a) {
 		return w.senderNonce
 	}
-	return binary.BigEndian.Uint64(w.fetch(&w.account(a).nonce, a, entry.Nonce, common.Hash{}).After[24:])
+	access := w.fetch(&w.account(a).nonce, a, entry.Nonce, common.Hash{})
+	nonce := binary.BigEndian.Uint64(access.After[24:])
+	if a == w.sender && access.After == access.Before { // the call raised it before its code was known
+		nonce += w.senderNonce - w.firstNonce
+	}
+	return nonce
 }
 
 func (w *world) SetNonce(a common.Address, nonce uint64, _ tracing.NonceChangeReason) {

@@ -22,6 +22,7 @@ type world struct {
 
 	sender      common.Address
 	senderNonce uint64
+	firstNonce  uint64 // the message's
 	signed      bool
 	// buyingGas is set while go-ethereum checks that the sender can pay for its gas.
 	buyingGas bool
@@ -93,6 +94,7 @@ type abort struct{}
 func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.state, w.hooks = state, hooks
 	w.sender, w.senderNonce, w.signed, w.buyingGas = msg.From, msg.Nonce, !msg.Call, false
+	w.firstNonce = msg.Nonce
 	w.accounts.reset()
 	w.slots.reset()
 	w.accesses, w.journal, w.snapshots = emptied(w.accesses), emptied(w.journal), emptied(w.snapshots)

@@ -63,8 +63,10 @@ func (h *historian) serve() {
 		code, err := h.catalog.Code(ctx, request.Hash)
 		return &protocol.CodeReply{Code: code}, err
 	})
+	firstNonces := h.env.Cluster.GenesisNonces()
 	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 		sent, err := h.catalog.Sent(ctx, request.Address, request.At)
+		sent = max(sent, firstNonces[request.Address]) // no segment has those
 		return &protocol.SenderReply{Nonce: sent, Pending: sent}, err
 	})
 	handle(h, protocol.Entries, h.entries)

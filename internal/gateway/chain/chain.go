@@ -8,6 +8,7 @@ package chain
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -33,6 +34,7 @@ type Chain struct {
 	blocks     *lru.Cache[uint64, *Block]
 	loading    singleflight.Group
 	rebuilding *share.Turns
+	stalledAt  sync.Map // when each group was last found to have stalled
 	work       *share.Work
 	lookups    *share.Work // an account of their own, so that no receipt waits for its client's searches
 }
@@ -90,8 +92,17 @@ type Point struct {
 	Ancestry entry.Ancestry
 }
 
-// Point returns the head's.
-func (h Head) Point() Point { return Point{h.Position, h.Number(), h.Time, h.Ancestry} }
+// Point returns the head's position in the latest block.
+func (h Head) Point() Point {
+	if h.Number() == h.Block {
+		return h.Pending()
+	}
+	parent := h.Ancestry.Parent()
+	return Point{h.Position, h.Number(), parent.Time(), parent}
+}
+
+// Pending returns the head's position in the open block.
+func (h Head) Pending() Point { return Point{h.Position, h.Block, h.Time, h.Ancestry} }
 
 // PointAt returns the point of a saved position.
 func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point, error) {

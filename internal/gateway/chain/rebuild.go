@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/gateway/identity"
@@ -15,12 +16,16 @@ import (
 const (
 	// suspectAfter is how often a read that waits for a group checks that the group is alive.
 	suspectAfter = 25 * time.Millisecond
+	// A group that answers pings, but no search within stalledAfter, has stalled: it may be cut off from the log.
+	stalledAfter = 750 * time.Millisecond
+	// For stalledFor, reads then don't wait to find that out again, unless the group answers one.
+	stalledFor = 5 * time.Second
 	// rebuiltAtOnce bounds the reads that take a suspected group's events from other groups.
 	rebuiltAtOnce = 8
 )
 
-// eventsOf returns a page of the matching events of a group's contracts. If the group is
-// suspected to be down, they are rebuilt from the log, unless the group comes back first.
+// eventsOf returns a page of the matching events of a group's contracts. If the group is suspected
+// to be down or has stalled, they are rebuilt from the log, unless the group answers first.
 func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -29,17 +34,32 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 		err  error
 	}
 	answers := make(chan answer, 2)
+	var sentAt atomic.Pointer[time.Time] // nil while the search waits for its client's turn
 	rescue := time.AfterFunc(suspectAfter, func() {
-		for ctx.Err() == nil && !c.network.GroupSuspected(g) {
+		stalled := false
+		for ; !stalled && ctx.Err() == nil && !c.network.GroupSuspected(g); stalled = c.hasStalled(g, sentAt.Load()) {
 			time.Sleep(suspectAfter)
 		}
+		if ctx.Err() != nil {
+			return
+		}
+		// A client can slow a group down, so it pays for this way round.
+		page, err := c.rebuild(ctx, g, request, stalled)
+		if err == nil && stalled {
+			c.stalledAt.Store(g, time.Now())
+		}
 		// History has what the log has pruned. After any other failure, only the group can answer.
-		if page, err := c.rebuild(ctx, g, request); err == nil || rpc.CodeOf(err) == rpc.Pruned && len(c.network.History()) > 0 {
+		if err == nil || rpc.CodeOf(err) == rpc.Pruned && len(c.network.History()) > 0 {
 			answers <- answer{page, err}
 		}
 	})
 	defer rescue.Stop()
-	go c.searchGroup(ctx, g, request, func(page *protocol.LogsReply, err error) { answers <- answer{page, err} })
+	go c.searchGroup(ctx, g, request, func() { sentAt.Store(new(time.Now())) }, func(page *protocol.LogsReply, err error) {
+		if err == nil {
+			c.stalledAt.Delete(g)
+		}
+		answers <- answer{page, err}
+	})
 	select {
 	case a := <-answers:
 		return a.page, a.err
@@ -48,9 +68,17 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 	}
 }
 
+func (c *Chain) hasStalled(g entry.Group, sentAt *time.Time) bool {
+	if sentAt == nil {
+		return false
+	}
+	at, known := c.stalledAt.Load(g)
+	return time.Since(*sentAt) > stalledAfter || known && time.Since(at.(time.Time)) < stalledFor
+}
+
 // rebuild takes a group's events from the outcomes of its entries. Another participant
 // has each of those, or else some host recomputes it.
-func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest, charged bool) (*protocol.LogsReply, error) {
 	ctx, endTurn := context.WithCancel(ctx)
 	defer endTurn()
 	if err := c.rebuilding.Take(ctx, identity.Of(ctx)); err != nil {
@@ -61,6 +89,9 @@ func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.Lo
 		listed, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, slowPatience)
 		if err != nil {
 			return nil, err
+		}
+		if charged {
+			c.work.Charge(identity.Of(ctx), time.Duration(1+len(listed.Entries))*RequestCost)
 		}
 		events := make([][]protocol.Event, len(listed.Entries))
 		err = each(ctx, len(events), func(ctx context.Context, i int) (err error) {

@@ -58,13 +58,14 @@ func searchCost(request *protocol.LogsRequest, page *protocol.LogsReply) time.Du
 	return FilterCost(&request.Filter) + time.Duration(page.WorkMicros)*time.Microsecond
 }
 
-// searchGroup asks a group's hosts for a page of events, at the client's turn. It calls done once, which must not block.
-func (c *Chain) searchGroup(ctx context.Context, g entry.Group, request *protocol.LogsRequest, done func(*protocol.LogsReply, error)) {
+// searchGroup asks a group's hosts for a page of events, at the client's turn. It calls sent then, and done once, which must not block.
+func (c *Chain) searchGroup(ctx context.Context, g entry.Group, request *protocol.LogsRequest, sent func(), done func(*protocol.LogsReply, error)) {
 	end, err := c.work.Begin(ctx, identity.Of(ctx), g)
 	if err != nil {
 		done(nil, err)
 		return
 	}
+	sent()
 	peers.Go(ctx, c.network.Hosts(g), protocol.Logs, request, slowPatience, func(page *protocol.LogsReply, err error) {
 		end(c.HostsCost(searchCost(request, page)))
 		done(page, err)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -15,6 +17,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -24,7 +27,8 @@ import (
 // codeReverted is go-ethereum's error code for a revert, whose bytes are the error's data.
 const codeReverted = 3
 
-// callArgs is an unsigned transaction. Its prices are ignored.
+// callArgs is an unsigned transaction. It may have any prices, as a signed one may, since gas is free.
+// As in go-ethereum, a call has its sender's nonce, whichever it names.
 type callArgs struct {
 	From           common.Address   `json:"from"`
 	To             *common.Address  `json:"to"`
@@ -34,10 +38,14 @@ type callArgs struct {
 	Input          *hexutil.Bytes   `json:"input"`
 	AccessList     types.AccessList `json:"accessList"`
 	Authorizations []struct{}       `json:"authorizationList"`
+	ChainID        *hexutil.Big     `json:"chainId"`
+	BlobHashes     []hexutil.Bytes  `json:"blobVersionedHashes"`
+	Blobs          []hexutil.Bytes  `json:"blobs"`
 }
 
 // A simulation runs one message, as often as it takes, on one state.
 type simulation struct {
+	backend   *backend
 	at        entry.Position
 	view      *dryrun.View
 	env       evm.Env
@@ -46,17 +54,21 @@ type simulation struct {
 }
 
 func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (*simulation, error) {
-	message, err := args.message(b.limits.CallGas)
-	if err != nil {
-		return nil, err
-	}
 	head, at, err := b.point(ctx, orLatest(r))
 	if err != nil {
 		return nil, err
 	}
-	s := &simulation{at: at.Position, view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
-	if overrides != nil {
-		if s.overrides, err = *overrides, overrides.check(); err != nil {
+	return b.simulateAt(ctx, args, head, at, overrides, block)
+}
+
+func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head, at chain.Point, overrides *stateOverrides, block *blockOverrides) (*simulation, error) {
+	message, err := args.message(b.limits.CallGas)
+	if err = cmp.Or(err, args.checkChain(b.chainID), block.check()); err != nil {
+		return nil, err
+	}
+	s := &simulation{backend: b, at: at.Position, view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
+	if overrides != nil { // true nonces are added to the copy
+		if s.overrides, err = maps.Clone(*overrides), overrides.check(); err != nil {
 			return nil, err
 		}
 	}
@@ -74,11 +86,20 @@ func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, over
 	return s, err
 }
 
+func (args *callArgs) checkChain(chainID uint64) error {
+	if given := args.ChainID.ToInt(); given != nil && (!given.IsUint64() || given.Uint64() != chainID) {
+		return jsonrpc.Errorf(jsonrpc.InvalidParams, "chainId does not match node's (have=%v, want=%v)", given, chainID)
+	}
+	return nil
+}
+
 func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 	message := evm.Message{From: args.From, To: args.To, Gas: mostGas, AccessList: args.AccessList, Call: true}
 	switch {
 	case len(args.Authorizations) > 0:
 		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.SetCodeTxType)
+	case len(args.BlobHashes) > 0 || len(args.Blobs) > 0:
+		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.BlobTxType)
 	case args.Input != nil && args.Data != nil && !bytes.Equal(*args.Input, *args.Data):
 		return message, jsonrpc.Errorf(jsonrpc.InvalidParams, `both "data" and "input" are set and not equal`)
 	case args.Input != nil:
@@ -96,9 +117,29 @@ func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 }
 
 func (s *simulation) run(ctx context.Context) (*evm.Result, error) {
-	return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-		return machine.Run(env, &s.message, overridden{state, s.overrides})
+	return s.backend.withTrueNonces(ctx, s.at, s.overrides, func() (*evm.Result, error) {
+		return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+			return machine.Run(env, &s.message, overridden{state, s.overrides})
+		})
 	})
+}
+
+// withTrueNonces runs again whenever a run has used the nonce of a sender that has been given code.
+// The state says only that it has sent, so its true nonce is added to the overrides.
+func (b *backend) withTrueNonces(ctx context.Context, at entry.Position, overrides stateOverrides, run func() (*evm.Result, error)) (*evm.Result, error) {
+	for {
+		result, err := run()
+		if err != nil || len(overrides) == 0 {
+			return result, err
+		}
+		unsure := slices.DeleteFunc(senders(result.Accesses, overrides), func(a common.Address) bool { return overrides[a].Code == nil })
+		if len(unsure) == 0 {
+			return result, nil
+		}
+		if err := b.addNonces(ctx, at, overrides, unsure); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // failure words a failed run as go-ethereum does.
@@ -114,6 +155,10 @@ func failure(result *evm.Result) error {
 }
 
 func (e eth) Call(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
+	return whileLatest(r, func() (hexutil.Bytes, error) { return e.call(ctx, args, r, overrides, block) })
+}
+
+func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
 	s, err := e.simulate(ctx, args, r, overrides, block)
 	if err != nil {
 		return nil, err
@@ -134,6 +179,10 @@ func (e eth) Call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 // EstimateGas gives enough for this second and the next. Many contracts do more
 // in the first call of a second, and the transaction may land on either side.
 func (e eth) EstimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
+	return whileLatest(r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
+}
+
+func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
 	s, err := e.simulate(ctx, args, r, overrides, block)
 	if err != nil {
 		return 0, err
@@ -192,6 +241,10 @@ type accessListReply struct {
 }
 
 func (e eth) CreateAccessList(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides) (*accessListReply, error) {
+	return whileLatest(r, func() (*accessListReply, error) { return e.createAccessList(ctx, args, r, overrides) })
+}
+
+func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides) (*accessListReply, error) {
 	s, err := e.simulate(ctx, args, r, overrides, nil)
 	if err != nil {
 		return nil, err
@@ -211,15 +264,24 @@ func (e eth) CreateAccessList(ctx context.Context, args callArgs, r *blockRef, o
 	return reply, nil
 }
 
-// accessList leaves out the sender and the recipient, which are warm anyway, unless their storage is used.
+// accessList adds to the message's own. It leaves out the sender and the recipient, which are warm anyway, unless their storage is used.
 func accessList(message *evm.Message, accesses []evm.Access) types.AccessList {
 	to := crypto.CreateAddress(message.From, message.Nonce)
 	if message.To != nil {
 		to = *message.To
 	}
-	list, rows := types.AccessList{}, map[common.Address]int{}
+	var keys []entry.Key
+	for _, given := range message.AccessList {
+		keys = append(keys, entry.Key{Address: given.Address, Kind: entry.Code})
+		for _, slot := range given.StorageKeys {
+			keys = append(keys, entry.Key{Address: given.Address, Kind: entry.Storage, Slot: slot})
+		}
+	}
 	for _, access := range accesses {
-		key := access.Key
+		keys = append(keys, access.Key)
+	}
+	list, rows, listed := types.AccessList{}, map[common.Address]int{}, map[entry.Key]bool{}
+	for _, key := range keys {
 		if key.Kind != entry.Storage && (key.Address == message.From || key.Address == to) {
 			continue
 		}
@@ -228,7 +290,8 @@ func accessList(message *evm.Message, accesses []evm.Access) types.AccessList {
 			row, rows[key.Address] = len(list), len(list)
 			list = append(list, types.AccessTuple{Address: key.Address, StorageKeys: []common.Hash{}})
 		}
-		if key.Kind == entry.Storage {
+		if key.Kind == entry.Storage && !listed[key] {
+			listed[key] = true
 			list[row].StorageKeys = append(list[row].StorageKeys, key.Slot)
 		}
 	}

@@ -50,6 +50,9 @@ func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest b
 		if len(*percentiles) > maxPercentiles {
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "more than %d reward percentiles", maxPercentiles)
 		}
+		if p := *percentiles; !slices.IsSorted(p) || p[0] < 0 || p[len(p)-1] > 100 {
+			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid reward percentile: they must rise from 0 to 100")
+		}
 		if bytes := int(n) * len(*percentiles) * len(`"0x0",`); bytes > smallFeeBytes {
 			if err := e.work.Pay(ctx, identity.Of(ctx), time.Duration(bytes)*share.ReplyByteCost); err != nil {
 				return nil, err

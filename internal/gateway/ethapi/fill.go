@@ -15,13 +15,11 @@ import (
 // txArgs is a call with the fields that only a transaction needs. Any of them may be missing.
 type txArgs struct {
 	callArgs
-	Type       *hexutil.Uint64 `json:"type"`
-	ChainID    *hexutil.Big    `json:"chainId"`
-	Nonce      *hexutil.Uint64 `json:"nonce"`
-	GasPrice   *hexutil.Big    `json:"gasPrice"`
-	FeeCap     *hexutil.Big    `json:"maxFeePerGas"`
-	TipCap     *hexutil.Big    `json:"maxPriorityFeePerGas"`
-	BlobHashes []hexutil.Bytes `json:"blobVersionedHashes"`
+	Type     *hexutil.Uint64 `json:"type"`
+	Nonce    *hexutil.Uint64 `json:"nonce"`
+	GasPrice *hexutil.Big    `json:"gasPrice"`
+	FeeCap   *hexutil.Big    `json:"maxFeePerGas"`
+	TipCap   *hexutil.Big    `json:"maxPriorityFeePerGas"`
 }
 
 type filledTransaction struct {
@@ -67,18 +65,21 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 // unsigned returns the transaction with the least prices that the arguments allow.
 func (args *txArgs) unsigned(chainID, nonce, gas uint64) (*types.Transaction, error) {
 	message, err := args.message(gas)
+	err = cmp.Or(err, args.checkChain(chainID))
 	chain, kind := new(big.Int).SetUint64(chainID), args.kind()
-	tip := cmp.Or(args.TipCap.ToInt(), new(big.Int))
+	tip := cmp.Or(args.TipCap.ToInt(), args.GasPrice.ToInt(), new(big.Int))
 	feeCap, price, value := cmp.Or(args.FeeCap.ToInt(), tip), cmp.Or(args.GasPrice.ToInt(), new(big.Int)), message.Value.ToBig()
 	switch {
 	case err != nil:
 		return nil, err
-	case args.ChainID != nil && args.ChainID.ToInt().Cmp(chain) != 0:
-		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "chainId does not match node's (have=%v, want=%v)", args.ChainID.ToInt(), chain)
 	case args.GasPrice != nil && (args.FeeCap != nil || args.TipCap != nil):
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified")
 	case feeCap.Cmp(tip) < 0:
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "maxFeePerGas (%v) < maxPriorityFeePerGas (%v)", feeCap, tip)
+	case kind < types.DynamicFeeTxType && (args.FeeCap != nil || args.TipCap != nil):
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "a transaction of type %d has no maxFeePerGas or maxPriorityFeePerGas", kind)
+	case kind == types.LegacyTxType && len(args.AccessList) > 0:
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "a transaction of type 0 has no accessList")
 	case kind == types.LegacyTxType:
 		return types.NewTx(&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: gas, To: args.To, Value: value, Data: message.Data}), nil
 	case kind == types.AccessListTxType:
@@ -91,8 +92,6 @@ func (args *txArgs) unsigned(chainID, nonce, gas uint64) (*types.Transaction, er
 
 func (args *txArgs) kind() uint64 {
 	switch {
-	case len(args.BlobHashes) > 0:
-		return types.BlobTxType
 	case args.Type != nil:
 		return uint64(*args.Type)
 	case args.GasPrice == nil:

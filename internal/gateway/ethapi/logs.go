@@ -94,9 +94,6 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.from.kind == c.to.kind && c.from.value > c.to.value {
-		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid block range params")
-	}
 	_, last, err := e.bounds(ctx, head, c.to)
 	if err != nil {
 		return nil, err
@@ -124,7 +121,9 @@ func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria
 		c.to = c.from
 		return err
 	}
-	c.to, err = b.resolve(ctx, head, c.to)
+	if c.to, err = b.resolve(ctx, head, c.to); err == nil && c.from.kind == c.to.kind && c.from.value > c.to.value {
+		return jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid block range params")
+	}
 	return err
 }
 

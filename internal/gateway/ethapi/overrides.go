@@ -1,7 +1,10 @@
 package ethapi
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
+	"maps"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -44,21 +47,46 @@ type blockOverrides struct {
 	Number *hexutil.Uint64 `json:"number"`
 	Time   *hexutil.Uint64 `json:"time"`
 
-	// The rest are constants here. eth_call ignores them, and eth_simulateV1 refuses other values.
+	// The rest are constants here. Other values are refused.
 	GasLimit     *hexutil.Uint64 `json:"gasLimit"`
 	BaseFee      *hexutil.Big    `json:"baseFeePerGas"`
 	BlobBaseFee  *hexutil.Big    `json:"blobBaseFee"`
 	FeeRecipient common.Address  `json:"feeRecipient"`
 	PrevRandao   common.Hash     `json:"prevRandao"`
 	Withdrawals  []struct{}      `json:"withdrawals"`
+	Difficulty   *hexutil.Big    `json:"difficulty"`
+	BeaconRoot   common.Hash     `json:"beaconRoot"`
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *blockOverrides) UnmarshalJSON(data []byte) error {
+	type fields blockOverrides
+	return unmarshalAll(data, (*fields)(o))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (a *accountOverride) UnmarshalJSON(data []byte) error {
+	type fields accountOverride
+	return unmarshalAll(data, (*fields)(a))
+}
+
+// unmarshalAll refuses a field that it does not know. Other nodes have other overrides, and other names for these.
+func unmarshalAll(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
 }
 
 func (o *blockOverrides) check() error {
+	if o == nil {
+		return nil
+	}
 	differs := func(given *hexutil.Big, constant *big.Int) bool {
 		return given != nil && given.ToInt().Cmp(constant) != 0
 	}
 	if o.GasLimit != nil && *o.GasLimit != entry.BlockGasLimit || differs(o.BaseFee, common.Big0) || differs(o.BlobBaseFee, common.Big1) ||
-		o.FeeRecipient != (common.Address{}) || o.PrevRandao != (common.Hash{}) || len(o.Withdrawals) > 0 {
+		o.FeeRecipient != (common.Address{}) || o.PrevRandao != (common.Hash{}) || len(o.Withdrawals) > 0 ||
+		differs(o.Difficulty, common.Big0) || o.BeaconRoot != (common.Hash{}) {
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "of a block only the number and the time can be overridden")
 	}
 	return nil
@@ -68,6 +96,9 @@ func (o stateOverrides) check() error {
 	for address, account := range o {
 		if account.State != nil && account.StateDiff != nil {
 			return jsonrpc.Errorf(jsonrpc.InvalidParams, "account %s has both 'state' and 'stateDiff'", address)
+		}
+		if account.Code != nil && evm.IsPrecompile(address) {
+			return jsonrpc.Errorf(jsonrpc.InvalidParams, "the code of a precompile, %s, can't be overridden", address)
 		}
 		if account.MovePrecompile != nil {
 			return jsonrpc.Errorf(jsonrpc.InvalidParams, "movePrecompileToAddress is not supported")
@@ -82,7 +113,7 @@ func (o stateOverrides) add(later stateOverrides) {
 		account := o[address]
 		account.Balance, account.Nonce, account.Code = cmp.Or(given.Balance, account.Balance), cmp.Or(given.Nonce, account.Nonce), cmp.Or(given.Code, account.Code)
 		if given.State != nil {
-			account.State, account.StateDiff = given.State, nil
+			account.State, account.StateDiff = maps.Clone(given.State), nil
 		}
 		for slot, value := range given.StateDiff {
 			account.store(slot, value)

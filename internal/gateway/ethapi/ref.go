@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,8 +13,10 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	nodes "weft.dev/weft/internal/platform/rpc"
 )
 
 var errNoBlock = errors.New("header not found")
@@ -126,10 +129,11 @@ func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at ch
 	if err != nil {
 		return head, chain.Point{}, err
 	}
-	at = head.Point()
 	switch r.kind {
+	case latest:
+		at = head.Point()
 	case pending:
-		at.Block = head.Block
+		at = head.Pending()
 	case byPosition:
 		at, err = b.chain.PointAt(ctx, head, entry.Position(r.value))
 	case byNumber:
@@ -139,6 +143,41 @@ func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at ch
 		}
 	}
 	return head, at, err
+}
+
+// pointBefore returns the state just before a block's transaction.
+func (b *backend) pointBefore(ctx context.Context, r blockRef, index uint64) (chain.Head, chain.Point, error) {
+	if r.kind == byPosition || r.kind == pending {
+		return chain.Head{}, chain.Point{}, jsonrpc.Errorf(jsonrpc.InvalidParams, "txIndex needs a block, and not a position or pending")
+	}
+	head, number, err := b.number(ctx, r)
+	if err != nil {
+		return head, chain.Point{}, err
+	}
+	span, err := b.span(ctx, head, number)
+	if err != nil {
+		return head, chain.Point{}, err
+	}
+	if index > uint64(span.Last+1-span.First) {
+		return head, chain.Point{}, fmt.Errorf("transaction index %d out of range for block %d", index, number)
+	}
+	at := span.End()
+	at.Position = span.First - 1 + entry.Position(max(index, 1)-1) // the opening transaction has no position
+	return head, at, nil
+}
+
+// latestTries bounds how often one read begins at the end of the log.
+const latestTries = 4
+
+// whileLatest runs a read of the state that r names. If that is the latest, and is pruned
+// while the read waits for a group, the read begins again at the new end of the log.
+func whileLatest[T any](r *blockRef, read func() (T, error)) (T, error) {
+	for kind, try := orLatest(r).kind, 1; ; try++ {
+		result, err := read()
+		if nodes.CodeOf(err) != nodes.Pruned || kind != latest && kind != pending || try == latestTries {
+			return result, err
+		}
+	}
 }
 
 // span is for a block that has to exist.

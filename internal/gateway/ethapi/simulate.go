@@ -1,6 +1,7 @@
 package ethapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,6 +81,10 @@ type simulator struct {
 }
 
 func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
+	return whileLatest(r, func() ([]*simulatedBlock, error) { return e.simulateV1(ctx, args, r) })
+}
+
+func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
 	if len(args.BlockStateCalls) == 0 {
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "empty input")
 	}
@@ -146,7 +151,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if err != nil {
 		return err
 	}
-	tx, err := args.unsigned(s.chainID, message.Nonce, message.Gas)
+	tx, err := args.unsigned(s.chainID, uint64(*cmp.Or(args.Nonce, new(hexutil.Uint64(message.Nonce)))), message.Gas)
 	if err != nil {
 		return err
 	}
@@ -154,8 +159,10 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if s.args.TraceTransfers {
 		do, run = s.view.DoTraced, (*evm.Machine).RunLoggingTransfers
 	}
-	result, err := do(ctx, evm.EnvOf(&s.place), func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-		return run(machine, env, &message, overridden{state, s.changes})
+	result, err := s.withTrueNonces(ctx, s.base.Position, s.changes, func() (*evm.Result, error) {
+		return do(ctx, evm.EnvOf(&s.place), func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+			return run(machine, env, &message, overridden{state, s.changes})
+		})
 	})
 	switch {
 	case err != nil:

@@ -13,11 +13,13 @@ import (
 )
 
 func (b *backend) get(ctx context.Context, key entry.Key, r *blockRef) (common.Hash, error) {
-	_, at, err := b.point(ctx, orLatest(r))
-	if err != nil {
-		return common.Hash{}, err
-	}
-	return b.runner.At(at.Position).Get(ctx, key)
+	return whileLatest(r, func() (common.Hash, error) {
+		_, at, err := b.point(ctx, orLatest(r))
+		if err != nil {
+			return common.Hash{}, err
+		}
+		return b.runner.At(at.Position).Get(ctx, key)
+	})
 }
 
 func (e eth) GetBalance(ctx context.Context, address common.Address, r *blockRef) (*hexutil.Big, error) {
@@ -35,21 +37,25 @@ func (e eth) GetStorageAt(ctx context.Context, address common.Address, slot stri
 }
 
 func (e eth) GetCode(ctx context.Context, address common.Address, r *blockRef) (hexutil.Bytes, error) {
-	_, at, err := e.point(ctx, orLatest(r))
-	if err != nil {
-		return nil, err
-	}
-	return e.runner.At(at.Position).Code(ctx, address)
+	return whileLatest(r, func() (hexutil.Bytes, error) {
+		_, at, err := e.point(ctx, orLatest(r))
+		if err != nil {
+			return nil, err
+		}
+		return e.runner.At(at.Position).Code(ctx, address)
+	})
 }
 
 func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r *blockRef) (hexutil.Uint64, error) {
-	ref := orLatest(r)
-	head, at, err := e.point(ctx, ref)
-	if err != nil {
-		return 0, err
-	}
-	nonce, err := e.nonce(ctx, head, at, address, ref.kind == pending)
-	return hexutil.Uint64(nonce), err
+	return whileLatest(r, func() (hexutil.Uint64, error) {
+		ref := orLatest(r)
+		head, at, err := e.point(ctx, ref)
+		if err != nil {
+			return 0, err
+		}
+		nonce, err := e.nonce(ctx, head, at, address, ref.kind == pending)
+		return hexutil.Uint64(nonce), err
+	})
 }
 
 // nonce asks an address's group only if it has never sent, and so may be a contract.

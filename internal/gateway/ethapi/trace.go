@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -29,9 +30,29 @@ type traceConfig struct {
 	logger.Config
 	Tracer       string          `json:"tracer"`
 	TracerConfig json.RawMessage `json:"tracerConfig"`
+	Timeout      traceTimeout    `json:"timeout"`
 	// For debug_traceCall only.
+	TxIndex        *hexutil.Uint64 `json:"txIndex"`
 	StateOverrides *stateOverrides `json:"stateOverrides"`
 	BlockOverrides *blockOverrides `json:"blockOverrides"`
+}
+
+// A traceTimeout bounds the time of one traced run, unless it is zero.
+type traceTimeout time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *traceTimeout) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	*t = traceTimeout(max(d, 1))
+	return err
+}
+
+// checkForReplay refuses what only a call can obey.
+func (c *traceConfig) checkForReplay() error {
+	if c != nil && (c.TxIndex != nil || c.StateOverrides != nil && len(*c.StateOverrides) > 0 || c.BlockOverrides != nil) {
+		return jsonrpc.Errorf(jsonrpc.InvalidParams, "only debug_traceCall takes txIndex, stateOverrides and blockOverrides")
+	}
+	return nil
 }
 
 // A replay is a run whose state has been fetched, so that tracing it waits for no group.
@@ -41,7 +62,8 @@ type replay struct {
 	config *traceConfig
 	// codeBytes is how much code its last traced run loaded.
 	codeBytes int
-	sealed    evm.State // from history, in place of the view, once hosts have pruned that
+	took      time.Duration // that run
+	sealed    evm.State     // from history, in place of the view, once hosts have pruned that
 }
 
 // TraceTransaction replays a transaction on the state just before its position.
@@ -61,8 +83,22 @@ func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *t
 }
 
 func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
+	return whileLatest(at, func() (json.RawMessage, error) { return d.traceCall(ctx, args, at, config) })
+}
+
+func (d debug) traceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
 	config = cmp.Or(config, new(traceConfig))
-	s, err := d.simulate(ctx, args, at, config.StateOverrides, config.BlockOverrides)
+	find := d.point
+	if config.TxIndex != nil {
+		find = func(ctx context.Context, r blockRef) (chain.Head, chain.Point, error) {
+			return d.pointBefore(ctx, r, uint64(*config.TxIndex))
+		}
+	}
+	head, point, err := find(ctx, orLatest(at))
+	if err != nil {
+		return nil, err
+	}
+	s, err := d.simulateAt(ctx, args, head, point, config.StateOverrides, config.BlockOverrides)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +115,7 @@ func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, confi
 // replayOf takes a transaction with its signed bytes.
 func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *traceConfig) (*replay, error) {
 	tx, err := decode(of.Raw, of.Sender, of.Hash)
-	if err != nil {
+	if err = cmp.Or(err, config.checkForReplay()); err != nil {
 		return nil, err
 	}
 	place, before := &of.Place, of.Place.Position
@@ -87,7 +123,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 		before--
 	}
 	r := &replay{
-		simulation: &simulation{at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
+		simulation: &simulation{backend: b, at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
 		origin:     &tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
 		config:     cmp.Or(config, new(traceConfig)),
 	}
@@ -116,9 +152,10 @@ func (emptyState) Code(common.Address, common.Hash) ([]byte, bool) { return nil,
 
 // fetch reads a replay's state, so that the slow run happens once.
 func (b *backend) fetch(ctx context.Context, r *replay) error {
-	if r.config.Tracer != prestateTracer {
-		_, err := r.run(ctx)
-		return err
+	if r.config.Tracer != prestateTracer || len(r.overrides) > 0 { // overridden code may go another way on its true nonce
+		if _, err := r.run(ctx); err != nil || r.config.Tracer != prestateTracer {
+			return err
+		}
 	}
 	// This tracer reads more than the run does: the whole account of each address that it meets.
 	if r.message.Call && r.message.To != nil && r.overrides[r.message.From].Nonce == nil {
@@ -134,11 +171,11 @@ func (b *backend) fetch(ctx context.Context, r *replay) error {
 	return b.countNonces(ctx, r, senders(result.Accesses, r.overrides)...)
 }
 
-// senders returns the accounts that a run found to have a nonce, and no code.
+// senders returns the accounts that a run found to have a nonce, and no code but that of an override. It leaves out those whose nonce is overridden.
 func senders(accesses []evm.Access, except stateOverrides) (addresses []common.Address) {
 	contracts := map[common.Address]bool{}
 	for _, a := range accesses {
-		if a.Key.Kind == entry.Code && a.Before != (common.Hash{}) {
+		if a.Key.Kind == entry.Code && a.Before != (common.Hash{}) && except[a.Key.Address].Code == nil {
 			contracts[a.Key.Address] = true
 		}
 	}
@@ -152,22 +189,26 @@ func senders(accesses []evm.Access, except stateOverrides) (addresses []common.A
 
 // countNonces gives a replay the true nonces of some accounts. The state says only whether an account has sent.
 func (b *backend) countNonces(ctx context.Context, r *replay, addresses ...common.Address) error {
-	if len(addresses) == 0 {
-		return nil
-	}
-	head, err := b.chain.HeadFor(ctx, r.at)
-	if err != nil {
-		return err
-	}
 	if r.overrides == nil {
 		r.overrides = stateOverrides{}
 	}
+	return b.addNonces(ctx, r.at, r.overrides, addresses)
+}
+
+func (b *backend) addNonces(ctx context.Context, at entry.Position, overrides stateOverrides, addresses []common.Address) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	head, err := b.chain.HeadFor(ctx, at)
+	if err != nil {
+		return err
+	}
 	for _, address := range addresses {
-		nonce, err := b.nonce(ctx, head, chain.Point{Position: r.at}, address, false)
+		nonce, err := b.nonce(ctx, head, chain.Point{Position: at}, address, false)
 		if err != nil {
 			return err
 		}
-		r.overrides.add(stateOverrides{address: {Nonce: (*hexutil.Uint64)(&nonce)}})
+		overrides.add(stateOverrides{address: {Nonce: (*hexutil.Uint64)(&nonce)}})
 	}
 	return nil
 }
@@ -193,6 +234,8 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 	switch {
 	case result.Aborted: // it will be run again
 		return nil, nil
+	case r.config.Timeout != 0 && r.took > time.Duration(r.config.Timeout):
+		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "execution timeout")
 	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
 		return nil, result.Err
 	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
@@ -214,7 +257,9 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 		if r.codeBytes = 0; r.sealed != nil {
 			state = r.sealed
 		}
+		began := time.Now()
 		result := machine.Trace(env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
+		r.took = time.Since(began)
 		ran(tracer, result)
 		return result
 	})
@@ -225,6 +270,9 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 }
 
 func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*tracers.Tracer, error) {
+	if config.Overrides != nil {
+		return nil, errors.New("the chain's rules can't be overridden")
+	}
 	switch config.Tracer {
 	case "":
 		return opcodeTracer(config.Config), nil

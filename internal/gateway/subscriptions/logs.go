@@ -25,7 +25,7 @@ const (
 	// keyBytes is about what a filter takes for each of its keys in the index, and for each of its values.
 	keyBytes = 128
 	// inexactBytes is charged for a subscription that the index can't match exactly. It takes no such memory,
-	// but costs time for each event that it turns down, and this leaves a client only some dozens of them.
+	// but costs a few lookups for each event that it turns down, and this leaves all clients together only some dozens of them.
 	inexactBytes = 4 << 20
 )
 
@@ -69,6 +69,7 @@ type logSubscription struct {
 	*Subscription
 	query   Query
 	listing listing
+	matcher matcher
 	after   entry.Position // it gets only later events
 	groups  []entry.Group  // those that it watches; nil for all
 	held    []heldEvent
@@ -89,7 +90,7 @@ type Query struct {
 
 // Logs subscribes to the events that the query selects. None is from the head's position or before.
 func (h *Hub) Logs(client string, head chain.Head, query Query) (*Subscription, error) {
-	s := &logSubscription{query: query, listing: listingOf(&query.Filter)}
+	s := &logSubscription{query: query, listing: listingOf(&query.Filter), matcher: matcherOf(&query.Filter)}
 	var err error
 	if s.Subscription, err = h.newSubscription(client, s.filterBytes()); err != nil {
 		return nil, err
@@ -114,7 +115,7 @@ func (s *logSubscription) filterBytes() int {
 }
 
 func (s *logSubscription) wants(e *protocol.Event) bool {
-	return e.Record.Position > s.after && s.query.Filter.Matches(&e.Log) && (s.query.Covers == nil || s.query.Covers(&e.Record))
+	return e.Record.Position > s.after && s.matcher.matches(&e.Log) && (s.query.Covers == nil || s.query.Covers(&e.Record))
 }
 
 func (h *Hub) startLogFollower(head chain.Head) *logFollower {

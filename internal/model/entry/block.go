@@ -68,6 +68,16 @@ func (a Ancestry) Next(time uint64) Ancestry {
 	return l.encode()
 }
 
+// Parent returns the ancestry of the block before, which block 0 does not have. It reaches one block less far back.
+func (a Ancestry) Parent() Ancestry {
+	l := a.decode()
+	if len(l.times) <= 1 {
+		return ""
+	}
+	l.times = l.times[:len(l.times)-1]
+	return l.encode()
+}
+
 // Toward returns the ancestry that a later block with the given time will probably have.
 // It expects each second in between to get its full number of blocks.
 func (a Ancestry) Toward(number, time uint64) Ancestry {
@@ -91,6 +101,14 @@ func (a Ancestry) Toward(number, time uint64) Ancestry {
 		l = lineage{l.hashOf(base), base, l.times[extra:]}
 	}
 	return l.encode()
+}
+
+// Time returns the block's.
+func (a Ancestry) Time() uint64 {
+	if l := a.decode(); len(l.times) > 0 {
+		return l.times[len(l.times)-1]
+	}
+	return 0
 }
 
 // Header returns the block's header.

@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // docs/developers.md: "While a group is down, whatever needs its accounts' state waits, a read for up to 30 s."
@@ -20,7 +19,6 @@ import (
 //
 // The call reads a slot of group 0, which is paused for 24 s, and then calls the contract of group 1 that the slot names.
 func TestAuditKnownACallAtLatestIsNotToldThatItIsPruned(t *testing.T) {
-	known.Bug(t, 55)
 	first, second := knownAddressIn(0, "first"), knownAddressIn(1, "second")
 	callSlot0 := common.FromHex("60205f5f5f5f545afa5060205ff3") // returns what the address in slot 0 returns
 	giveSlot0 := common.FromHex("5f545f5260205ff3")

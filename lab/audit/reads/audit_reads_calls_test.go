@@ -14,12 +14,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/membership"
-	"weft.dev/weft/lab/known"
 )
 
 // An account begins with nonce 5 in the genesis, and sends nothing. Its nonce at an old block must stay 5 once relays have pruned that block.
 func TestAuditAnOldNonceOfAGenesisAccountNeverChanges(t *testing.T) {
-	known.Bug(t, 25)
 	holder := common.Address{0: 0xaa}
 	n := start(t, devnet.Config{Shape: smallest, Retention: 2 * time.Second, Genesis: map[common.Address]cluster.Account{holder: {Nonce: 5}}}, false)
 	editor, err := membership.Open(t.Context(), n.ClusterFile, io.Discard)
@@ -39,7 +37,6 @@ func TestAuditAnOldNonceOfAGenesisAccountNeverChanges(t *testing.T) {
 
 // Each of these arguments changes go-ethereum's answer. A gateway has to give that answer, or an error.
 func TestAuditACallIgnoresNoArgumentSilently(t *testing.T) {
-	known.Bug(t, 26)
 	counter, coinbase := common.Address{0: 0xc0}, common.Address{0: 0xc1}
 	n := start(t, devnet.Config{Shape: smallest, Genesis: map[common.Address]cluster.Account{
 		counter:  {Nonce: 1, Code: common.FromHex("5f54805f526001015f5560205ff3")}, // returns slot 0, and adds one to it
@@ -72,7 +69,6 @@ func TestAuditACallIgnoresNoArgumentSilently(t *testing.T) {
 
 // An account that has sent three transactions is given code by an override, as wallets do to try a batch of calls.
 func TestAuditAnAccountWithOverriddenCodeKeepsItsNonce(t *testing.T) {
-	known.Bug(t, 26)
 	c, owner := start(t, devnet.Config{Shape: smallest}, false).client(0), newAccount()
 	for range 3 {
 		c.emit(owner, 0)
@@ -86,7 +82,6 @@ func TestAuditAnAccountWithOverriddenCodeKeepsItsNonce(t *testing.T) {
 
 // A call at "latest" must see the number and the time of one block.
 func TestAuditACallAtLatestSeesItsBlocksTime(t *testing.T) {
-	known.Bug(t, 26)
 	clock := common.Address{0: 0xc0}
 	n := start(t, devnet.Config{Shape: smallest, Genesis: map[common.Address]cluster.Account{
 		clock: {Nonce: 1, Code: common.FromHex("435f524260205260405ff3")}, // returns NUMBER and TIMESTAMP

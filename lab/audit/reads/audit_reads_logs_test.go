@@ -24,7 +24,6 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
-	"weft.dev/weft/lab/known"
 )
 
 // Nothing fails here. A contract that emits events is moved back and forth, while a client of another
@@ -124,7 +123,6 @@ func TestAuditGetLogsCoversAGroupThatWasAdded(t *testing.T) {
 // A group is cut off from the log, but not from the gateway. Other groups' events go on, and
 // have to be served: that group's own can be reproduced from the log, as they are if it is paused.
 func TestAuditEventsGoOnWhileAGroupIsCutOffFromTheLog(t *testing.T) {
-	known.Bug(t, 41)
 	for _, outage := range []string{"paused", "cut off from the log"} {
 		t.Run(outage, func(t *testing.T) {
 			other := common.Address{0: 0xe0, 19: 2}

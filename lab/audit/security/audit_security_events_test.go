@@ -13,14 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/gorilla/websocket"
-
-	"weft.dev/weft/lab/known"
 )
 
 // One client without a key has a few dozen subscriptions that match nothing, and emits events that nearly
 // match them, within its share of gas. Another client's subscription must still get its own events in time.
 func TestAuditSubscriptionsThatMatchNothingDoNotHoldUpOthersEvents(t *testing.T) {
-	known.Bug(t, 70)
 	const lasts, allowed = 30 * time.Second, 5 * time.Second
 	for _, subscriptions := range []int{0, 55} {
 		t.Run(map[bool]string{true: "control", false: "attack"}[subscriptions == 0], func(t *testing.T) {

@@ -1,0 +1,16 @@
+# Bug 25: a genesis account's old nonce turned into 1
+
+## How it showed
+An account had nonce 5 in the genesis. Its nonce at an old block was 5, and became 1 once relays had pruned that block, on a network with archive hosts.
+
+## Cause
+History counted only the transactions in its segments, and said 0. The gateway then read the account's Nonce key, which says only "has sent".
+
+## Fix
+History answers with the genesis's nonce if that is greater, as relays do. `prestateTracer` and `eth_simulateV1` ask the same question.
+
+## Tests
+`TestAuditAnOldNonceOfAGenesisAccountNeverChanges`, in `lab/audit/reads`.
+
+## Cost
+A history node keeps the genesis's nonces in memory. No format or message changed.
