@@ -138,9 +138,10 @@ func (l *Ledger) addStep(e *entry.Entry) {
 	if step.Step == entry.Begin {
 		hosts := placement.New(l.Groups).With(l.Placements...).GroupsOf(step.Range)
 		from := slices.DeleteFunc(hosts, func(g entry.Group) bool { return g == step.To })
+		protocol.Supersede(l.Moves, step.Range)
 		l.Moves = append(l.Moves, protocol.MoveState{Range: step.Range, To: step.To, Phase: protocol.Copying, Groups: from})
 	}
-	i := slices.IndexFunc(l.Moves, func(m protocol.MoveState) bool { return m.Range == step.Range })
+	i := slices.IndexFunc(l.Moves, func(m protocol.MoveState) bool { return m.Range == step.Range && m.To == step.To })
 	move := &l.Moves[i]
 	move.Last = e.Position
 	switch {

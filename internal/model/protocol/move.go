@@ -39,7 +39,8 @@ type MoveReply struct {
 	Refusal string
 }
 
-// A MoveState is a move under way.
+// A MoveState is a move under way. Its Range and To name it. The ranges of two overlap only if
+// their groups differ, and one of them is cancelled.
 type MoveState struct {
 	Range entry.Range
 	To    entry.Group
@@ -59,7 +60,23 @@ const (
 	Copying    MovePhase = iota + 1 // from the old groups, which still host the range
 	Dropping                        // from the old groups, after the switch
 	Cancelling                      // dropping from the new group, which never hosted it
+	// Superseded is Cancelling, after another move of some of the range has begun. Only a move to the same group has to wait for it.
+	Superseded
 )
+
+// IsCancelled reports whether all that is left of the move is to drop what its new group has copied.
+func (move *MoveState) IsCancelled() bool {
+	return move.Phase == Cancelling || move.Phase == Superseded
+}
+
+// Supersede notes, in the moves under way, that one of a range begins.
+func Supersede(moves []MoveState, r entry.Range) {
+	for i := range moves {
+		if moves[i].Phase == Cancelling && moves[i].Range.Overlaps(r) {
+			moves[i].Phase = Superseded
+		}
+	}
+}
 
 // A MovesRequest says how many placements the caller has.
 type MovesRequest struct {

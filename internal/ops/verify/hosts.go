@@ -192,8 +192,8 @@ func (a *auditor) facts() map[entry.Group][]fact {
 
 // inTransit reports whether a group that does not host an address may have some of its state.
 func (a *auditor) inTransit(g entry.Group, address common.Address) bool {
-	for r := range a.moving {
-		if host, _ := a.net.Placement().At(address, a.Position); r.Contains(address) && host != g {
+	for move := range a.moving {
+		if host, _ := a.net.Placement().At(address, a.Position); move.Range.Contains(address) && host != g {
 			return true
 		}
 	}

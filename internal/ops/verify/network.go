@@ -71,7 +71,7 @@ type auditor struct {
 	unsettled  map[entry.Position]entry.Settlement // what the log should come to say
 	lastSealed entry.Position                      // the last that was read from history, whose record stands in for its settlement
 	senders    map[common.Address]struct{}
-	moving     map[entry.Range]bool // other groups than their hosts may have state there
+	moving     map[entry.Placement]bool // by range and new group; other groups than their hosts may have state there
 }
 
 // Network replays a running network's log from genesis, leaving out the void entries, and compares every
@@ -83,7 +83,7 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 	a := &auditor{
 		net: net, log: &logReader{net: net, sealed: catalog.New(remote.Store(net), file), signer: signer},
 		oracle: New(file.ChainID), chain: NewChain(),
-		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Range]bool{},
+		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
 	}
 	genesis := types.GenesisAlloc{}
 	for address, account := range file.Genesis {
@@ -244,8 +244,9 @@ func (a *auditor) compareRecord(record *segment.Record, inputs []byte, outcomes 
 // If it had an effect all the same, the hosts' state will differ.
 func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []hostOutcome) {
 	if e.IsStep() {
-		if a.moving[e.Moves[0].Range] = true; e.Moves[0].Step == entry.End {
-			delete(a.moving, e.Moves[0].Range)
+		move := entry.Placement{Range: e.Moves[0].Range, Group: e.Moves[0].To}
+		if a.moving[move] = true; e.Moves[0].Step == entry.End {
+			delete(a.moving, move)
 		}
 		return
 	}

@@ -31,7 +31,7 @@ const (
 
 // Run drives all moves whenever it is on duty, until the context ends.
 func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() bool) {
-	var driven sync.Map // by range
+	var driven sync.Map // by name
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
 	for range wait.Every(ctx, lookInterval) {
@@ -40,12 +40,13 @@ func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() 
 		}
 		moves, _ := n.Moves(ctx) // it fails only when the context ends
 		for _, move := range moves {
-			if _, busy := driven.LoadOrStore(move.Range, true); busy {
+			id := name{move.Range, move.To}
+			if _, busy := driven.LoadOrStore(id, true); busy {
 				continue
 			}
 			drivers.Go(func() {
-				defer driven.Delete(move.Range)
-				if err := drive(ctx, n, move.Range, onDuty); err != nil && ctx.Err() == nil {
+				defer driven.Delete(id)
+				if err := drive(ctx, n, id, onDuty); err != nil && ctx.Err() == nil {
 					log.Warn("a move is held up", "range", move.Range, "why", err)
 				}
 			})
@@ -53,10 +54,16 @@ func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() 
 	}
 }
 
-func drive(ctx context.Context, n *peers.Network, r entry.Range, onDuty func() bool) error {
+// A name tells a move from the others that are under way.
+type name struct {
+	entry.Range
+	to entry.Group
+}
+
+func drive(ctx context.Context, n *peers.Network, id name, onDuty func() bool) error {
 	for onDuty() {
 		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-		move, err := Find(ctx, n, r)
+		move, err := find(ctx, n, func(move *protocol.MoveState) bool { return id == name{move.Range, move.To} })
 		if move != nil {
 			err = advance(ctx, n, move)
 		}
@@ -67,11 +74,15 @@ func drive(ctx context.Context, n *peers.Network, r entry.Range, onDuty func() b
 	return nil
 }
 
-// Find returns the move of exactly that range, or nil if none is under way.
+// Find returns the move of exactly that range, or nil if none is under way. One that is superseded does not count.
 func Find(ctx context.Context, n *peers.Network, r entry.Range) (*protocol.MoveState, error) {
+	return find(ctx, n, func(move *protocol.MoveState) bool { return move.Range == r && move.Phase != protocol.Superseded })
+}
+
+func find(ctx context.Context, n *peers.Network, sought func(*protocol.MoveState) bool) (*protocol.MoveState, error) {
 	moves, err := n.Moves(ctx)
 	for _, move := range moves {
-		if move.Range == r {
+		if sought(&move) {
 			return &move, nil
 		}
 	}

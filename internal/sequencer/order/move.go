@@ -9,8 +9,12 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// maxMoves bounds the moves under way, since every written key is compared with each.
-const maxMoves = 16
+const (
+	// maxMoves bounds the moves under way, since every written key is compared with each.
+	maxMoves = 16
+	// Cancelled ones don't count, since they may wait for ever for a group that is lost. maxMovesKept bounds all together.
+	maxMovesKept = 256
+)
 
 // Moving reports whether a move is under way.
 func (m *Machine) Moving() bool { return len(m.moves) > 0 }
@@ -25,7 +29,7 @@ func (m *Machine) move(request *protocol.MoveRequest, batch *entry.Batch) error 
 	if request.Range.First.Cmp(request.Range.Last) > 0 {
 		return fmt.Errorf("the range %v is empty", request.Range)
 	}
-	i := slices.IndexFunc(m.moves, func(s protocol.MoveState) bool { return s.Range.Overlaps(request.Range) })
+	i := m.moveFor(request)
 	switch {
 	case i < 0 && (request.Cancel || request.Page != nil):
 		return fmt.Errorf("%v is not being moved", request.Range)
@@ -34,6 +38,8 @@ func (m *Machine) move(request *protocol.MoveRequest, batch *entry.Batch) error 
 	}
 	s := &m.moves[i]
 	switch {
+	case !request.Cancel && request.Page == nil && s.IsCancelled():
+		return fmt.Errorf("the cancelled move of %v to group %d is still being undone", s.Range, s.To)
 	case s.Range != request.Range || s.To != request.To && !request.Cancel:
 		return fmt.Errorf("%v is being moved to group %d: wait for that, or cancel it", s.Range, s.To)
 	case request.Page != nil:
@@ -43,10 +49,30 @@ func (m *Machine) move(request *protocol.MoveRequest, batch *entry.Batch) error 
 	case request.Cancel && s.Phase == protocol.Copying:
 		startPhase(s, protocol.Cancelling, []entry.Group{s.To})
 		m.addStep(s, entry.Move{Step: entry.Drop}, nil, s.To, batch) // refuses the pages on their way
-	case !request.Cancel && s.Phase == protocol.Cancelling:
-		return fmt.Errorf("the cancelled move of %v is still being undone", s.Range)
 	}
 	return nil // it was asked for before
+}
+
+// moveFor returns the index of the move that a request is about, or that is in its way, or else -1.
+//
+// A cancelled move is in the way only of another to the same group. That group may still have a copy
+// of keys that have been cleared since, which no new copy would overwrite.
+func (m *Machine) moveFor(request *protocol.MoveRequest) int {
+	found := -1
+	for i := range m.moves {
+		switch s := &m.moves[i]; {
+		case !s.Range.Overlaps(request.Range):
+		case request.Page != nil:
+			if s.To == request.To {
+				return i
+			}
+		case !s.IsCancelled():
+			return i
+		case request.Cancel && s.Range == request.Range, !request.Cancel && s.To == request.To:
+			found = i
+		}
+	}
+	return found
 }
 
 func (m *Machine) beginMove(r entry.Range, to entry.Group, batch *entry.Batch) error {
@@ -54,9 +80,13 @@ func (m *Machine) beginMove(r entry.Range, to entry.Group, batch *entry.Batch) e
 	if len(from) == 0 {
 		return nil // it is there
 	}
-	if len(m.moves) >= maxMoves {
+	if active := slices.DeleteFunc(slices.Clone(m.moves), func(s protocol.MoveState) bool { return s.IsCancelled() }); len(active) >= maxMoves {
 		return fmt.Errorf("%d moves are under way: wait for one to end", maxMoves)
 	}
+	if len(m.moves) >= maxMovesKept {
+		return fmt.Errorf("%d moves are under way or being undone: bring back the groups that they wait for", maxMovesKept)
+	}
+	protocol.Supersede(m.moves, r)
 	s := protocol.MoveState{Range: r, To: to}
 	startPhase(&s, protocol.Copying, from)
 	m.addStep(&s, entry.Move{Step: entry.Begin}, nil, to, batch)
