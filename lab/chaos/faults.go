@@ -45,7 +45,7 @@ var troubles = map[string]func(*stage, *rand.Rand){
 
 // FaultNames lists what Config.Faults may hold.
 func FaultNames() []string {
-	return slices.Concat(slices.Sorted(maps.Keys(mishaps)), slices.Sorted(maps.Keys(troubles)), slices.Sorted(maps.Keys(scripts)))
+	return slices.Concat(slices.Sorted(maps.Keys(mishaps)), slices.Sorted(maps.Keys(troubles)), slices.Sorted(maps.Keys(scripts)), slices.Sorted(maps.Keys(procedures)))
 }
 
 func allowed[T any](all map[string]T, wanted []string) []string {
@@ -56,6 +56,10 @@ func allowed[T any](all map[string]T, wanted []string) []string {
 func (s *stage) round(r *rand.Rand, wanted []string) {
 	s.awaitReady()
 	mishapNames, troubleNames, scriptNames := allowed(mishaps, wanted), allowed(troubles, wanted), allowed(scripts, wanted)
+	if names := allowed(procedures, wanted); wanted != nil && len(names) > 0 && r.IntN(len(wanted)) < len(names) {
+		procedures[pick(r, names)](s, r)
+		return
+	}
 	if len(scriptNames) > 0 && (r.IntN(5) < 2 || len(mishapNames)+len(troubleNames) == 0) {
 		scripts[pick(r, scriptNames)](s, r)
 		return
