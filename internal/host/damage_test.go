@@ -55,10 +55,10 @@ func TestADamagedStoreServesUntilAWholeOneArrives(t *testing.T) {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
-	r.Stop(first)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
 	plantColdDamage(t, r, first)
-	r.Stop(second)
-	r.Stop(third)
 	r.SetFS(third, vfs.NewMem())
 	r.StartHost(first)
 	r.StartHost(third)
