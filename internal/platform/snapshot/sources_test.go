@@ -32,7 +32,7 @@ func (d rottenDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 func (f rottenFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if offset == 0 && n > 0 {
-		p[n/2] ^= 1
+		p[0] ^= 1
 	}
 	return n, err
 }
