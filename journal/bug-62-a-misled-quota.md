@@ -34,6 +34,11 @@ The four reproducers on real processes are in `lab/audit/security` and `lab/audi
 
 - Protocol: `Offered.Admitted`, `Returned.Needs` and the reason `NotAdmitted`.
 - Speed: under a quota, each offer takes the meter's lock twice, and the lane counts the growth of runs whose client may not deploy. A client that signs large gas limits has fewer transactions under way:
-  on the quota of `weft init`, at most 150M of signed gas for each address and gateway. None of this was measured. A network without quotas has no stakes.
+  on the quota of `weft init`, about 150M of signed gas for each address and gateway. None of this was measured. A network without quotas has no stakes.
 - A keyless creation that would only revert is now refused, where it got a receipt.
 - A transaction whose submission went unanswered, and which the quota no longer admits, now gets "unknown".
+
+## Attempts that failed
+
+At first a job whose submission had gone unanswered kept its stake while it asked for the next. A few of them could fill the client's stake, and then wait for one another for ever. Now such a job gives its own back first.
+And a transaction had to fit within the limit as a whole, so a client's small ones could keep its large one waiting.

@@ -34,7 +34,8 @@ type wager struct {
 	youngSince time.Time
 }
 
-// putAtStake reports false if the payer has too much at stake already.
+// putAtStake reports false if the payer has too much at stake already. Like checkGas, it lets any
+// transaction go while there is some room, so that small ones can't keep a large one waiting for ever.
 func (p payer) putAtStake(gas, gateways int64, now time.Time) (wager, bool) {
 	if gas == 0 || p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
 		return wager{}, true
@@ -50,7 +51,7 @@ func (p payer) putAtStake(gas, gateways int64, now time.Time) (wager, bool) {
 		if now.Sub(s.youngSince) >= stakeAge {
 			s.youngGas, s.youngSince = 0, now
 		}
-		if limit := p.stakeLimit(gateways); s.youngGas+gas > limit || s.gas+gas > stakesInAll*limit {
+		if limit := p.stakeLimit(gateways); s.youngGas >= limit || s.gas >= stakesInAll*limit {
 			return wager{}, false
 		}
 	}
@@ -58,7 +59,7 @@ func (p payer) putAtStake(gas, gateways int64, now time.Time) (wager, bool) {
 	return wager{gas, s.youngSince}, true
 }
 
-// stakeLimit has room for any one transaction.
+// stakeLimit is never so low that one transaction which lingers could hold up all others.
 func (p payer) stakeLimit(gateways int64) int64 {
 	const huge = math.MaxInt64 >> 10
 	limit := int64(huge)
@@ -72,7 +73,7 @@ func (p payer) stakeLimit(gateways int64) int64 {
 		}
 		limit = min(limit, room/(stakeShare*gateways)*evm.LeastGasPerByte)
 	}
-	return max(limit, limits.TxGas)
+	return max(limit, limits.TxGas/2)
 }
 
 func (p payer) release(w wager) {

@@ -39,6 +39,10 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	}
 	predicted := j.prepared.run.FullResult()
 	charge, refusal := p.config.Admit(j.client.name, j.tx, predicted)
+	if refusal == protocol.Postponed && j.charge != nil { // it must not wait for its own earlier admission to end
+		j.settle(nil)
+		charge, refusal = p.config.Admit(j.client.name, j.tx, predicted)
+	}
 	if refusal != nil {
 		return refusal
 	}

@@ -182,3 +182,13 @@ func TestOnlyItsOwnAttemptMakesAClientADeployer(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobDoesNotWaitForItsOwnStake(t *testing.T) {
+	n, g, _ := startSnare(t, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1 << 20})
+	a := n.newAccount()
+	g.repeats = true
+	late := g.takeFrom(keyless, a.into(0, 1)) // it is turned down, but a copy may be under way
+	n.pass(4 * promptly)
+	n.gateways[1].take(a.into(0, 0)).runs(promptly)
+	late.runs(10 * promptly)
+}
