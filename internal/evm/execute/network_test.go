@@ -177,6 +177,10 @@ func (n *network) Find(_ common.Hash, _ uint64, done func(*entry.Place, error)) 
 	n.later(func() { done(nil, nil) })
 }
 
+func (n *network) FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
+	n.Find(hash, seq, done)
+}
+
 func (n *network) Outcome(_ *entry.Place, done func(*entry.Outcome, error)) {
 	n.later(func() { done(n.outcome, n.err) })
 }
