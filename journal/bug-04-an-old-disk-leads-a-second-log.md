@@ -20,12 +20,16 @@ If it is given the new file first, it still gets no vote from a sequencer that h
 Nodes that followed it stop too, and the true log goes on: their proofs have an older list of nodes, and more time without blocks, than the true log's.
 
 ## Tests
-`TestALearnerIsHeardBeforeALoneVoterLeads`, `TestNoVoteForALogThatEndsBeforeTheCommit`, `TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn`, and the cases that first showed it:
+`TestALearnerIsHeardBeforeALoneVoterLeads`, `TestNoVoteForALogThatEndsBeforeTheCommit`, `TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn`, `TestAWholeFirstMachineThatGoesBackCatchesUp`, and the cases that first showed it:
 `TestAuditOldDiskFromBeforeGrowthLeadsASecondLog`, `TestAuditOldDiskAndFirstFileLeadASecondLog`, `TestAuditOldDisksFromBeforeGrowthToFive`.
 
 ## Cost
 A start without a running leader takes at least 0.3 s, and up to a second while some node neither answers nor refuses; those are the constants, not measurements.
 Such a start now also waits for a sequencer that was added and never started.
+
+## Attempts that failed
+At first a sequencer took a stranger's list at any time. Between the end of its survey and its first record, that let the true leader in while it began a term of its own.
+It now takes the list only during its survey, or once it has compared the proof as a leader. This was found by reading; no test hits that moment.
 
 ## What no fix can reach
 A lone sequencer with an old disk and its first file, which hears from nobody who knows better, is in exactly the state of a network that never grew. Until it

@@ -22,7 +22,7 @@ have the same number, block and time, they stem from one record and two binaries
 
 ## Tests
 `TestAnyOneNodeStopsALogThatHasGoneBack` (a host, a relay, a gateway or history alone; then a restart; then newer disks), `TestAHostThatReturnsLateStopsALogThatDiffers`
-(within and beyond the retention), `TestAMissingRecordIsRememberedAcrossRestarts`, `TestRestartsRaiseNoAlarm`. The cases that first showed it: `TestAuditAllSequencersGoBack`,
+(within and beyond the retention), `TestAMissingRecordIsRememberedAcrossRestarts`, `TestRestartsRaiseNoAlarm`, and with real processes `TestALogThatHasGoneBackIsReportedAndRecovered`. The cases that first showed it: `TestAuditAllSequencersGoBack`,
 `TestAuditMajorityWipedBesideALaggard`, `TestAuditRestartForgetsThatRecordsAreMissing`, `TestAuditSequencersThatAllGoBackAreNoticed`.
 The planted bug for P7 in `lab/chaos` now also takes out the proofs, which would hide it.
 

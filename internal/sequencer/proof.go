@@ -48,16 +48,21 @@ func (s *sequencer) hearTestimony(ctx context.Context, t *protocol.Testimony) (*
 	if roster := s.proofs.named.Load(); roster == nil || slices.Contains(roster.Retired, name) || s.env.Network.Member(name) == nil && !fromSequencer {
 		return nil, rpc.Errorf(rpc.NotReady, "%s does not take the word of %s", s.env.Self.Name, name)
 	}
-	if fromSequencer {
-		defer s.learn(t.Roster)
-		if t.Witness != "" {
-			if !s.holds(ctx, t.Proof) {
-				s.noteLoss(t.Witness, t.Proof)
-			}
-			return new(protocol.Ruling), nil
+	if fromSequencer && t.Witness != "" {
+		if !s.holds(ctx, t.Proof) {
+			s.noteLoss(t.Witness, t.Proof)
 		}
+		return new(protocol.Ruling), nil
 	}
 	astray, err := s.examine(ctx, name, t.Proof)
+	// The roster lets the caller in. That is safe once this log has been judged, or before this node has begun a term.
+	switch {
+	case !fromSequencer || t.Roster == nil:
+	case err == nil && !s.agrees(&t.Proof):
+		s.learn(t.Roster)
+	default:
+		s.learnInSurvey(t.Roster)
+	}
 	return &protocol.Ruling{Astray: astray}, err
 }
 

@@ -28,6 +28,7 @@ const (
 // And before a leader takes calls, it compares everybody's proof with its log.
 type standstill struct {
 	startedAt time.Time
+	learning  int // rosters that are being saved
 	asking    bool
 	askedAt   time.Time // when the last canvass for the survey ended
 	follower  string    // a node that then knew a log's name
@@ -67,7 +68,7 @@ func (s *sequencer) mayBegin(founding bool) bool {
 		st.asking = true
 		go s.canvassForSurvey()
 	}
-	return st.waitsFor == "" && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listenTime)
+	return st.waitsFor == "" && st.learning == 0 && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listenTime)
 }
 
 func (s *sequencer) canvassForSurvey() {
@@ -93,6 +94,18 @@ func (s *sequencer) learn(r *protocol.Roster) {
 			s.env.Stop(err)
 		}
 	}
+}
+
+// learnInSurvey takes a roster unless the node may stand for election already. The survey does not end meanwhile.
+func (s *sequencer) learnInSurvey(r *protocol.Roster) {
+	surveying, err := onLoop(s.ctx, s, func() (*bool, error) {
+		s.standstill.learning++
+		return new(!s.raft.Status().Recovered), nil
+	})
+	if err == nil && *surveying {
+		s.learn(r)
+	}
+	s.post(func() { s.standstill.learning, s.raft.Seeds = s.standstill.learning-1, s.seeds() })
 }
 
 type answer struct {
