@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,10 @@ func (s *Server) Connections() int { return int(s.connections.Load()) }
 // Serve accepts connections until the context ends. The configuration must
 // demand a client certificate, whose DNS name is the caller's name and whose organizational unit is its role.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.Config) {
-	context.AfterFunc(ctx, func() { listener.Close() })
+	// Accept fails before the port is free, and a second Close would not wait for the first. The caller may listen again at once.
+	release := sync.OnceFunc(func() { listener.Close() })
+	defer release()
+	context.AfterFunc(ctx, release)
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
