@@ -1,0 +1,35 @@
+# Bug 30: a header's bloom says that its block has no logs (still open)
+
+## How it showed
+Every header's `logsBloom` is zero. A tool that skips blocks by it misses every log, with no error.
+
+## Cause
+A receipt names its block's hash, and is given before the block ends. So the header is fixed before the block's transactions are known.
+
+## Why no fix keeps the tools working
+Four things are demanded of the bloom.
+
+1. It is never a wrong "no". So it is not zero if the block has a log.
+2. Ponder and Subsquid stop at a block whose bloom is not zero and that has no log. We read both checks, in the versions that `e2e` runs: `validateLogsAndBlock` in Ponder's
+   `rpc/actions.ts`, and the test against `NO_LOGS_BLOOM` in Subsquid's `ds-rpc/rpc.ts`. So a "perhaps" is no way out: **the bloom must be zero exactly if the block has no log.**
+3. go-ethereum's client computes a block's hash from its header, bloom included. So the hash depends on whether the block has a log.
+4. A receipt names that hash, and the next block's transactions read it with `BLOCKHASH`.
+
+Whether a transaction logs is known only once it has run, since it may revert. So either every block has a log, or a block's hash waits for the outcome of every entry in it.
+
+| Way | Why not |
+|---|---|
+| The hash waits for the outcomes | Every receipt, and every later hash, then waits for each entry before it, whichever groups that touches. One heavy or unsettled entry holds up the whole network, against P5, and the sequencers could no longer give an entry its ancestry when they order it. That is another architecture |
+| A bloom from the entries' claims | It is not zero for a block whose only logging transaction reverts or is void, which stops both indexers. And the first receipt of a block would still wait for its end |
+| All ones, and a log from each opening transaction | It meets all four. But every range, filter and subscription without an address gets ten logs a second that no contract emitted. That is a wrong answer to every reader, in place of one to those who test blooms |
+| An exact bloom in the JSON, outside the hash | go-ethereum's client gets another hash than the next block's parent, and sees a reorganisation at every block |
+| One value for Go's decoder and another for JavaScript's, under two spellings of the field | It rests on an accident of one decoder, and the header would say two things |
+| No bloom at all, so that its readers fail loudly | go-ethereum's client refuses a header without one |
+
+The first, second, fifth and sixth were reasoned, and not built. [The earlier page](filters.md#the-headers-bloom) has what the tools did with all ones.
+
+## Tests
+`TestAHeadersBloomNeverDeniesALog`, in `internal/gateway`, is expected to fail.
+
+## Cost
+None: nothing changed. A receipt's bloom is exact, and [Differences](../docs/differences.md) begins with the warning.
