@@ -12,8 +12,6 @@ The leader went by the *end* of the other node's store. And even a store without
 - Before the command asks the leader, another node must read all its segments through, up to the furthest block that any node claims (`ops/membership/history.go`). It gets 10 s to mend what it finds.
   That node must also lack no index that the leaving one may have, since an index can be the only record of dropped blocks. `--force` skips all this, and a shared store needs none of it.
 
-Merged indexes are not read through at a removal. That matters only for those of dropped blocks, which are left to the scrub.
-
 ## Tests
 `TestAuditReplaceKeepsTheLastCopyOfHistory`; `TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough`, with real processes.
 `TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast` now runs a real node on an empty disk in place of its stub, and asks for the removal every 20 ms from that node's start.

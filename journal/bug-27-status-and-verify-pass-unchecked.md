@@ -18,4 +18,4 @@ Status judged groups by the operator's own links, and transactions only once the
 
 ## Cost
 A script that runs `weft status` now sees a failure for one dead replica, and for an overload that keeps transactions for over 5 s. With no leader, the command takes 3 s longer.
-A gateway's loop looks at up to 4,096 transactions for each report; with more in flight the count is an estimate, and a few that are held up among very many may be missed. `HealthReply` has two more fields. Speed was not measured.
+A gateway's loop looks at each of its transactions for each report. `HealthReply` has two more fields. Speed was not measured.

@@ -11,8 +11,12 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 )
 
-// A node answers one request to read blocks through for about this long, and leaves the rest to the next.
-const readThroughTime = time.Second
+const (
+	// A node answers one request to read blocks through for about this long, and leaves the rest to the next.
+	readThroughTime = time.Second
+	// indexReadingLife outlasts the pause between two such requests.
+	indexReadingLife = 2 * time.Second
+)
 
 var errUnconfirmed = rpc.Errorf(rpc.NotReady, "this history node can't confirm its store now")
 
@@ -109,6 +113,22 @@ func (h *historian) readThrough(ctx context.Context, request *protocol.ReadThrou
 		return nil, rpc.Errorf(rpc.Invalid, "there are no blocks from %d to %d", request.First, request.Last)
 	}
 	through, began := request.First-1, time.Now()
+	if !h.standing.confirmed() {
+		return nil, errUnconfirmed
+	}
+	if request.Dropped {
+		// An index may take an hour. The reading goes on, and the caller's next request joins it or finds it just done.
+		reading, cancel := context.WithTimeout(ctx, readThroughTime)
+		defer cancel()
+		switch dropped, err := h.catalog.ReadDropped(reading, request.First, indexReadingLife); {
+		case err != nil && reading.Err() != nil:
+			return &protocol.ReadThroughReply{Through: through}, nil
+		case err != nil:
+			return nil, err
+		case dropped > through:
+			return &protocol.ReadThroughReply{Through: dropped}, nil
+		}
+	}
 	for through < request.First || through < request.Last && time.Since(began) < readThroughTime {
 		if !h.standing.confirmed() {
 			return nil, errUnconfirmed

@@ -121,7 +121,8 @@ func (r *Relay) mayPrune(ctx context.Context) bool {
 			break
 		}
 		// All relays prune the same blocks at about the same time, and one reading serves them all.
-		_, err := peers.ReadThrough(ctx, m, first, last, min(r.env.Cluster.Retention()/8, time.Minute))
+		maxAge := min(r.env.Cluster.Retention()/8, time.Minute)
+		_, err := peers.ReadThrough(ctx, m, protocol.ReadThroughRequest{First: first, Last: last, MaxAgeMs: maxAge.Milliseconds()})
 		if failures = errors.Join(failures, err); err == nil {
 			lacking--
 		}

@@ -143,7 +143,7 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		return &now.roster, nil
 	}
 	if err == nil && c.leaving != nil {
-		err = s.checkLeaving(*c.leaving, now.head, before.Members.Voters, request.Force)
+		err = s.checkLeaving(*c.leaving, now.head, before.Members.Voters, request)
 	}
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
@@ -235,8 +235,8 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 }
 
 // checkLeaving makes sure that the others can do without a node.
-func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []uint64, force bool) error {
-	net := s.env.Network
+func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []uint64, request *protocol.ChangeRequest) error {
+	net, force := s.env.Network, request.Force
 	others := func(members []*peers.Member) []*peers.Member {
 		return slices.DeleteFunc(slices.Clone(members), func(m *peers.Member) bool { return m.Name == n.Name })
 	}
@@ -247,7 +247,13 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 		}
 	case n.Role == cluster.History && !force:
 		// A new node that could not copy the others' segments is ready too, so its store must reach to where the relays begin.
-		if ready, lacking := caughtUp(others(net.History()), s.applier.relay.PrunedBlock()); ready == 0 {
+		keepers := others(net.History())
+		if request.Keeper != "" { // the reading took time, in which it may have failed or been removed
+			if keepers = slices.DeleteFunc(keepers, func(m *peers.Member) bool { return m.Name != request.Keeper }); len(keepers) == 0 {
+				return fmt.Errorf("%s was to keep the history of %s, but has been removed meanwhile: try again", request.Keeper, n.Name)
+			}
+		}
+		if ready, lacking := caughtUp(keepers, s.applier.relay.PrunedBlock()); ready == 0 {
 			return fmt.Errorf("without %s old receipts would be lost, as no other history node is ready and has them all %q", n.Name, lacking)
 		}
 	case n.Role == cluster.Relay:

@@ -96,7 +96,7 @@ func TestPlantedPruning(t *testing.T) {
 	}
 }
 
-var hastyPruning = edit{"relay/sealed.go", "if len(seals) == 0 {", "if true {"}
+var hastyPruning = edit{"relay/sealed.go", "if len(nodes) == 0 {", "if true {"}
 
 // wrongPredictions changes what one of a lane's attempts in eight is predicted to write. Those after it are predicted on that, and first run on it.
 var wrongPredictions = edit{"lane/serial/chain.go", "		c.users++",

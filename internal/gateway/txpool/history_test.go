@@ -43,3 +43,22 @@ func TestWhatWaitsForAGroupIsHeldUpButNotWhatWaitsForItsSender(t *testing.T) {
 		t.Errorf("of %v, %v are held up", g.Status().InState, g.HeldUp())
 	}
 }
+
+func TestAllThatAreHeldUpAreSeenAmongManyThatWaitForTheirSenders(t *testing.T) {
+	n := start(t, setup{})
+	n.down[1], n.perGas = true, 0
+	g := n.gateways[0]
+	for range 60 {
+		a := n.newAccount()
+		for nonce := range uint64(100) { // the others wait for the first
+			g.take(a.call(nonce, addressIn(1, "idle"), nil))
+		}
+	}
+	n.pass(2 * protocol.HeldUpAfter)
+	status := g.Status()
+	for range 10 {
+		if held := g.HeldUp(); status.Jobs < 6000 || held["group"] != status.InState["group"] {
+			t.Fatalf("of %v, %v are held up", status.InState, held)
+		}
+	}
+}

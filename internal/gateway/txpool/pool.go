@@ -227,23 +227,14 @@ type Status struct {
 	Lane    protocol.Lane // as the sequencers name it
 }
 
-// heldUpSample bounds the time that HeldUp takes.
-const heldUpSample = 4096
-
 // HeldUp counts the transactions that have had no outcome for over protocol.HeldUpAfter through no fault of their senders,
-// by what they wait for. If the pool holds very many, it estimates that from a sample.
+// by what they wait for. It looks at all, since a few must not go unseen among many that wait for a nonce.
 func (p *Pool) HeldUp() map[string]int {
-	held, seen := map[string]int{}, 0
+	held, limit := map[string]int{}, p.clock.Now()-protocol.HeldUpAfter
 	for _, j := range p.jobs {
-		if !j.waitsForSender() && p.clock.Now()-max(j.timeline.Arrived, j.freedAt) > protocol.HeldUpAfter {
+		if max(j.timeline.Arrived, j.freedAt) < limit && !j.waitsForSender() {
 			held[stateNames[j.state]]++
 		}
-		if seen++; seen == heldUpSample {
-			break
-		}
-	}
-	for state := range held {
-		held[state] = held[state] * len(p.jobs) / seen
 	}
 	return held
 }

@@ -52,7 +52,7 @@ type Catalog struct {
 	update  sync.Mutex
 	current atomic.Pointer[contents]
 	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
-	wholeAt *lru.Cache[segment.Ref, time.Time] // when ReadThrough last found a segment whole
+	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
 	files   *lru.Cache[segment.Ref, *segment.File]
 	pages   *lru.SizeConstrainedCache[pageKey, []byte]

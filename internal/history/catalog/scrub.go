@@ -57,20 +57,38 @@ func (c *Catalog) ReadThrough(ctx context.Context, block uint64, maxAge time.Dur
 		if err != nil {
 			return 0, err
 		}
-		if c.isDamaged(ref) {
-			return 0, c.explain(fmt.Errorf("%s: %w", ref.Name(), segment.ErrDamaged))
-		}
-		if at, ok := c.wholeAt.Get(ref); ok && time.Since(at) < maxAge {
-			return ref.LastBlock, nil
-		}
-		return once(ctx, c, "all of "+ref.Name(), func(ctx context.Context) (uint64, error) {
-			if err := c.verify(ctx, ref, nil); err != nil {
-				return 0, err
-			}
-			c.wholeAt.Add(ref, time.Now())
-			return ref.LastBlock, nil
-		})
+		return ref.LastBlock, c.confirm(ctx, ref, maxAge)
 	})
+}
+
+// ReadDropped is ReadThrough for the index of a block that the operator has dropped.
+// It passes over blocks that have no index, of which Unindexed tells, and returns less than block if that is not dropped.
+func (c *Catalog) ReadDropped(ctx context.Context, block uint64, maxAge time.Duration) (through uint64, _ error) {
+	return persist(ctx, c, func(s *contents) (uint64, error) {
+		i := slices.IndexFunc(s.indexes, func(r segment.Ref) bool { return r.LastBlock >= block })
+		if block >= c.from || i < 0 || s.indexes[i].FirstBlock >= c.from {
+			return c.from - 1, nil
+		}
+		return min(s.indexes[i].LastBlock, c.from-1), c.confirm(ctx, s.indexes[i], maxAge)
+	})
+}
+
+// confirm succeeds if an object has been read through and found whole, now or within maxAge. The reading outlasts the context.
+func (c *Catalog) confirm(ctx context.Context, ref segment.Ref, maxAge time.Duration) error {
+	if c.isDamaged(ref) {
+		return c.explain(fmt.Errorf("%s: %w", ref.Name(), segment.ErrDamaged))
+	}
+	if at, ok := c.wholeAt.Get(ref); ok && time.Since(at) < maxAge {
+		return nil
+	}
+	_, err := once(ctx, c, "all of "+ref.Name(), func(ctx context.Context) (bool, error) {
+		err := c.verify(ctx, ref, nil)
+		if err == nil {
+			c.wholeAt.Add(ref, time.Now())
+		}
+		return true, err
+	})
+	return err
 }
 
 // verify reads a whole object from the store, and notes any damage. rest is as for Scrub, or nil.

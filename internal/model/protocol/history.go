@@ -51,10 +51,12 @@ type ReadThroughRequest struct {
 	First, Last uint64
 	// MaxAgeMs lets the node skip a segment that it has read through so lately.
 	MaxAgeMs int64
+	// Dropped has the node also read the indexes of blocks that the operator has dropped, which may be all that is left of those.
+	Dropped bool
 }
 
 // A ReadThroughReply says up to which block the node has found all whole, or dropped by the operator.
-// That is at least First. The caller asks again for the rest.
+// That is at least First, unless it is still reading an index. The caller asks again for the rest.
 type ReadThroughReply struct {
 	Through uint64
 }

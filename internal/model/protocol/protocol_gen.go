@@ -1206,9 +1206,9 @@ func (z Bucket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Remove"
-	o = append(o, 0x84, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
+	o = append(o, 0x85, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendString(o, z.Remove)
 	// string "Add"
 	o = append(o, 0xa3, 0x41, 0x64, 0x64)
@@ -1223,6 +1223,9 @@ func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Force"
 	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
 	o = msgp.AppendBool(o, z.Force)
+	// string "Keeper"
+	o = append(o, 0xa6, 0x4b, 0x65, 0x65, 0x70, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Keeper)
 	// string "RevokeOperators"
 	o = append(o, 0xaf, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72, 0x73)
 	o = msgp.AppendBool(o, z.RevokeOperators)
@@ -1278,6 +1281,12 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Force")
 				return
 			}
+		case "Keeper":
+			z.Keeper, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keeper")
+				return
+			}
 		case "RevokeOperators":
 			z.RevokeOperators, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1302,7 +1311,7 @@ func (z *ChangeRequest) Msgsize() (s int) {
 	for za0001 := range z.Add {
 		s += z.Add[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 16 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Keeper) + 16 + msgp.BoolSize
 	return
 }
 
@@ -8957,11 +8966,11 @@ func (z ReadThroughReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReadThroughRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReadThroughRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "First"
-	o = append(o, 0x83, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = append(o, 0x84, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
 	o = msgp.AppendUint64(o, z.First)
 	// string "Last"
 	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
@@ -8969,6 +8978,9 @@ func (z ReadThroughRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MaxAgeMs"
 	o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x41, 0x67, 0x65, 0x4d, 0x73)
 	o = msgp.AppendInt64(o, z.MaxAgeMs)
+	// string "Dropped"
+	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Dropped)
 	return
 }
 
@@ -9008,6 +9020,12 @@ func (z *ReadThroughRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxAgeMs")
 				return
 			}
+		case "Dropped":
+			z.Dropped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9021,8 +9039,8 @@ func (z *ReadThroughRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReadThroughRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + msgp.Int64Size
+func (z *ReadThroughRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + msgp.Int64Size + 8 + msgp.BoolSize
 	return
 }
 

@@ -127,19 +127,20 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		if shape.History == 1 { // only now: later, the nodes' own stores would hold the past
 			file.History.Store = HistoryFolder
 		}
+		file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
 	case err != nil:
 		return nil, err
 	default:
-		before := file.WithRole(cluster.History)
+		before := *file
 		if err := reshape(file, config.Shape); err != nil {
 			return nil, fmt.Errorf("the network in %s %w: delete that folder, or choose another --dir", config.Dir, err)
 		}
 		awaitPorts(file.Nodes)
-		if err := inheritHistory(config.Dir, file, before); err != nil {
+		file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
+		if err := inheritHistory(config.Dir, &before, file); err != nil {
 			return nil, err
 		}
 	}
-	file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
 	file.RetentionSeconds = cmp.Or(int(config.Retention.Seconds()), file.RetentionSeconds, cluster.DevRetentionSeconds)
 	file.SimulatedRTTMicros = config.RTT.Microseconds()
 	if err := assignPorts(file.Nodes, config.Port, reserved); err != nil {

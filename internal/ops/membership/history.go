@@ -22,10 +22,11 @@ const (
 )
 
 // checkHistory makes sure, before a history node with a store of its own goes, that another has read all of its own copy through.
-// The leader then checks that such a copy reaches to where the relays begin. It can't wait for the reading, which may take hours.
-func (e *Editor) checkHistory(ctx context.Context, name string) error {
+// It returns that node's name. The leader then checks that it is still there, and that its copy reaches to where the relays begin.
+// The leader can't wait for the reading, which may take hours.
+func (e *Editor) checkHistory(ctx context.Context, name string) (keeper string, _ error) {
 	if n, _ := e.File.Node(name); n.Role != cluster.History || e.File.History.Store != "" {
-		return nil
+		return "", nil
 	}
 	nodes := e.network.History()
 	claims := health.AskAll(nodes, protocol.Sealed, &protocol.None{})
@@ -40,29 +41,38 @@ func (e *Editor) checkHistory(ctx context.Context, name string) error {
 	for movedAt := time.Now(); len(others) > 0 && time.Since(movedAt) < mendTime && wait.For(ctx, pollInterval); {
 		why, claims = nil, health.AskAll(others, protocol.Sealed, &protocol.None{})
 		for _, m := range others {
-			var err error
-			switch claim := claims[m.Name]; {
-			case claim == nil || !claim.Confirmed:
-				err = fmt.Errorf("%s does not answer for its store", m.Name)
-			case claim.Unindexed > fewestUnindexed:
-				err = fmt.Errorf("%s has no index of %d blocks", m.Name, claim.Unindexed)
-			case !aimed:
-				last, aimed = max(last, furthest(claims)), true
+			err := checkClaim(m, claims[m.Name], fewestUnindexed)
+			if err == nil && !aimed { // its own end too, since a claim stops short of a fault that may be mended by the time the leader looks
+				last, aimed = max(last, furthest(claims), claims[m.Name].EndBlock), true
 			}
 			for err == nil && read[m.Name] < last {
 				before := read[m.Name]
-				if read[m.Name], err = peers.ReadThrough(ctx, m, before+1, min(before+blocksPerReport, last), 0); read[m.Name] > before {
+				blocks := protocol.ReadThroughRequest{First: before + 1, Last: min(before+blocksPerReport, last), Dropped: true}
+				if read[m.Name], err = peers.ReadThrough(ctx, m, blocks); read[m.Name] > before {
 					movedAt = time.Now()
 					fmt.Fprintf(e.out, "%s has read its copy of history through, up to block %d of %d.\n", m.Name, read[m.Name], last)
 				}
 			}
+			if err == nil { // the reading passes over an index that has been set aside meanwhile
+				err = checkClaim(m, health.AskAll([]*peers.Member{m}, protocol.Sealed, &protocol.None{})[m.Name], fewestUnindexed)
+			}
 			if err == nil {
-				return nil
+				return m.Name, nil
 			}
 			why = errors.Join(why, err)
 		}
 	}
-	return fmt.Errorf("refused: without %s old receipts could be lost, as no other history node has a whole copy: %w", name, errors.Join(why, ctx.Err()))
+	return "", fmt.Errorf("refused: without %s old receipts could be lost, as no other history node has a whole copy: %w", name, errors.Join(why, ctx.Err()))
+}
+
+func checkClaim(m *peers.Member, claim *protocol.SealedReply, mostUnindexed uint64) error {
+	switch {
+	case claim == nil || !claim.Confirmed:
+		return fmt.Errorf("%s does not answer for its store", m.Name)
+	case claim.Unindexed > mostUnindexed:
+		return fmt.Errorf("%s has no index of %d blocks", m.Name, claim.Unindexed)
+	}
+	return nil
 }
 
 func furthest(claims map[string]*protocol.SealedReply) (block uint64) {

@@ -200,7 +200,8 @@ func nextPort(nodes []cluster.Node, machine string, rpc bool) string {
 // change asks the leader, and then updates the files.
 func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) error {
 	if request.Remove != "" && !request.Force {
-		if err := e.checkHistory(ctx, request.Remove); err != nil {
+		var err error
+		if request.Keeper, err = e.checkHistory(ctx, request.Remove); err != nil {
 			return err
 		}
 	}

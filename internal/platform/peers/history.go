@@ -40,18 +40,20 @@ func AskHistory[Request, Reply any](ctx context.Context, n *Network, method *rpc
 	return reply, err
 }
 
-// ReadThrough has one history node read the blocks from first to last from its store, but for those that it has
-// read within maxAge. It returns the block up to which they were whole, which is before last only with an error.
-func ReadThrough(ctx context.Context, node *Member, first, last uint64, maxAge time.Duration) (through uint64, _ error) {
-	for through = max(first, 1) - 1; through < last; {
+// ReadThrough has one history node read some blocks from its store.
+// It returns the block up to which they were whole, which is before the last only with an error.
+func ReadThrough(ctx context.Context, node *Member, blocks protocol.ReadThroughRequest) (through uint64, _ error) {
+	for through = max(blocks.First, 1) - 1; through < blocks.Last; {
+		rest := blocks
+		rest.First = through + 1
 		call, cancel := context.WithTimeout(ctx, readThroughTimeout)
-		reply, err := protocol.ReadThrough.Call(call, node.Peer, &protocol.ReadThroughRequest{First: through + 1, Last: last, MaxAgeMs: maxAge.Milliseconds()})
+		reply, err := protocol.ReadThrough.Call(call, node.Peer, &rest)
 		if cancel(); err != nil {
 			return through, fmt.Errorf("%s: %w", node.Name, err)
 		}
 		through = reply.Through
 	}
-	return last, nil
+	return blocks.Last, nil
 }
 
 // Pruned reports whether a position is known to be so old that history is the place to ask.
