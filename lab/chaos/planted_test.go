@@ -38,8 +38,8 @@ var planted = []struct {
 	{"a time-out is a refusal", checker.P4, "pause", []edit{
 		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", checker.P5, "lone-entry", []edit{
-		{"host/inputs.go", "if e.env.Network.KnownSuspected(g) {", "if false {"},
-		{"host/inputs.go", "for !e.env.Network.GroupSuspected(g) {", "for true {"}}},
+		{"host/inputs.go", "if e.doesWithout(g) {", "if false {"},
+		{"host/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
 	{"a contract that is entered again misses its own write", checker.P6, "pause", []edit{
 		{"evm/world.go", "	sender      common.Address", "	sender, callee common.Address"},
 		{"evm/statedb.go", "w.mark(*to, warm)", "w.mark(*to, warm); w.callee = *to"},
