@@ -17,7 +17,8 @@ Unless a running leader vouches for the voters, a survey now needs more before i
 In all these cases the sequencer then catches up as a follower. If it hears from nobody, it can't know, and leads. When the others are heard again, their proof
 ([bug 6](bug-06-a-log-that-has-gone-back-is-continued.md)) stops it, and it stays out of Raft until it is wiped, since its terms could win elections.
 If it is given the new file first, it still gets no vote from a sequencer that has committed more than its log holds.
-Nodes that followed it stop too, and the true log goes on: their proofs have an older list of nodes, and more time without blocks, than the true log's.
+Nodes that followed it stop too, and the true log goes on: their proofs have an older list of nodes than the true log, and either were made after
+that list had changed, or show more time without blocks. If neither can be told, the true log stops too, which is safe.
 
 ## Tests
 `TestALearnerIsHeardBeforeALoneVoterLeads`, `TestNoVoteForALogThatEndsBeforeTheCommit`, `TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn`, `TestAWholeFirstMachineThatGoesBackCatchesUp`, and the cases that first showed it:

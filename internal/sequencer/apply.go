@@ -192,7 +192,7 @@ func (a *applier) applyRoster(data []byte) error {
 	if err := a.s.env.Learn(&roster); err != nil || roster.Log == 0 {
 		return err
 	}
-	a.s.proofs.named.Store(&roster)
+	a.s.proofs.named.Store(&namedRoster{roster, a.machine.Head().Time})
 	a.s.notes.change(func(n *notes) { n.MayFound = false })
 	return nil
 }

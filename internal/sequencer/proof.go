@@ -28,10 +28,16 @@ const (
 // has lost saved records, and stops. Only a leader that a quorum has confirmed since the proof came may say so:
 // any other sequencer may just be behind.
 type proofs struct {
-	named atomic.Pointer[protocol.Roster] // as the log has it; nil until that has a name
+	named atomic.Pointer[namedRoster] // nil until the log has a name
 
 	mu       sync.Mutex
 	examined map[protocol.Checkpoint]bool // those too old for the chain: true once they have passed
+}
+
+// A namedRoster is the roster as the log has it, with a time by which it was in force.
+type namedRoster struct {
+	protocol.Roster
+	since uint64
 }
 
 func (s *sequencer) serveProofs() {
@@ -160,11 +166,17 @@ func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proo
 	case own.Seq == p.Seq && own.Block == p.Block && own.Time == p.Time:
 		// Both come from the same record. A log that had gone back would have made the batch at another time.
 		return fmt.Sprintf("this node has seen batch %d with the hash %016x, and the leader has derived %016x", p.Seq, p.Hash, own.Hash), nil
-	case p.Roster < s.env.Network.Revision() && standstills(p) > standstills(own)+int64(entry.BlocksPerSecond):
+	case s.proofs.named.Load().wasLeftBy(p, own):
 		return fmt.Sprintf("this node has seen a batch %d of a sequencer that had gone back to an older list of nodes, and led a log of its own", p.Seq), nil
 	}
 	s.noteLoss(witness, p)
 	return "", nil
+}
+
+// wasLeftBy reports whether a proof is of a branch that began from a disk older than this roster, while this log is the original.
+// A branch that this log has lost would have had the roster too, or else have ended before it.
+func (r *namedRoster) wasLeftBy(p, own protocol.Proof) bool {
+	return r != nil && p.Roster < r.Revision() && (p.Time > r.since+1 || standstills(p) > standstills(own)+int64(entry.BlocksPerSecond))
 }
 
 // standstills grows by one for each block's time in which a log made no block. Of two branches, the one that began again

@@ -229,13 +229,7 @@ func TestRestartsRaiseNoAlarm(t *testing.T) {
 	l.start(all...)
 	for _, names := range [][]string{all, l.sequencers, l.sequencers[:2], l.sequencers[1:], all} {
 		l.show("host-0-0")
-		// As a loss of power leaves them, and the sequencers' first, so that the others have seen more than those have synced.
-		disks := map[string]vfs.FS{}
-		for _, name := range names {
-			l.Stop(name)
-			disks[name] = l.FS(name).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-		}
-		l.putBack(disks)
+		l.putBack(l.stop(names...))
 	}
 	l.save()
 	l.says("", all...)
@@ -294,13 +288,18 @@ func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS
 
 // While the others are down, nobody can tell the first machine that it has gone back. When they return, it must give way.
 func TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn(t *testing.T) {
+	t.Run("briefly", func(t *testing.T) { leadApart(t, 0) })
+	t.Run("for longer than the true log has run", func(t *testing.T) { leadApart(t, 6*entry.BlocksPerSecond) })
+}
+
+func leadApart(t *testing.T, lasts uint64) {
 	l, first, old := grown(t)
 	whole, want := l.File, l.save().Position+1
 	l.stop(l.sequencers...)
 	l.File = first
 	l.putBack(old)
 	l.says("", "sequencer-0")
-	l.show("host-0-0")
+	l.outgrow(l.show("host-0-0") + lasts)
 
 	l.File = whole
 	l.start(l.sequencers[1:]...)
