@@ -25,4 +25,7 @@ A cluster file that was written by hand needs tokens made by hand. The systemd u
 Sequencers that are all wiped now wait, where they began anew. Founding waits up to a second for nodes that neither answer nor refuse.
 
 ## Attempts that failed
-None was built. A command to found the log was rejected, as every script that starts a network would have needed one more step.
+At first a dev network got its tokens only if it had no cluster file yet. The check of the promises writes that file itself, and could start no network (bug 78).
+Now it gets them if it has neither certificates nor a node's folder (`TestOnlyANetworkThatHasNeverRunMayFoundALog`).
+
+A command to found the log was rejected, as every script that starts a network would have needed one more step.

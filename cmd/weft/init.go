@@ -106,9 +106,6 @@ func initCommand() *cobra.Command {
 		if err := deploy.Write(out, &file); err != nil {
 			return err
 		}
-		if err := deploy.AllowFounding(out, &file); err != nil {
-			return err
-		}
 		printLayout(machines, &file, out)
 		return nil
 	}

@@ -19,6 +19,7 @@ var serviceUnit []byte
 // Write fills a folder with a new network's files:
 //
 //	cluster.json, certs/   the operator's copy, with every key
+//	founding/              the sequencers' tokens for founding the log; also in each machine's folder
 //	prometheus.json        every node, for Prometheus's file_sd_configs
 //	machines/ADDRESS/      one machine's /etc/weft: only its own keys, and its systemd units
 func Write(dir string, file *cluster.File) error {
@@ -29,11 +30,14 @@ func Write(dir string, file *cluster.File) error {
 	if err := file.Save(path); err != nil {
 		return err
 	}
-	return Refresh(path)
+	if err := Refresh(path); err != nil {
+		return err
+	}
+	return allowFounding(dir, file)
 }
 
-// AllowFounding lets the sequencers of a folder that Write has just filled begin a log, once.
-func AllowFounding(dir string, file *cluster.File) error {
+// allowFounding lets a new network's sequencers begin a log, once.
+func allowFounding(dir string, file *cluster.File) error {
 	err := cluster.AllowFounding(dir, file.Nodes)
 	for machine, nodes := range ByMachine(file.Nodes) {
 		err = errors.Join(err, cluster.AllowFounding(filepath.Join(dir, "machines", machine), nodes))

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -121,10 +122,7 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		file = &cluster.File{ChainID: cluster.DevChainID, Instance: rand.Text(), Groups: shape.Groups, Nodes: shape.Nodes(), Genesis: cluster.DevGenesis()}
 		maps.Copy(file.Genesis, config.Genesis)
 		file.Limits.AllowUnprotectedTxs = true // as anvil does, for factories that are deployed by a presigned transaction
-		if err := cluster.AllowFounding(config.Dir, file.Nodes); err != nil {
-			return nil, err
-		}
-		if shape.History == 1 { // only now: later, the nodes' own stores would hold the past
+		if shape.History == 1 {                // only now: later, the nodes' own stores would hold the past
 			file.History.Store = HistoryFolder
 		}
 		file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
@@ -149,7 +147,21 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 	if err := file.Save(path); err != nil {
 		return nil, err
 	}
+	if isUnused(config.Dir, file) {
+		if err := cluster.AllowFounding(config.Dir, file.Nodes); err != nil {
+			return nil, err
+		}
+	}
 	return file, certs.Make(certs.Beside(path), file.Nodes)
+}
+
+// isUnused reports whether a network has never run, whoever wrote its cluster file. No node runs without a certificate.
+func isUnused(dir string, file *cluster.File) bool {
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return !exists(certs.Beside(ClusterFile(dir))) && !slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return exists(launch.NodeFolder(dir, n.Name)) })
 }
 
 func orElse(s, other cluster.Shape) cluster.Shape {
