@@ -21,5 +21,8 @@ History covers that. A network without history does not, and the host then says 
 `TestAuditAGroupRestartsAfterTheRetention` and `TestAuditADeadGroupDoesNotKeepAPoolsWholeLog`, at the default retention, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
 `TestAuditAGroupReturnsAfterTheRetention`, in `lab/audit/hosts`, has real processes.
 
+It was also shown once at the default retention of ten minutes, on six groups. After 190 s of `hot-pool` at 500 tx/s the pool's group was killed. It was started 13 minutes later, with history stopped,
+when another group's host had pruned all of the load. Within six seconds the host that was watched had run its last 1,152 entries, and recomputed none. `weft verify` found no mismatch.
+
 ## Cost
 The archive has one more table, with a settlement for each spared entry. Far fewer entries are spared. Speed was not measured.

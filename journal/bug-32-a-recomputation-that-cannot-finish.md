@@ -21,6 +21,9 @@ There were three.
 ## Tests
 `TestARecomputationThatCannotFinishFails`, `TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt` and `TestHistoryGivesAHostWhatAnEntryWrote`, in `internal/host`.
 
+The scenario that showed it was run to its end four times with the fix: three times with seed 2, and once with seed 1. L5 was kept in three. In the other, one send took 5.4 s and one 5.5 s, just after the group's return, which broke P5 and L5.
+The hosts were level with the log then, and the gateways were working off the transactions that had been parked, on four busy cores. That wait is not mended here.
+
 ## Cost
 A host with a backlog is ready later than before, though it answers as soon as before. History nodes answer `Await` with `StatePart` by running the entry, four at a time for each host that asks. Speed was not measured.
 
