@@ -23,3 +23,13 @@ What history calls sealed is now a claim that expires.
 ## Cost
 While too few history nodes answer, pruning stops at once, and not a retention later. So relays' and hosts' disks grow by up to one more retention's worth during an outage.
 `SealedReply` has two more fields. Speed was not measured.
+
+## Review
+A reviewer ran twelve rounds on three nodes with stores of their own. In each, segments of one store were deleted, cut short or changed by a bit, and then another node was paused or replaced.
+Pruning went on beside a paused node, every receipt stayed the same, and `weft verify` passed.
+
+`TestNothingIsPrunedWhenHistoryDiesWithItsStore` skipped on a slow machine. It now goes by the log's blocks, as relays do, and kills history at a moment when the receipt can't be due yet.
+It fails if claims never expire and nothing is read through. The planted bug of `TestPlantedPruning` no longer applied; it does again, and both of its runs notice it.
+
+Two things were read and left. A node lists its segments from memory while its store is away, but nobody deletes anything on that list, and a backup compares its copy with the log's end.
+And a fault in the moment between the last reading and the pruning is the same as one just after it, which no order of steps can prevent.

@@ -23,3 +23,10 @@ The writer does not replace a damaged segment from the relays by itself: the ope
 ## Cost
 Every segment is read once more, or on two nodes: by the size of segments, about 9 MB/s at 25,000 tx/s. Pruning waits for that. Each node lists one more directory in each round, which on S3 is a request.
 There is a new call and a new directory. None of this was measured under load.
+
+## Review
+`TestNothingIsPrunedOverDamageThatNobodyHasMet` skipped on a slow machine, and with its short retention a scrub could find the damage first, so it did not show that the relay has it read.
+Now the retention is long until the bit is changed, and then only the relay's is cut. It fails if relays don't ask for the reading.
+
+With a bucket that never answered two reads of segments, pruning went on after 6 s. The rounds of [bug 8](bug-08-pruning-after-the-store-is-lost.md#review) lost nothing.
+That the operator has to delete a damaged segment of an only store was left: it holds pruning back and is reported, but loses nothing.

@@ -14,7 +14,20 @@ The leader went by the *end* of the other node's store. And even a store without
 
 ## Tests
 `TestAuditReplaceKeepsTheLastCopyOfHistory`; `TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough`, with real processes.
-`TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast` now runs a real node on an empty disk in place of its stub, and asks for the removal every 20 ms from that node's start.
+`TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast` now also runs a real node on an empty disk, and asks for the removal every 20 ms from that node's start.
 
 ## Cost
 Removing a history node takes as long as reading another's store: hours for terabytes. The command shows its progress. That was not measured on a large store.
+
+## Review
+A reviewer killed `weft node replace` four times at random moments and ran it again, eight times over, each with fresh damage in another node's store, and deleted the old folder. Nothing was lost. Two other attacks broke the fix:
+
+- **Two removals at once took both whole copies.** Each had the other's node read its store through, and the leader was content with a third that had damage nobody had met.
+  The request now names the node that has read (`Keeper`), and the leader counts no other. `TestTwoHistoryNodesAreNotRemovedOnEachOthersWord`, `TestAHistoryNodeIsRemovedOnlyWhileItsKeeperIsThere`.
+- **The only whole index of dropped blocks could be removed,** after which every unknown hash was an error for good. The node that stays now reads those indexes through too (`Dropped`).
+  `TestAHistoryNodeIsNotRemovedForADamagedIndexOfDroppedBlocks`.
+
+The reading also reaches the end of the staying node's store, and not only its first known fault. The cost is two fields, and the time to read those indexes, which was not measured.
+
+The new form of `TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast` was less strict than the old: it had to hit a moment, and passed four times of four with the bug put back.
+It has its stub again beside the real node, and asks that node what it claims. It now fails with the bug.

@@ -20,3 +20,6 @@ A fault that passes is forgotten when the object is read again. Four more ways i
 
 ## Cost
 A shared store is read at up to 10 MB/s, with a rest of half the retention, or ten minutes, between passes. On S3 that is up to ten requests a second. Not measured.
+
+## Review
+A reviewer deleted segments, cut them short or to nothing, and changed bits at random places, in [twelve rounds](bug-08-pruning-after-the-store-is-lost.md#review) on real nodes. All became ready again by themselves, and no receipt changed.

@@ -16,3 +16,10 @@ The others' folders are left as they are.
 
 ## Cost
 A resume with fewer history nodes first copies what is missing. Not measured.
+
+## Review
+A reviewer resumed one network with more and fewer gateways and history nodes, and after `weft node add` and `replace`. That held, and `weft status` passed each time.
+
+A resume with another `--history-store` still began on an empty store, and advised giving the old blocks up. Now every store that the network leaves is first copied into the one that it keeps,
+unless they hold different networks. If that fails, nothing is changed. `TestDevTakesItsHistoryToAnotherStore`; copying to or from a bucket was not tried.
+The flags and subcommands of `weft dev`, and its `status --json`, are as they were.

@@ -19,3 +19,10 @@ Status judged groups by the operator's own links, and transactions only once the
 ## Cost
 A script that runs `weft status` now sees a failure for one dead replica, and for an overload that keeps transactions for over 5 s. With no leader, the command takes 3 s longer.
 A gateway's loop looks at each of its transactions for each report. `HealthReply` has two more fields. Speed was not measured.
+
+## Review
+A reviewer looked for false alarms: over 100 runs of `weft status` on networks that were idle, just started, resumed in other shapes, back from a restart of a sequencer or of all history,
+and under `hot-pool`, `one-sender` and `mint` at 500 to 1,500 tx/s on four cores. All passed.
+
+A gateway looked at only 4,096 of its transactions, so a few that were held up could go unseen among many that wait for a nonce. It now looks at all:
+`TestAllThatAreHeldUpAreSeenAmongManyThatWaitForTheirSenders`.

@@ -15,3 +15,6 @@ A recomputing host that can't fetch a pruned entry has said so since the fix of 
 
 ## Cost
 Such a search asks history again and again until one of them answers. Not measured.
+
+## Review
+A reviewer ran the reproducer in three other shapes: two groups, with the lead killed; both participants away; and three sequencers, with the lead's group, one of another group's two hosts and one of three history nodes paused. Every call was answered.

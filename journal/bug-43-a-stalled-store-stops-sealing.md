@@ -16,3 +16,6 @@ Some calls on the store had no deadline, and a folder heeds none. "Able" was a f
 
 ## Cost
 A goroutine and a timer for each call on the store. A whole listing that takes over 8 s, as of a very large bucket, lets the next node write meanwhile. Not measured.
+
+## Review
+A reviewer had a bucket never answer two uploads, while it answered everything else. Sealing and pruning went on by themselves after 64 s, which is one upload's time-out. Two reads that were never answered cost no noticeable time.

@@ -16,3 +16,6 @@ A node whose writer fails again and again for another reason, as when only its u
 
 ## Cost
 A change of writer leaves a short segment. Not measured.
+
+## Review
+A reviewer read the rules for the lead and found no order of failures in which no node tries, and paused the writer or another node in [repeated rounds](bug-08-pruning-after-the-store-is-lost.md#review). No other partial cut was tried.

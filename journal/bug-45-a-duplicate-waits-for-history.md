@@ -14,3 +14,6 @@ The first search asks only the relays. The second, which reaches as far as the l
 
 ## Cost
 A duplicate that is older than the retention takes a round trip to the leader and one to a relay more. While no sequencer leads, it is answered only after the question to the leader has failed. Not measured.
+
+## Review
+A reviewer read the three searches: a refusal still needs the leader's word and a search of the whole log. The fake network of `internal/evm/execute` lacked the new search, so one of its tests crashed; it has it now.

@@ -15,3 +15,6 @@ And a certificate appears whole or not at all, since an empty one would never ha
 
 ## Cost
 None.
+
+## Review
+A reviewer repeated `weft node add` and `replace` after they had succeeded, and killed `replace` of a history node 32 times at random moments. Running it again always finished the job.

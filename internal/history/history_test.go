@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -260,21 +261,36 @@ func TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast(t *testing.T) {
 	n.Stop("history-1")
 	n.Stop("sequencer-0") // its memory has more of the log than its disk
 	n.run("sequencer-0")
-	// It has nobody to copy from. It is ready, and seals the log from where the relays begin, before it reports the gap.
-	disk := n.FS("history-1")
-	n.SetFS("history-1", vfs.NewMem())
-	n.run("history-1")
 	remove := func() error {
 		_, _, err := peers.AskLeader(n.Context(), n.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: "history-0"})
 		return err
 	}
-	n.until("the removal is refused for what the other node lacks", func() bool {
-		err := remove()
-		if err == nil {
-			t.Fatal("the last copy of history was removed")
-		}
-		return strings.Contains(err.Error(), "history-1: its store lacks blocks 1 to")
+	refusedAs := func(words string) {
+		n.until("the removal is refused for what the other node lacks", func() bool {
+			err := remove()
+			if err == nil {
+				t.Fatal("the last copy of history was removed")
+			}
+			return strings.Contains(err.Error(), words)
+		})
+	}
+	// A new node is ready until it has noticed its gap. This one stays in that moment.
+	n.Start("history-1", func(ctx context.Context, env *node.Env) error {
+		env.SetReady()
+		<-ctx.Done()
+		return nil
 	})
+	refusedAs("history-1 is at block 0")
+	n.Stop("history-1")
+
+	// A real one has nobody to copy from, and seals the log from where the relays begin. It must never claim those blocks.
+	disk := n.FS("history-1")
+	n.SetFS("history-1", vfs.NewMem())
+	n.run("history-1")
+	refusedAs("history-1: its store lacks blocks 1 to")
+	if said, err := protocol.Health.Call(n.Context(), n.operator.Member("history-1").Peer, &protocol.None{}); err != nil || said.Block != 0 {
+		t.Fatalf("with a gap from block 1 on, the node says %+v, %v", said, err)
+	}
 	n.Stop("history-1")
 	n.SetFS("history-1", disk)
 	n.run("history-1")

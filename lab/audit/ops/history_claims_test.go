@@ -178,11 +178,13 @@ func TestAHistoryNodeIsNotRemovedForADamagedIndexOfDroppedBlocks(t *testing.T) {
 		}
 		n.must(n.File.Save(n.ClusterFile))
 	})
+	n.do(launch.Kill, "role:history") // so that no merge or copy is under way
 	for _, index := range opsRefs(n.ownStore("history-1"), segment.Indexes) {
 		n.flipAt(filepath.Join(n.ownStore("history-1"), index.Name()), 20)
 	}
+	n.do(launch.Start, "history-1")
+	n.until("it has listed its store", func() bool { return n.sealed("history-1") > 0 })
 
-	n.do(launch.Kill, "history-0")
 	if said, err := n.try("node", "remove", "history-0", "--dir", n.dir); err == nil {
 		t.Fatalf("with the only whole index of dropped blocks on it, the removal of history-0 gives: %s", said)
 	}
