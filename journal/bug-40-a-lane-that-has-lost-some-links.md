@@ -27,3 +27,8 @@ On real processes, the reviewers' `TestAuditALaneThatIsCutOffFromTheHostsIsPasse
 
 `Returned` has a new field. While the cut lasts, hot transactions wait again after every 8 s: for about a second if the lane lacks witnesses, and for 4 s if its reports are lost.
 Each gateway uses its own lane, so with several there are more voids, and that goes on for up to 8 s after the cut has healed. Throughput during a cut was not measured.
+
+## Review
+
+A reviewer sent 100 mints a second through three gateways on the scripted network, for 25 s of each of these: the lane gets no witnesses, no outcomes, or no updates; its reports are lost;
+its submissions are lost, or only their answers; its finisher's cores hang. Every mint had its receipt, after 4 s at most. While a gateway used its own lane, that ignored the named lane's reservations, which is [mended](bug-59-one-transaction-freezes-the-lane.md#review).

@@ -22,3 +22,13 @@ The reviewers' `TestAuditATransactionThatReadsTheBlockNumberRunsWhenTheLogIsFarA
 ## Cost
 
 None is known; the rate of missed blocks under load was not measured. No format changes. A trip whose length varies by more than a block still makes attempts miss theirs by chance.
+
+## Review
+
+A reviewer tried steady delays of 0.9 and 1.5 s, which held, and delays that vary at random by 200 to 600 ms, at gateways and in the lane. Those broke two things:
+
+- **At a gateway,** each attempt that arrived too late doubled the job's lead, up to 30 s, although it had left in time. Some calls had no receipt half a minute after the load had ended.
+  Such a miss now only makes the next attempt leave as its block begins (`arrivedLate`), and the longest wait was under 5 s.
+- **In the lane,** such misses used up a job's holds, and it was refused for keys that keep changing. A hold whose attempt left in time no longer counts. The longest wait was 14 s.
+
+`TestCallsThatReadTheBlockGoOnWhileTheLogsDelayVaries` fails without these.

@@ -21,3 +21,8 @@ A congested node soon has nothing in flight, so it learns the new delay within t
 ## Cost
 
 If other nodes keep the log slow for seconds, a node now takes that for the usual delay, and submits again. What it has under way stays bounded by its room for active bytes. This was not measured under overload. No format changes.
+
+## Review
+
+A reviewer tried a delay that jumps at random every 10 ms, 0.7 s or 3 s, and steady ones of 0.9 and 1.5 s. No gateway stopped. What broke was [the aim at a block](bug-50-a-distant-log.md#review).
+Overload by many gateways was not tried.

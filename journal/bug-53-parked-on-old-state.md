@@ -23,3 +23,7 @@ the reviewers' `TestAuditACallThatFollowsItsSendersChangeOfRouteDoesNotWaitForTh
 ## Cost
 
 Before it is first parked, a job may take a question about its nonce, a short wait and one more run. Not measured on real processes. No format changes.
+
+## Review
+
+A reviewer read the change and reran its tests, with no new variant. Each new wait in `parkIfSure` ends by an event or a timer that the pool already had.

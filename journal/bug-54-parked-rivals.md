@@ -20,3 +20,7 @@ In `gateway/txpool`: `TestParkedRivalsMakeWayAndStayBounded` and the reviewers' 
 ## Cost
 
 A nonce can have 32 jobs for a moment. No format changes.
+
+## Review
+
+A reviewer read the change and reran its tests, with no new variant. A rival that is dropped gets no refusal, so P4 holds even if a copy of it runs, and a saved one is never dropped.

@@ -1,5 +1,7 @@
 # Bug 59: one saved transaction froze the lane, and never ran
 
+Partly fixed: see "What is left".
+
 ## How it showed
 
 A client called its own contract 50 times a second with a heavy call that added one to a slot, and once with a long call whose keys followed that slot.
@@ -25,8 +27,17 @@ Other clients' mints, on an unrelated contract, then waited for 12 to 54 s at a 
 An attempt needs all its witnesses before it is ordered. So a transaction whose keys follow a busy key, through many links, can run only if that key stands still for as
 many round trips. That cannot be avoided: the key's writers wait for that long, for a third of the time at most. Beyond a minute, a reservation grows only if the job got further in it.
 
-Two limits are left. A job can't aim more than 30 s ahead, so one whose keys follow the block and take longer than that to find still never ends, and keeps getting its share of reservations.
-And while two lanes work at once, one does not know the other's reservation.
+The review below added three things to this.
+
+## What is left
+
+Each has a test in `gateway/txpool/long_search_test.go` that is expected to fail.
+
+- **A search that follows a busy key stops that key's writers for as long as it takes,** and anybody can write one for any contract that has a getter.
+  With 500 links of 90 ms, other clients waited for up to 10 s in the first two minutes, and 19 s in the first five. The stops go on doubling, to a minute or two, but come ever more seldom.
+  To bound them would leave such a saved transaction without an end. Only an attempt that could be ordered without its witnesses would avoid both (`TestNoSearchStopsABusyKeysWritersForLong`).
+- **A job can't aim more than 30 s ahead.** One whose keys follow the block, and take longer than that to find, never ends, and holds up its sender's later nonces.
+  Aiming further would only move the limit, and lengthen the stops above (`TestASearchThatFollowsTheBlockForOverHalfAMinuteEnds`).
 
 ## Tests
 
@@ -47,3 +58,17 @@ On the scripted network the long call now ends after about 4 s, and another clie
 ## Attempts that failed
 
 With holds of up to 200 ms, the lane caught all the keys in the simulation's `TestLaneReturnsATransactionWhoseKeysItCannotCatch`, whose witnesses take 150 ms, by stopping all others for that long. The test is unchanged, and the bound is now one block.
+
+## Review
+
+A reviewer ran 100 random mixtures on the scripted network: 1 to 12 transactions of 1 to 12 clients, with 1 to 20 links that follow a busy key, the block, both or neither, light and heavy,
+saved or not, with light and heavy writers and a log up to 120 ms away. Every saved one ended, the last after 71 s. An unrelated swap's longest wait was under 1.5 s, except where twelve clients had holds at once: then up to 5.3 s.
+The half share is for each client, so many clients together can take the whole lane, in turns with the others. Longer searches broke three things:
+
+| Attack | What happened | Now |
+|---|---|---|
+| A search of 60 links follows only the block, but also reads a busy key | That key's writers waited for 9.5 s, for nothing | A reservation of over 2 s begins *open*. It stops writers only for its last moments, or once three runs have got no further. They wait for 1.2 s |
+| A search follows a busy key and the block, and can never end | Other clients' writers were stopped for a third of all time, for 76 s at once within five minutes | After stopping another client for n seconds, a client has no long reservation for n² seconds |
+| One gateway is cut off from the lane, and uses its own | That lane went on writing the reserved keys, and the search did not end in a minute | A lane heeds another's reservation, for two thirds of a second after each news of it |
+
+The unmarked tests of `long_search_test.go` show these. **Cost:** a search that does follow a busy key ends later: after 41 s and not 37 s with 60 links, and after 131 s and not 70 s if it follows the block too.

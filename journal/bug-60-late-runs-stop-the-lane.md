@@ -35,3 +35,12 @@ A walk still follows all attempts that have been sent, and those runs have no bo
 ## Attempts that failed
 
 With only the bounded walk the burst ended, but another client's mint waited for up to 6 s. That was the second cause.
+
+## Review
+
+A reviewer ran random bursts of 120 calls on the scripted network: runs of 5 to 120 ms, 1 to 30 clients, 1 and 6 cores, slots that follow the block, chains of nonces, and a log up to 60 ms away. All drained, in under four times their runs' length.
+Beside 30 clients, a client that needs more than its 31st of the lane waits for the burst, as its share demands.
+
+**In 6 of the first 80, one call was refused** with "the keys that this transaction uses keep changing", though they did not. Its hold ended once it had its attempt. While that waited
+for its block, another call's long run began, and made it late, in all eight holds. A job that has missed three blocks is now held until its attempt is sent, which adds up to 60 ms to such a hold.
+None of 200 bursts then had a refusal. `TestACallThatKeepsMissingItsBlockIsNotRefusedForMovingKeys` fails without this.

@@ -23,3 +23,8 @@ After a missed block the next aim was chosen before the wait for a core, and all
 ## Cost
 
 Urgent jobs may take up to half of the slow class's time out of turn. On a gateway with one core, a light run may wait for one of them. Not measured on real processes. No format changes.
+
+## Review
+
+The random mixtures of [bug 59](bug-59-one-transaction-freezes-the-lane.md#review) begin at a gateway, and have up to twelve long calls at once whose links follow the block's number or time. All drained.
+The lead that doubles with each miss did harm when the miss was the network's: see [bug 50](bug-50-a-distant-log.md#review).

@@ -22,3 +22,7 @@ it names flows, and the sites of guesses.
 
 A tag takes 30 ns. The leader computes one for each update and each reader. The effect on throughput was not measured.
 Tags are part of the updates, so the sequencers, gateways and lanes must all have this change. There is one more dependency, `github.com/dchest/siphash`.
+
+## Review
+
+A reviewer read the change, and made no attack beyond the reproducer. The hash takes in all of a key, and each use of `entry.Mix` that is left only names a flow or a site.

@@ -21,7 +21,8 @@ An account's first transaction writes to that account's group, and P5 says that 
 So a flood of first transactions still adds to their senders' group's lag, bounded only by the client's quota of gas. `TestFirstTransactionsCannotLeaveTheirSendersGroupBehind` shows it, and is expected to fail.
 To mend it, hosts could set "has sent" without repeating the run, if the entry writes nothing else of theirs. That was not tried.
 
-The brake is also as late as ever: a group can fall about 6 s behind before it holds.
+The brake is also as late as ever: on the scripted network a group can fall about 6 s behind before it holds. A real host gives a witness of a quiet key as soon as it has
+taken the entries in, and takes up to 50,000 or 64 MiB ahead of its work. So there the brake holds only then. That is from reading the host, and was not measured.
 
 ## Tests
 
@@ -30,3 +31,9 @@ In `gateway/txpool`: `TestCallsThatNeedNoWitnessWaitForHostsThatLag`, which fail
 ## Cost
 
 Such a call may take one more round trip, about once a second for each group and gateway. It is now delayed while its contract's group is down, as P5 allows. Not measured on real processes. No format changes.
+
+## Review
+
+A reviewer tried to mend what is left, and failed. With first transactions waiting for their sender's group, the marked test passed, but six tests of P5 failed, such as `TestACrowdThatWaitsForAGroupHoldsUpNobodyElse`.
+Nor can a gateway wait only for a group that lags: a host that has been behind for 2.5 s gives no witnesses at all, just as one that is down. So the fix must be the hosts', and needs a change
+of protocol, since the sender's group is the only one that runs a first transaction which writes nothing else. That was not tried.

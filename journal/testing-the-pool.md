@@ -104,6 +104,8 @@ and a few changes that are not listed here. It also brought back some of what th
 
 ### What is still wrong
 
+These three have been mended since: see bugs [77](bug-77-checks-that-miss.md) and [51](bug-51-a-log-that-becomes-slower.md).
+
 **A backlog can swamp its hosts.** Hosts that lag hold new work back only when their witnesses expire, after 1.6 to 1.9 s. That bounds the
 *age* of the oldest entry that they have not run, but not the *work*: until then, gateways and the lane go at their own speed. With hosts
 that take 1 ms an entry, a backlog of 6,000 is in the log within a second of its group's return, and whoever needs a witness from those hosts waits for

@@ -226,8 +226,11 @@ func (e *expiring) note(tag uint64, now, lasts time.Duration, room int) {
 }
 
 // IsReserved reports whether a lane has lately asked for the writers of a key.
-func (c *Cache) IsReserved(k *entry.Key) bool {
-	now := c.now.Load()
+func (c *Cache) IsReserved(k *entry.Key) bool { return c.WasReserved(k, ReservedFor) }
+
+// WasReserved is IsReserved for news that is younger than an age, of ReservedFor at most.
+func (c *Cache) WasReserved(k *entry.Key, within time.Duration) bool {
+	now := c.now.Load() + int64(ReservedFor-within)
 	if c.reservedUntil.Load() <= now {
 		return false
 	}

@@ -72,6 +72,7 @@ type group struct {
 	unanswered      int // prompt fetches that have been given up on. It is suspected while there are any
 	suspectedAt     time.Duration
 	reached         entry.Position // by its newest witness
+	address         common.Address // the last that it was asked about
 }
 
 func (g *group) isSuspected() bool { return g.unanswered > 0 }
@@ -146,6 +147,7 @@ func (f *Fetcher) Want(k *entry.Key, after entry.Position) *Fetch {
 		return fetch
 	}
 	g := f.groupOf(k.Address)
+	g.address = k.Address
 	if g.prompt == nil && g.patient == nil {
 		f.wanted = append(f.wanted, g)
 	}
@@ -174,6 +176,11 @@ func (f *Fetcher) WantProgress(address common.Address, after entry.Position) *Fe
 		return nil
 	}
 	return f.Want(&entry.Key{Address: address, Kind: entry.Nonce}, after)
+}
+
+// WantCaughtUp has a group that has been asked before give a witness as of the log's present end.
+func (f *Fetcher) WantCaughtUp(g entry.Group) *Fetch {
+	return f.Want(&entry.Key{Address: f.groups[g].address, Kind: entry.Nonce}, f.log.Head.Position)
 }
 
 // CheckOn asks for a witness only to see whether the address's group gives one.

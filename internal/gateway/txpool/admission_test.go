@@ -24,16 +24,6 @@ func atMost[T cmp.Ordered](n *network, what string, got, limit T) {
 	}
 }
 
-// knownGap is atMost for a limit that the pool with locks kept, and lanes do not yet. It skips the test, with the figure,
-// but fails it if the gap has grown beyond worst.
-func knownGap(n *network, what string, got, limit, worst time.Duration) {
-	n.Helper()
-	atMost(n, what, got, worst)
-	if got > limit {
-		n.Skipf("%s is %v, which is more than %v: see journal/testing-the-pool.md", what, got, limit)
-	}
-}
-
 // burst sends so many calls at once, each from a new account.
 func (n *network) burst(client string, calls int, to common.Address, data []byte) (all []*submission) {
 	for range calls {
@@ -170,7 +160,8 @@ func TestABacklogDoesNotSwampTheHosts(t *testing.T) {
 	stop := n.stream(20*ms, idle, nil)
 	n.pass(2 * time.Second)
 	median, _ := stop()
-	knownGap(n, "a new call's usual wait", median, 300*ms, 2500*ms)
+	atMost(n, "a new call's usual wait", median, 300*ms)
+	n.until("the backlog is gone", 3*time.Second, func() bool { return n.gateways[0].Status().Jobs == 0 })
 }
 
 func TestAClientHasFewBytesUnderWay(t *testing.T) {
@@ -266,7 +257,7 @@ func TestSlowWritersOfABusyKeyGoLast(t *testing.T) {
 	}
 	median, longest := stop()
 	atMost(n, "a mint's longest wait", longest, promptly+2*8*ms)
-	knownGap(n, "a mint's usual wait", median, 13*ms, 35*ms)
+	atMost(n, "a mint's usual wait", median, 13*ms)
 }
 
 // arrangeVoid sends a mint that follows a slot which the first gateway has cached, and the second has set since.

@@ -194,7 +194,7 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		}
 		p.sendCode(j, missing)
 	case protocol.OtherBlock:
-		p.missedBlock(j)
+		p.arrivedLate(j)
 		p.tryAgain(j)
 	case protocol.Dependent: // this round trip was its one wait for a write
 		j.nature.hot, j.search.listened = j.search.listened, true

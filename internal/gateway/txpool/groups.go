@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -17,12 +18,18 @@ const (
 	latestRetry  = 15 * time.Second
 	// releaseAtOnce bounds the time for which a group's return holds up the pool.
 	releaseAtOnce = 256
+	// A backlog must not swamp its group. So it is released in rounds, each once the group has caught up with the log. They
+	// grow for as long as that takes no more than caughtUpWithin. However slow the group is, there are no more than mostRounds.
+	leastRound     = 64
+	mostRounds     = 100
+	roundEvery     = 5 * time.Millisecond
+	caughtUpWithin = 30 * time.Millisecond
 )
 
 // parked holds the jobs that wait for groups. They have no position, so no entry can depend on them.
 type parked struct {
 	groups   []*absentGroup
-	released step.FIFO[*absentGroup]
+	released []*absentGroup
 }
 
 type absentGroup struct {
@@ -30,6 +37,10 @@ type absentGroup struct {
 	queue   *fair.Queue[*job]
 	since   time.Duration
 	isRetry bool // its jobs were released although it has not returned
+
+	least, round, left int // jobs of the least round and of this one, and those that it has yet to release
+	isCatchingUp       bool
+	last               *job // that was released
 }
 
 // Jobs that have waited long come back all at once. So they are a flow of their own, for cores and for credit, and new jobs
@@ -72,7 +83,10 @@ func (p *Pool) awaitGroup(j *job, id entry.Group) {
 // unpark lets all who wait for a group try again.
 func (p *Pool) unpark(id entry.Group) {
 	if i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id }); i >= 0 {
-		p.parked.released.Push(p.parked.groups[i])
+		g := p.parked.groups[i]
+		g.least = max(leastRound, g.queue.Len()/mostRounds)
+		g.round, g.left = g.least, g.least
+		p.parked.released = append(p.parked.released, g)
 		p.parked.groups = slices.Delete(p.parked.groups, i, i+1)
 		p.room.troubledAt = p.clock.Now()
 	}
@@ -89,18 +103,37 @@ func (p *Pool) retryParked() {
 
 // releaseParked wakes some of those who may try again, and returns when it has more to do.
 func (p *Pool) releaseParked() time.Duration {
-	released := &p.parked.released
-	for n := 0; released.Len() > 0; n++ {
-		switch g := released.Peek(); {
-		case g.queue.Len() == 0:
-			released.Pop()
-		case n >= releaseAtOnce:
-			return p.clock.Now()
-		default:
+	p.parked.released = slices.DeleteFunc(p.parked.released, func(g *absentGroup) bool { return g.queue.Len() == 0 })
+	n := 0
+	for _, g := range p.parked.released {
+		for ; g.queue.Len() > 0 && (g.isRetry || g.left > 0); g.left-- {
+			if n++; n > releaseAtOnce {
+				return p.clock.Now()
+			}
 			j := dequeue(g.queue)
 			j.nature.needsGroup = !g.isRetry
+			g.last = j
 			p.wake(j)
+		}
+		if g.queue.Len() > 0 && !g.isCatchingUp {
+			g.isCatchingUp = true
+			p.clock.After(roundEvery, func() { p.awaitCatchUp(g) })
 		}
 	}
 	return step.Never
+}
+
+// awaitCatchUp begins a group's next round once that has reached the log's present end.
+func (p *Pool) awaitCatchUp(g *absentGroup) {
+	asked := p.clock.Now()
+	p.fetcher.Await([]*fetch.Fetch{p.fetcher.WantCaughtUp(g.id)}, func() {
+		switch {
+		case p.clock.Now()-asked > caughtUpWithin+p.log.Overdue():
+			g.round /= 2
+		case g.last.state != queued: // or else the group has yet to feel this round
+			g.round = min(2*g.round, g.queue.Len())
+		}
+		g.round = max(g.round, g.least)
+		g.left, g.isCatchingUp = g.round, false
+	})
 }

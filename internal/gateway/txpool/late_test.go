@@ -104,3 +104,35 @@ func TestABurstOfLongRunsWhoseSlotsFollowTheBlockDrains(t *testing.T) {
 		})
 	}
 }
+
+// A run takes most of a block. So a held job's attempt misses that, if another run begins while it waits to be sent.
+func TestACallThatKeepsMissingItsBlockIsNotRefusedForMovingKeys(t *testing.T) {
+	const calls, gas, takes = 120, 1_350_000, 80 * ms
+	for _, c := range []struct{ clients, cores int }{{1, 6}, {4, 1}} {
+		t.Run(fmt.Sprintf("%d clients, %d cores", c.clients, c.cores), func(t *testing.T) {
+			tally := addressIn(1, "tally")
+			code := program.New().Op(vm.PUSH0, vm.DUP1, vm.SLOAD).Push(1).Op(vm.ADD, vm.SWAP1, vm.SSTORE).Push(800_000).Op(vm.MLOAD, vm.NUMBER)
+			n := startHot(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{tally: {Code: code.Bytes()}}})
+			l := n.lane
+			l.Lane = serial.New(serial.Config{ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Cores: &spareCores{l, make([]time.Duration, c.cores)}}, &l.clock, l)
+			n.perGas = 0
+			n.gateways[0].take(n.newAccount().call(0, tally, nil)).runs(time.Second)
+			n.heat(entry.Key{Address: tally, Kind: entry.Code})
+			n.pass(200 * ms)
+
+			l.freeAt = n.now + 50*ms
+			var burst []*submission
+			for i := range calls {
+				burst = append(burst, n.gateways[i/c.clients%len(n.gateways)].takeFrom(fmt.Sprint("client ", i%c.clients), n.newAccount().call(0, tally, nil)))
+			}
+			n.pass(45 * ms)
+			n.perGas = takes / gas
+			stop := n.stream(50*ms, hot, nil)
+			for _, s := range burst {
+				s.runs(5*calls*takes - n.now)
+			}
+			_, longest := stop()
+			atMost(n, "a mint's wait", longest, 300*ms+15*takes)
+		})
+	}
+}

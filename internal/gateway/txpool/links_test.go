@@ -2,6 +2,7 @@ package txpool_test
 
 import (
 	"fmt"
+	"math/rand"
 	"testing"
 	"time"
 
@@ -94,5 +95,29 @@ func TestALaneIsNotPassedForAGroupThatIsDown(t *testing.T) {
 	n.pass(3 * time.Second)
 	if offers := n.gateways[0].ownLane.Counts.Offers; offers > 0 {
 		t.Errorf("the gateway's own lane has had %d offers", offers)
+	}
+}
+
+// Most submissions miss their block by chance. Neither a longer aim nor a refusal is the answer to that.
+func TestCallsThatReadTheBlockGoOnWhileTheLogsDelayVaries(t *testing.T) {
+	for _, c := range []struct{ upTo, every time.Duration }{{300 * ms, 10 * ms}, {600 * ms, 700 * ms}} {
+		for _, isHot := range []bool{false, true} {
+			t.Run(fmt.Sprintf("up to %v, hot: %t", c.upTo, isHot), func(t *testing.T) {
+				diary, code := addressIn(0, "diary"), program.New().Op(vm.NUMBER, vm.CALLER, vm.SSTORE)
+				if isHot {
+					code = mint().Op(vm.NUMBER)
+				}
+				n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{diary: {Code: code.Bytes()}}})
+				if isHot {
+					n.heat(entry.Key{Address: diary})
+				}
+				random := rand.New(rand.NewSource(1))
+				n.repeat(c.every, func() { n.logTakes = time.Duration(random.Int63n(int64(c.upTo))) })
+				stop := n.stream(100*ms, diary, nil)
+				n.pass(20 * time.Second)
+				_, longest := stop()
+				atMost(n, "the longest wait", longest, 30*time.Second)
+			})
+		}
 	}
 }

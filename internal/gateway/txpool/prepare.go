@@ -79,6 +79,15 @@ func (p *Pool) missedBlock(j *job) {
 	s.certain, s.reached = 0, 0
 }
 
+// arrivedLate is missedBlock for an attempt that left in time. Its trip was
+// longer than usual, and all that helps against that is to leave as its block begins.
+func (p *Pool) arrivedLate(j *job) {
+	s := &j.search
+	lead := s.lead
+	p.missedBlock(j)
+	s.lead = min(s.lead, max(lead, entry.BlockInterval+2*j.nature.cost))
+}
+
 // ran takes a job's new run.
 func (p *Pool) ran(j *job, d *draft, took time.Duration) {
 	p.counts.Runs++

@@ -147,7 +147,7 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 		p = j.keep(p)
 	}
 	if l.reserved.job == j {
-		l.reserve(p.cells)
+		l.reserve(p)
 	}
 	l.noteStructure(j, p.cells)
 	j.Keys, j.cells = nil, nil
@@ -159,7 +159,7 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 		j.sender.movedAt = l.clock.Now()
 		c.unsent = append(c.unsent, a)
 		c.unfinished++
-		if !j.client.isDistrusted(l.clock.Now()) {
+		if !j.client.isDistrusted(l.clock.Now()) && !j.isHeldUntilSent() {
 			l.endHold(j)
 		}
 		l.wake(j.sender.at(j.Tx.Nonce + 1))
@@ -179,6 +179,9 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 	cost += took
 	j.client.cost += (cost - j.client.cost) / 32
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
+	if !isHeld {
+		l.pace(j.client, cost)
+	}
 	j.cost = cost
 	return took
 }
@@ -227,8 +230,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 		return false
 	}
 	cells := p.cells[:len(accesses)]
-	if l.writesReserved(j, p) {
-		l.makeWay(j)
+	if l.makesWay(j, p) {
 		return false
 	}
 	fetches, group := l.fetchMissing(j, cells)
@@ -443,6 +445,9 @@ func (c *chain) wasLate(a *attempt) {
 func (l *Lane) send(a *attempt) *finish.Attempt {
 	j := a.job
 	j.aim, j.ahead = 0, j.ahead/2 // it was enough, so another hold should not build on it
+	if !j.client.isDistrusted(l.clock.Now()) {
+		l.endHold(j)
+	}
 	if a.fetches != nil {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)

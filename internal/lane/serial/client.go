@@ -38,11 +38,16 @@ const (
 	// A client's holds take no more than one part in holdShare of the time, however idle the lane is, once they have taken holdBurst.
 	holdShare = 2
 	holdBurst = 100 * time.Millisecond
+
+	// If a light run was made within the last lightFor, a slow client is passed over for twice its run, and longestPause at most.
+	lightFor     = 100 * time.Millisecond
+	longestPause = 20 * time.Millisecond
 )
 
 type clients struct {
-	byName map[string]*client
-	kept   step.FIFO[*client]
+	byName     map[string]*client
+	kept       step.FIFO[*client]
+	lightUntil time.Duration // lightFor after the last run of one that is not slow
 }
 
 // A client is a team, or else an IP address.
@@ -59,6 +64,9 @@ type client struct {
 
 	repaidAt time.Duration // when its holds so far will have been only its share of the time
 	resting  []*job        // wait for their holds
+
+	reservesAt time.Duration // when it may next have a long reservation
+	isPaused   bool          // see pace
 }
 
 // owe notes that the lane has served only this client, for so long from that time.
@@ -116,6 +124,9 @@ func (j *job) needsHold(now time.Duration) bool {
 	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.holds >= maxHolds || j.client.isDistrusted(now)
 }
 
+// isHeldUntilSent reports whether a job keeps missing its block. Others' long runs must then not begin while its attempt waits for that.
+func (j *job) isHeldUntilSent() bool { return j.misses >= roundsToHold }
+
 // mayGuessInHold reports whether a job is held only for being heavy, and has not guessed wrong yet.
 // If its guesses are right, they spare all others a second run.
 func (j *job) mayGuessInHold(now time.Duration) bool {
@@ -170,6 +181,22 @@ func (l *Lane) rest(j *job, until time.Duration) {
 	l.queue.Charge(c.id, -int64(j.cost)) // it has not been served
 	if len(c.resting) == 1 {
 		l.clock.After(max(until-l.clock.Now(), sweepEvery), func() { l.admitAll(&c.resting) })
+	}
+}
+
+// pace follows a client's run. A light job needs the loop several times: for its run, to be sent and
+// to be reported. It would wait for another slow run each time, unless the slow clients paused after each.
+func (l *Lane) pace(c *client, took time.Duration) {
+	switch now := l.clock.Now(); {
+	case c.cost <= fair.SlowRun:
+		l.clients.lightUntil = now + lightFor
+	case took > fair.SlowRun && !c.isPaused && now < l.clients.lightUntil:
+		c.isPaused = true
+		l.queue.Pause(c.id)
+		l.clock.After(took+min(2*took, longestPause), func() { // the clock has not moved since the run began
+			c.isPaused = false
+			l.queue.Resume(c.id)
+		})
 	}
 }
 
@@ -237,6 +264,9 @@ func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
 	if l.reserved.job == j {
 		l.endHold(j)
 		j.stage = deferred
+		if l.reserved.isOpen {
+			j.blockAt = min(at, l.closesAt(j))
+		}
 	}
 	return true
 }

@@ -63,6 +63,9 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 			l.Counts.Late++
 			l.chain.wasLate(a)
 		}
+		if j.holds > 0 && j.isHeldUntilSent() { // it left in time, so its hold has done its work
+			j.holds--
+		}
 	case protocol.Inexact:
 		j.Exact, j.mustReach = true, map[entry.Key]entry.Position{}
 		for i := range a.uses {

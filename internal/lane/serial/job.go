@@ -82,6 +82,8 @@ type job struct {
 
 	outlasted uint8 // its reservations that were too short
 	furthest  int   // the most keys that it has had witnesses of in them, before its first guess
+	// followsWrites means that it has got no further in a reservation that was open.
+	followsWrites bool
 
 	structure *common.Address // see finish.Attempt
 	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.

@@ -130,11 +130,11 @@ func (l *Lane) Flush() time.Duration {
 		l.sweepReservation()
 	}
 	l.world.Lap(0)
-	unsent := len(l.chain.unsent)
+	unsent, wasHeld := len(l.chain.unsent), l.hold.job != nil
 	due := l.sendReady()
 	// What a step sends may leave only at its end, and a held job's run can outlast the block of those attempts.
 	// Nor is anything added to a chain that has just been aimed anew, and has yet to be sent.
-	if l.hold.job != nil && len(l.chain.unsent) < unsent || due <= now || l.work() {
+	if wasHeld && len(l.chain.unsent) < unsent || due <= now || l.work() {
 		due = now // to send its attempts, by a clock that has moved on
 	}
 	if l.jobs > 0 {

@@ -18,26 +18,69 @@ import (
 //
 // There is one reservation at a time, so none waits for another's keys, and clients take turns. Together they have one part
 // in reservationShare of the time, and so the writers of any key have the rest.
+//
+// A job may need a long reservation only for a steady aim, and not care about the values of the busy keys that it reads. So a long one begins
+// open: it stops nobody until the job has found all its keys, or gets no further. And the longer a client has stopped others' writers, the
+// smaller its share of long ones: after a stop of n seconds it has none for n² seconds.
 const (
 	firstReservation = 4 * longestHold
 	reservationShare = 3
+	longReservation  = 2 * time.Second
+	// An open reservation closes once so many runs in a row have got no further.
+	stallsToClose = 3
 	// mostAhead bounds how far ahead the job's runs aim, since a predict.Log can't see much further.
 	mostAhead = 30 * time.Second
 	// The gateways are told of the keys again after announceEvery.
 	announceEvery = cache.ReservedFor / 3
+	// Another lane, such as that of a gateway which can't reach this one, keeps them still for heededFor
+	// after each such news. That is less than the pause between two reservations, so its writers have their turn too.
+	heededFor = 2 * announceEvery
 )
 
 type reservations struct {
 	waiting fair.Queue[*job] // for one of their own
 	freeAt  time.Duration    // when the next may begin
+	echoEnd time.Duration    // until then, news of a reservation may be of this lane's last
 
 	job          *job // nil if there is none
 	since, until time.Duration
 	cells        []*cell
 	furthest     int // see job.furthest
 	announcedAt  time.Duration
-	writers      []*job // wait for its end
+	writers      []*job        // wait for its end
+	stoppedAt    time.Duration // when the first of them that is another client's came, or 0
+
+	isOpen          bool
+	aim             time.Duration // of its last run
+	reached, stalls int           // the most keys that its runs with that aim have found, and the runs since
 }
+
+// shortestReservation returns the length of a job's first.
+func (l *Lane) shortestReservation(j *job) time.Duration {
+	return firstReservation + 4*l.log.Overdue() + 8*j.runTime()
+}
+
+// beginReservation gives the reservation to the next job that may have it.
+func (l *Lane) beginReservation() {
+	r, now := &l.reserved, l.clock.Now()
+	for r.waiting.Ready() {
+		j := r.waiting.Pop()
+		length := l.shortestReservation(j) << j.outlasted
+		isLong := j.outlasted > 0 && length > longReservation
+		if wait := j.client.reservesAt - now; isLong && wait > 0 {
+			l.clock.After(min(wait, time.Second), func() { l.admit(j) }) // it may have run elsewhere by then
+			continue
+		}
+		l.Counts.Reservations++
+		r.job, r.since, r.until, r.furthest, j.aim = j, now, now+length, 0, 0
+		r.isOpen, r.aim, r.stoppedAt = isLong && !j.followsWrites, 0, 0
+		l.admit(j)
+		return
+	}
+}
+
+// closesAt returns when an open reservation must close, if its job has found its keys for the block that it aims at.
+func (l *Lane) closesAt(j *job) time.Duration { return j.aim - l.shortestReservation(j)/2 }
 
 func (l *Lane) awaitReservation(j *job) {
 	l.returnCredit(j)
@@ -49,12 +92,8 @@ func (l *Lane) awaitReservation(j *job) {
 func (l *Lane) sweepReservation() {
 	r, now := &l.reserved, l.clock.Now()
 	switch j := r.job; {
-	case j == nil && r.waiting.Ready() && now >= r.freeAt:
-		l.Counts.Reservations++
-		j = r.waiting.Pop()
-		length := (firstReservation + 4*l.log.Overdue() + 8*j.runTime()) << j.outlasted
-		r.job, r.since, r.until, r.furthest, j.aim = j, now, now+length, 0, 0
-		l.admit(j)
+	case j == nil && now >= r.freeAt:
+		l.beginReservation()
 	case j == nil:
 	case now >= r.until:
 		// Beyond the furthest aim, more time is of use only to a job that gets further with it.
@@ -66,7 +105,7 @@ func (l *Lane) sweepReservation() {
 		if j.stage == deferred { // for its block
 			l.admit(j)
 		}
-	case now-r.announcedAt >= announceEvery:
+	case !r.isOpen && now-r.announcedAt >= announceEvery:
 		r.announcedAt = now
 		l.announce(r.cells)
 	}
@@ -82,18 +121,38 @@ func (r *reservations) due(now time.Duration) *job {
 	return j
 }
 
-// reserve makes these the reserved cells.
-func (l *Lane) reserve(cells []*cell) {
+// reserve makes the cells of the job's latest run the reserved ones.
+func (l *Lane) reserve(p prediction) {
 	r := &l.reserved
+	found := slices.IndexFunc(p.cells, func(c *cell) bool { return !c.witnessed })
+	r.furthest = max(r.furthest, found)
+	r.isOpen = r.isOpen && l.staysOpen(p, found)
 	var added []*cell
-	for _, c := range cells {
-		if !c.reserved {
+	for _, c := range p.cells {
+		if !c.reserved && !r.isOpen {
 			added = append(added, c)
 		}
 	}
-	r.furthest = max(r.furthest, slices.IndexFunc(cells, func(c *cell) bool { return !c.witnessed }))
-	r.setCells(cells)
+	r.setCells(p.cells)
 	l.announce(added)
+}
+
+// staysOpen judges a run that has found so many keys before its first guess, or has made none if that is -1.
+func (l *Lane) staysOpen(p prediction, found int) bool {
+	r := &l.reserved
+	j := r.job
+	if found < 0 && p.IsWhole() {
+		return (p.Result.ReadNumber || p.Result.ReadTime) && l.clock.Now() < l.closesAt(j)
+	} else if found < 0 {
+		found = len(p.cells)
+	}
+	if r.aim != j.aim || found > r.reached {
+		r.aim, r.reached, r.stalls = j.aim, found, 0
+	} else {
+		r.stalls++
+	}
+	j.followsWrites = r.stalls >= stallsToClose
+	return !j.followsWrites
 }
 
 func (r *reservations) setCells(cells []*cell) {
@@ -102,7 +161,7 @@ func (r *reservations) setCells(cells []*cell) {
 	}
 	r.cells = append([]*cell(nil), cells...)
 	for _, c := range r.cells {
-		c.reserved = true
+		c.reserved = !r.isOpen
 	}
 }
 
@@ -125,7 +184,11 @@ func (l *Lane) endReservation(j *job) {
 		return
 	}
 	r.waiting.Charge(j.client.id, int64(now-r.since))
-	r.job, r.freeAt = nil, r.since+reservationShare*(now-r.since)
+	r.job, r.freeAt, r.echoEnd = nil, r.since+reservationShare*(now-r.since), now+heededFor+l.log.Overdue()
+	if r.stoppedAt != 0 {
+		stop := now - r.stoppedAt
+		j.client.reservesAt = max(j.client.reservesAt, r.stoppedAt+stop*(stop/time.Second))
+	}
 	r.setCells(nil)
 	l.admitAll(&r.writers)
 }
@@ -149,12 +212,53 @@ func (l *Lane) writesReserved(j *job, p prediction) bool {
 	return false
 }
 
-// makeWay has a job wait until the reservation has ended.
-func (l *Lane) makeWay(j *job) {
+// reservedElsewhere returns a key that a run writes, and that another lane keeps still, or nil.
+func (l *Lane) reservedElsewhere(p prediction) *entry.Key {
+	if r := &l.reserved; r.job != nil || l.clock.Now() < r.echoEnd {
+		return nil
+	}
+	for i := range p.Result.Accesses {
+		if access := &p.Result.Accesses[i]; predict.Writes(access) && l.config.Cache.WasReserved(&access.Key, heededFor) {
+			return new(access.Key)
+		}
+	}
+	for i := range p.Extra {
+		if claim := &p.Extra[i]; claim.Write && l.config.Cache.WasReserved(&claim.Key, heededFor) {
+			return new(claim.Key)
+		}
+	}
+	return nil
+}
+
+// awaitOtherLane has a job that has made way queue again once that key is free.
+func (l *Lane) awaitOtherLane(j *job, k *entry.Key) {
+	l.clock.After(entry.BlockInterval, func() {
+		if l.config.Cache.WasReserved(k, heededFor) {
+			l.awaitOtherLane(j, k)
+		} else {
+			l.admit(j)
+		}
+	})
+}
+
+// makesWay reports true, and has a job wait, if its run writes a key that is reserved for another.
+func (l *Lane) makesWay(j *job, p prediction) bool {
+	r, elsewhere := &l.reserved, l.reservedElsewhere(p)
+	switch {
+	case elsewhere != nil:
+		l.awaitOtherLane(j, elsewhere)
+	case l.writesReserved(j, p):
+		if r.stoppedAt == 0 && j.client != r.job.client {
+			r.stoppedAt = l.clock.Now()
+		}
+		r.writers = append(r.writers, j)
+	default:
+		return false
+	}
 	if l.hold.job == j {
 		j.holds-- // it has had no chance
 	}
 	l.endHold(j)
 	j.stage, j.attempt, j.kept = deferred, nil, prediction{}
-	l.reserved.writers = append(l.reserved.writers, j)
+	return true
 }
