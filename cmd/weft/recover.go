@@ -77,6 +77,7 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		next.Nodes = recovery.Nodes
 		if err := writeRecovered(path, unfinished, &next); err != nil {
 			return fmt.Errorf(`the old log is ended, but %s is not ready: run "weft recover" again: %w`, out, err)
 		}
@@ -129,6 +130,9 @@ func printRecovery(r *backup.Recovery, from, out string, hadLogs bool) {
 	}
 	for _, gap := range r.Gaps {
 		fmt.Printf("History lacks blocks %d to %d. No state is lost with them, but put their segments back, or drop them.\n", gap.First, gap.Last)
+	}
+	for _, g := range r.NewGroups {
+		fmt.Printf("Group %d was added after the backup last saved the list of nodes. Its hosts are laid out beside those of group 0.\n", g)
 	}
 	if r.Unfinished > 0 {
 		fmt.Printf("%d saved transactions had not run by then, and will run when the network starts.\n", r.Unfinished)

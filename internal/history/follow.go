@@ -76,7 +76,8 @@ func (a *assembler) next() (b *block) {
 }
 
 // follow yields the blocks after one. If every relay has pruned the next, it goes on from the oldest that one has.
-func follow(ctx context.Context, network *peers.Network, after *segment.Block, blocks chan<- *block) error {
+// Watchers see each batch at once, long before its block is yielded.
+func follow(ctx context.Context, network *peers.Network, after *segment.Block, blocks chan<- *block, watchers ...func(*entry.Batch)) error {
 	var a assembler
 	last := protocol.Head{Seq: after.Seq, Hash: after.Hash} // as far as CheckNext needs it
 	for t := (tailer{network: network}); ; {
@@ -99,6 +100,9 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 				return err // which drops what is not sealed yet
 			}
 			last = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}
+			for _, watch := range watchers {
+				watch(b)
+			}
 			a.add(b)
 			for len(a.open) > forkBlocks {
 				next := a.next()

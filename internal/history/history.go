@@ -100,6 +100,8 @@ type running struct {
 	done    chan error
 	gaps    []catalog.Gap             // when it began
 	movedAt atomic.Pointer[time.Time] // when it began, or last got through a block
+
+	unsealed unsealed
 }
 
 // Run is a history node. It outlasts any failure of its store.
@@ -330,7 +332,8 @@ func (h *historian) hasNewGap() bool {
 	})
 }
 
-// finishWriting lets the writer seal its draft before the node stops, if that is quick: the whole network may be stopping for good.
+// finishWriting lets the writer seal its draft before the node stops, and saves the batches after that, if both are quick:
+// the whole network may be stopping for good.
 func (h *historian) finishWriting() {
 	if h.writer == nil {
 		return
@@ -341,6 +344,9 @@ func (h *historian) finishWriting() {
 		h.writer.done <- err
 	case <-time.After(quietTime):
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), quietTime)
+	defer cancel()
+	h.keepUnsealed(ctx, h.writer)
 }
 
 func (h *historian) stopWriting() {

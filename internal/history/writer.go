@@ -41,6 +41,8 @@ type writer struct {
 	full   chan *segment.Builder // nil asks only to be taken, once all before it are stored
 	blocks uint64                // in a segment, at most
 	wanted *atomic.Uint64        // a block after which the draft is sealed at once
+
+	keepUnsealed func(context.Context, *running)
 }
 
 // write seals what the relays still have of each gap, and then the log from the catalog's end on, until that fails.
@@ -63,7 +65,7 @@ func (h *historian) newWriter(after uint64) *writer {
 		replayer: replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
 		comparer: h.comparer, log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
-		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted,
+		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed,
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
 	clear(w.comparer.unsettled)
@@ -83,7 +85,7 @@ func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) err
 	}
 	blocks := make(chan *block, queuedBlocks)
 	stages, ctx := errgroup.WithContext(ctx)
-	stages.Go(func() error { return follow(ctx, env.Network, end, blocks) })
+	stages.Go(func() error { return follow(ctx, env.Network, end, blocks, r.unsealed.add) })
 	stages.Go(func() error { return w.fill(ctx, r, blocks) })
 	stages.Go(func() error { return w.store(ctx) })
 	stages.Go(func() error {
@@ -102,10 +104,12 @@ func (w *writer) fill(ctx context.Context, r *running, blocks chan *block) error
 			if err := w.seal(ctx); err != nil {
 				return err
 			}
+			w.keepUnsealed(ctx, r)
 		case b := <-blocks:
 			if err := w.add(ctx, b, float64(len(blocks))/queuedBlocks); err != nil {
 				return err
 			}
+			r.unsealed.dropThrough(b.Number)
 			r.movedAt.Store(new(time.Now()))
 		case <-r.yield:
 			return cmp.Or(w.sealAll(ctx), errGaveWay)

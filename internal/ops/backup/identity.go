@@ -37,6 +37,14 @@ type identity struct {
 	Past catalog.Ends `json:",omitempty"`
 	// Former is the last log that is known to have run, until this one is. A recovery that is repeated begins from it again.
 	Former *identity `json:",omitempty"`
+	// Tries are the logs that recoveries have made between Former and this one, oldest first. A survivor may yet show that one has run.
+	Tries []identity `json:",omitempty"`
+}
+
+// alone returns the identity without the earlier ones that it holds.
+func (id identity) alone() identity {
+	id.Former, id.Tries = nil, nil
+	return id
 }
 
 // A storedIdentity is the content of identityFile. A changed digit in Past would bring lost blocks back, so it has a checksum.
@@ -113,7 +121,7 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 		return id, fmt.Errorf("%s is the backup of log %016x, but the network follows log %016x: "+
 			"it is another network, or its sequencers lost their disks and began anew. The backup was left as it is", b.Dir, id.Log, log)
 	case id.Former != nil:
-		id.Former = nil
+		id = id.alone()
 		if err := b.saveIdentity(id); err != nil {
 			return id, err
 		}

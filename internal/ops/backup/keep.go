@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -88,9 +89,12 @@ type keeper struct {
 	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
 
 	nodesVersion uint64 // of the newest list of nodes that saveSettings has seen
+
+	ledgerRound round
+	ledgerHead  protocol.Head // after that round, unless it failed
 }
 
-// A round is a group's last try at a snapshot.
+// A round is the last try at a group's snapshot, or at the ledger.
 type round struct {
 	began  time.Time
 	failed bool
@@ -145,7 +149,9 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		k.repeat(ctx, min(settingsEvery, soon), k.saveSettings, "the nodes and the teams are not saved")
 	})
 	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.follow, "the copy of history is falling behind") })
-	tasks.Go(func() { k.repeat(ctx, min(k.Every, ledgerEvery), k.keepLedger, "the ledger is falling behind") })
+	tasks.Go(func() {
+		k.repeat(ctx, min(k.Every, copyEvery, soon), k.keepLedgerIfDue, "the ledger is falling behind")
+	})
 	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubSnapshots, "the snapshots are not checked") })
 	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubHistory, "history is not whole") })
 	tasks.Go(func() {
@@ -210,6 +216,23 @@ func (k *keeper) listBucket(ctx context.Context) error {
 	return k.sealed.Refresh(ctx, false)
 }
 
+// keepLedgerIfDue does not wait for the ledger's next round if there is none yet, or if a gap follows it: nothing could be recovered meanwhile.
+func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
+	every := min(k.Every, ledgerEvery)
+	if k.ledgerRound.failed {
+		every = min(every, patience)
+	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
+		every = 0
+	}
+	if time.Since(k.ledgerRound.began) < every {
+		return nil
+	}
+	began := time.Now()
+	err := k.keepLedger(ctx)
+	k.ledgerRound = round{began, err != nil}
+	return err
+}
+
 func (k *keeper) keepLedger(ctx context.Context) error {
 	if !k.copiesHistory() {
 		if err := k.listBucket(ctx); err != nil {
@@ -220,6 +243,7 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 		return err
 	}
 	l := k.loadLedger()
+	defer func() { k.ledgerHead = l.Head }()
 	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	if _, isGap := errors.AsType[*gapError](err); !isGap {
 		return err

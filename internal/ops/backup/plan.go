@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type plan struct {
 	base identity // the log that it ends
 
 	remnants remnants
+	unsealed [][]*entry.Batch // from each store
 	all      *union
 	sealed   *catalog.Catalog // of all
 	saved    *ledger.Ledger   // the backup's, which a recovery leaves as it is
@@ -69,12 +71,22 @@ func (r *recovery) plan(ctx context.Context, base identity) (*plan, error) {
 	if err := r.advanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
 		return nil, err
 	}
-	for g := range p.ledger.LastEntries {
-		if !slices.Contains(r.groups(), g) {
-			return nil, fmt.Errorf("group %d was added after the list of nodes was last saved: add its hosts to the backup's %s", g, cluster.FileName)
-		}
-	}
 	return p, nil
+}
+
+// groups returns those of the cluster file, and any that were added after it was saved and are known to have entries.
+func (p *plan) groups() (groups []entry.Group) {
+	count := p.Cluster.Groups
+	for _, n := range p.Cluster.WithRole(cluster.Host) {
+		count = max(count, int(n.Group)+1)
+	}
+	for g := range cmp.Or(p.ledger, p.saved).LastEntries {
+		count = max(count, int(g)+1)
+	}
+	for g := range entry.Group(count) {
+		groups = append(groups, g)
+	}
+	return groups
 }
 
 // gather learns where the logs before the base have ended, and lists the stores.
@@ -106,7 +118,24 @@ func (p *plan) gather(ctx context.Context) error {
 	}
 	maps.Copy(past, seen)
 	p.remnants = slices.DeleteFunc(slices.Clone(p.survivors), func(r *remnant) bool { return r.log != p.base.Log && r.log != 0 })
-	return nil
+	var err error
+	p.unsealed, err = p.readUnsealed(ctx, p.base.Log)
+	return err
+}
+
+// readUnsealed returns the last batches that the stores have of a log. Those that are damaged are left out.
+func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entry.Batch, _ error) {
+	for _, store := range r.stores {
+		switch run, err := history.ReadUnsealed(ctx, store, log); {
+		case isDamage(err):
+			r.Log.Warn("going without the batches that history had not sealed", "store", store, "error", err)
+		case err != nil:
+			return nil, fmt.Errorf("history's store, %v: %w", store, err)
+		case len(run) > 0:
+			runs = append(runs, run)
+		}
+	}
+	return runs, nil
 }
 
 // findEnd seals what the remnants have and history lacks. It returns the position after which a restore needs all of history.
@@ -138,13 +167,13 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 
 // salvage fills each gap as far as the remnants allow, and then adds all that they have after history's end.
 func (p *plan) salvage(ctx context.Context) error {
-	if len(p.remnants) == 0 {
+	if len(p.remnants) == 0 && len(p.unsealed) == 0 {
 		return nil
 	}
 	mayEnd := true
 	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.saved.Code, Logger: p.Log, OldLog: p.base.Log, NewLog: p.newLog}
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
-		batches, committed, err := p.remnants.next(head)
+		batches, committed, err := p.remnants.next(head, p.unsealed...)
 		switch {
 		case !errors.Is(err, errUnreachable):
 			return batches, committed, err
@@ -159,6 +188,12 @@ func (p *plan) salvage(ctx context.Context) error {
 		}
 	}
 	mayEnd = p.UntilGap
+	err := s.Seal(ctx, p.sealed.End().LastBlock+1)
+	if err == nil || len(p.unsealed) == 0 || !p.UntilGap {
+		return err
+	}
+	p.Log.Warn("going without the batches that history had not sealed", "error", err) // its writer may have failed at them too
+	p.unsealed = nil
 	return s.Seal(ctx, p.sealed.End().LastBlock+1)
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,9 @@ type Recovery struct {
 	Known entry.Position
 	// Gaps are old blocks that history lacks, and that nobody has dropped. No state depends on them.
 	Gaps []catalog.Gap
+	// Nodes are the recovered network's. NewGroups were added after the list was last saved, so the recovery has laid out their hosts.
+	Nodes     []cluster.Node
+	NewGroups []entry.Group
 }
 
 // A NodeFolder is that of a relay or a sequencer, or of a machine with such nodes.
@@ -108,7 +112,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if b.Cluster.History.Store != "" && !wait.For(ctx, min(uploadTime, b.Cluster.Retention()/2)) {
 		return nil, ctx.Err()
 	}
-	p, former, err := r.choose(ctx, id)
+	p, former, tries, err := r.choose(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +123,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err := errors.Join(p.fill(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return p.commit(context.WithoutCancel(ctx), former, teams)
+	return p.commit(context.WithoutCancel(ctx), former, tries, teams)
 }
 
 // open finds the stores and reads the survivors' folders. It refuses those of another network.
@@ -156,6 +160,10 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 			}
 		}
 	}
+	if slices.ContainsFunc(r.survivors, func(s *remnant) bool { return s.unreadable }) &&
+		!slices.ContainsFunc(r.survivors, func(s *remnant) bool { return s.lastSeq() > 0 }) {
+		return errors.New("none of the folders given with --log has any of the log that can be read: give others, or leave them out")
+	}
 	return nil
 }
 
@@ -166,24 +174,29 @@ func (r *recovery) close() {
 	_ = r.work.remove() // the next run tries again
 }
 
-// choose returns the plan that keeps the most, and the last log that is known to have run.
+// choose returns the plan that keeps the most, the last log that is known to have run, and the logs that were made after that one.
 //
 // If the backup's log came from a recovery and shows no sign of having run, that recovery is being repeated.
-// Survivors of the log before it may then lead further.
-func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former identity, _ error) {
-	hasRun, err := r.hasRun(ctx, id)
-	if err != nil {
-		return nil, former, err
+// Survivors of a log before it may then lead further.
+func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former identity, tries []identity, _ error) {
+	if former = id.alone(); id.Former != nil {
+		former, tries = *id.Former, append(slices.Clone(id.Tries), former)
 	}
-	if hasRun {
-		p, err := r.plan(ctx, id)
-		if err == nil {
-			former = p.base
-			former.Former = nil
+	for i, try := range slices.Backward(tries) {
+		if hasRun, err := r.hasRun(ctx, try); err != nil {
+			return nil, former, nil, err
+		} else if hasRun {
+			former, tries = try, tries[i+1:]
+			break
 		}
-		return p, former, err
 	}
-	former = *id.Former
+	if len(tries) == 0 {
+		p, err := r.plan(ctx, former)
+		if err != nil {
+			return nil, former, nil, err
+		}
+		return p, p.base, nil, nil
+	}
 	base := former
 	base.Past = catalog.Ends{id.Log: 0}
 	for log := range id.Past { // those of earlier tries count for nothing
@@ -195,14 +208,12 @@ func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former ide
 	if err == nil && p.ledger.Head.Seq <= id.FirstSeq-1 {
 		p, err = r.plan(ctx, id)
 	}
-	return p, former, err
+	return p, former, tries, err
 }
 
-// hasRun reports whether anything at hand shows that the backup's log has been started.
+// hasRun reports whether anything at hand shows that a log which a recovery has made was started.
 func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
-	if id.Former == nil || slices.ContainsFunc(r.survivors, func(s *remnant) bool {
-		return s.log == id.Log && max(s.archive.Head().Seq, s.raft.Head.Seq) >= id.FirstSeq
-	}) {
+	if slices.ContainsFunc(r.survivors, func(s *remnant) bool { return s.log == id.Log && s.lastSeq() >= id.FirstSeq }) {
 		return true, nil
 	}
 	for _, store := range r.stores {
@@ -211,7 +222,8 @@ func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
 			return true, err
 		}
 	}
-	return false, nil
+	unsealed, err := r.readUnsealed(ctx, id.Log)
+	return len(unsealed) > 0, err
 }
 
 // newestTeams returns the backup's teams, or a surviving sequencer's if those are newer.
@@ -226,7 +238,7 @@ func (p *plan) newestTeams() (savedTeams, error) {
 }
 
 // commit passes the backup and the stores to the new log.
-func (p *plan) commit(ctx context.Context, former identity, teams savedTeams) (_ *Recovery, err error) {
+func (p *plan) commit(ctx context.Context, former identity, tries []identity, teams savedTeams) (_ *Recovery, err error) {
 	head := p.ledger.Head
 	r := &Recovery{Position: head.Position, Block: head.Block, Time: time.Unix(int64(head.Time), 0), TeamsTime: teams.Time, Gaps: p.sealed.Gaps()}
 	for _, unfinished := range p.ledger.Unfinished {
@@ -241,13 +253,17 @@ func (p *plan) commit(ctx context.Context, former identity, teams savedTeams) (_
 	if err := p.root().in(teamsFile).writeChecked(teams); err != nil {
 		return nil, err
 	}
-	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.ends(), Former: &former}
+	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.ends(), Former: &former, Tries: tries}
 	if err := p.saveIdentity(next); err != nil {
 		return nil, err
 	}
-	if p.Nodes != nil { // so that checkStopped finds them
+	if r.Nodes = p.Nodes; r.Nodes == nil {
+		r.Nodes = p.Cluster.Nodes
+	}
+	r.Nodes, r.NewGroups = withHostsFor(p.groups(), r.Nodes)
+	if !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
 		file := *p.Cluster
-		file.Nodes = p.Nodes
+		file.Nodes = r.Nodes
 		err = p.root().in(cluster.FileName).writeJSON(&file)
 	}
 	for i := 0; i < len(p.takenOver) && err == nil; i++ {
@@ -303,11 +319,42 @@ func (b *Backup) sharedFolder(ctx context.Context, id identity) objects.Store {
 	return store
 }
 
-// groups returns those that have hosts in the cluster file.
-func (b *Backup) groups() (groups []entry.Group) {
-	for _, n := range b.Cluster.WithRole(cluster.Host) {
-		groups = append(groups, n.Group)
+// withHostsFor adds hosts for the groups that have none. They go beside those of group 0, on their machines' next ports.
+func withHostsFor(groups []entry.Group, nodes []cluster.Node) (_ []cluster.Node, added []entry.Group) {
+	all, taken, lastPort := slices.Clone(nodes), map[string]bool{}, map[string]int{}
+	for _, n := range nodes {
+		taken[n.Name] = true
+		for _, addr := range n.Addrs() {
+			taken[addr] = true
+			if _, digits, _ := net.SplitHostPort(addr); addr != n.RPC {
+				port, _ := strconv.Atoi(digits) // the list is valid
+				lastPort[n.Machine()] = max(lastPort[n.Machine()], port)
+			}
+		}
 	}
-	slices.Sort(groups)
-	return slices.Compact(groups)
+	firstFree := func(candidate func(int) string) string {
+		i := 0
+		for taken[candidate(i)] {
+			i++
+		}
+		taken[candidate(i)] = true
+		return candidate(i)
+	}
+	for _, g := range groups {
+		if slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.Host && n.Group == g }) {
+			continue
+		}
+		added = append(added, g)
+		for _, n := range nodes {
+			if n.Role != cluster.Host || n.Group != 0 || n.Archive {
+				continue
+			}
+			machine := n.Machine()
+			address := func(i int) string { return net.JoinHostPort(machine, strconv.Itoa(lastPort[machine]+1+i)) }
+			n.Name = firstFree(func(i int) string { return fmt.Sprintf("%s-%d-%d", cluster.Host, g, i) })
+			n.Group, n.Addr, n.Ops = g, firstFree(address), firstFree(address)
+			all = append(all, n)
+		}
+	}
+	return all, added
 }

@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
@@ -23,11 +24,16 @@ type remnant struct {
 	log     uint64 // 0 if its label is lost; the chain of hashes still tells
 	archive *logstore.Archive
 	raft    *sequencer.Remains
+	// unreadable says that one of those two is empty only because it is damaged.
+	unreadable bool
 }
 
 func (r *remnant) String() string {
 	return fmt.Sprintf("%s (up to position %d)", r.origin, max(r.archive.Head().Position, r.raft.Head.Position))
 }
+
+// lastSeq returns that of its last batch, or 0 if it has none.
+func (r *remnant) lastSeq() uint64 { return max(r.archive.Head().Seq, r.raft.Head.Seq) }
 
 // logFolders returns the folders of relays and sequencers: the given one, or else those of the machine that it is the folder of.
 func logFolders(f folder) (found []folder, _ error) {
@@ -49,6 +55,7 @@ func logFolders(f folder) (found []folder, _ error) {
 }
 
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
+// Damage may be why the log was lost, so one damaged part does not keep the other from being read.
 func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant, err error) {
 	r = &remnant{origin: from.path, raft: &sequencer.Remains{}}
 	if r.log, err = node.LogOfFolder(node.Config{FS: from.fs, Dir: from.path, Log: b.Log}); err != nil {
@@ -62,11 +69,23 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	if work.in(sequencer.RaftFolders[0]).exists() {
-		if r.raft, err = sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}); err != nil {
+		raft, err := sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log})
+		switch {
+		case err == nil:
+			r.raft = raft
+		case ctx.Err() == nil && database.IsDamage(err):
+			r.unreadable = true
+			b.Log.Warn("going without a survivor's Raft log, which can't be read", "folder", from.path, "error", err)
+		default:
 			return nil, err
 		}
 	}
-	r.archive, err = logstore.Open(logstore.Options{FS: work.fs, Dir: work.in(archiveFolder).path, Log: b.Log, Damaged: func(error) {}}) // reads report it
+	options := logstore.Options{FS: work.fs, Dir: work.in(archiveFolder).path, Log: b.Log, Damaged: func(error) {}} // reads report it
+	if r.archive, err = logstore.Open(options); database.IsDamage(err) {
+		b.Log.Warn("going without a survivor's archive, which can't be opened", "folder", from.path, "error", err.Error())
+		r.unreadable, options.Dir = true, work.in("empty").path
+		r.archive, err = logstore.Open(options)
+	}
 	return r, err
 }
 
@@ -105,7 +124,10 @@ var errUnreachable = errors.New("saved transactions would be lost")
 
 // next returns batches that follow a head: committed ones from whoever has them, if all agree, and at the end the rest of the best Raft log.
 // A follower hears late that a record is committed, so that rest may hold transactions that had receipts.
-func (all remnants) next(head protocol.Head) (_ []*entry.Batch, committed bool, _ error) {
+//
+// Between those come the runs of batches that history had not sealed. Nothing vouches for them against a fork,
+// so they never contradict a survivor, and count as not committed.
+func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*entry.Batch, committed bool, _ error) {
 	var failures error
 	var longest []*entry.Batch
 	var source *remnant
@@ -127,6 +149,11 @@ func (all remnants) next(head protocol.Head) (_ []*entry.Batch, committed bool, 
 	if longest != nil {
 		return longest, true, nil
 	}
+	for _, run := range unsealed {
+		if i := slices.IndexFunc(run, func(b *entry.Batch) bool { return b.Seq == head.Seq+1 && b.Parent == head.Hash }); i >= 0 {
+			return run[i : i+1], false, nil // a survivor may have the one after it
+		}
+	}
 	var best *remnant
 	for _, r := range all {
 		rest := r.fromRaft(head.Seq, r.raft.Head.Seq)
@@ -134,13 +161,13 @@ func (all remnants) next(head protocol.Head) (_ []*entry.Batch, committed bool, 
 			best = r
 		}
 	}
-	if failures != nil {
+	switch {
+	case best != nil: // it may lead past what another can't read
+		return best.fromRaft(head.Seq, best.raft.Head.Seq), false, nil
+	case failures != nil:
 		return nil, false, fmt.Errorf("%w: %w", errUnreachable, failures)
 	}
-	if best == nil {
-		return nil, false, nil
-	}
-	return best.fromRaft(head.Seq, best.raft.Head.Seq), false, nil
+	return nil, false, nil
 }
 
 // isFurther compares two Raft logs as an election does.

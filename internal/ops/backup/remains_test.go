@@ -45,3 +45,25 @@ func TestTheUncommittedRestComesFromTheBestRaftLog(t *testing.T) {
 		t.Errorf("a replaced record follows: %v, %v", batches, err)
 	}
 }
+
+func TestARaftLogLeadsPastWhatAnotherSurvivorCannotRead(t *testing.T) {
+	unreadable := raftRemnant(t, 1, 3, 10, 20, 30)
+	unreadable.raft.Batches = nil
+	all := remnants{unreadable, raftRemnant(t, 1, 1, 10, 20)}
+	if batches, _, err := all.next(protocol.Head{Seq: 1, Hash: 10}); err != nil || len(batches) != 1 {
+		t.Errorf("got %v, %v", batches, err)
+	}
+	if _, _, err := all.next(protocol.Head{Seq: 2, Hash: 20}); !errors.Is(err, errUnreachable) {
+		t.Errorf("the last batch is given up without a word: %v", err)
+	}
+}
+
+func TestUnsealedBatchesNeverContradictASurvivor(t *testing.T) {
+	all, unsealed := remnants{raftRemnant(t, 1, 2, 10, 20)}, raftRemnant(t, 1, 3, 10, 21, 31).raft.Batches
+	if batches, _, err := all.next(protocol.Head{Seq: 1, Hash: 10}, unsealed); err != nil || len(batches) != 1 || batches[0].Hash != 20 {
+		t.Errorf("got %v, %v", batches, err)
+	}
+	if batches, _, err := all.next(protocol.Head{Seq: 2, Hash: 20}, unsealed); err != nil || len(batches) > 0 {
+		t.Errorf("the other side of the fork follows: %v, %v", batches, err)
+	}
+}

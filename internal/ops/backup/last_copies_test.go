@@ -1,0 +1,150 @@
+package backup_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// Every relay and sequencer is lost. The writer has had the newest blocks, which it must not seal.
+func TestARecoveryKeepsWhatHistoryHadNotSealed(t *testing.T) {
+	for _, stopped := range []string{"sequencer-0", "history-0"} {
+		t.Run(stopped, func(t *testing.T) {
+			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			b := newBackup(t, r)
+			r.Run(100)
+			mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
+			r.Check()
+			roster, _ := r.Env("history-0").Roster()
+			store := objects.Folder(r.FS("history-0"), nodetest.Dir+"/"+history.OwnStore)
+			r.Stop(stopped)
+			var unsealed []*entry.Batch
+			sealed := catalog.New(store, r.File)
+			r.Until("the store has batches that follow its segments", func() bool {
+				mustSucceed(t, sealed.Refresh(t.Context(), true))
+				unsealed, _ = history.ReadUnsealed(t.Context(), store, roster.Log)
+				return slices.ContainsFunc(unsealed, func(b *entry.Batch) bool { return b.Block == sealed.End().LastBlock+1 })
+			})
+			wipeAll(r)
+
+			last := unsealed[len(unsealed)-1]
+			var recovery *backup.Recovery
+			for _, stores := range [][]objects.Store{{store}, nil, {store}} { // to repeat it takes nothing away
+				var err error
+				recovery, err = b.Recover(t.Context(), stores)
+				if mustSucceed(t, err); recovery.Block < last.Block || recovery.Position < last.Last {
+					t.Fatalf("history had block %d, up to position %d, but the recovery is %+v", last.Block, last.Last, recovery)
+				}
+			}
+			bringBack(t, r, afterPowerLoss(b))
+			checkSums(t, r, recovery.Position)
+		})
+	}
+}
+
+// Damage may be why the log was lost. A sequencer has the log twice, so one damaged file costs nothing.
+func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	original := newBackup(t, r)
+	survivor := outrunHistory(t, r, original)[0].FS.(*vfs.MemFS)
+	names, err := survivor.List(nodetest.Dir + "/relay")
+	mustSucceed(t, err)
+	damaged := 0
+	for _, name := range names {
+		if info, _ := survivor.Stat(nodetest.Dir + "/relay/" + name); info.IsDir() || info.Size() == 0 {
+			continue
+		}
+		disk := survivor.CrashClone(vfs.CrashCloneCfg{})
+		flipBit(t, disk, nodetest.Dir+"/relay/"+name)
+		recovery, err := afterPowerLoss(original).RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
+		if damaged++; err != nil || recovery.Position < r.Last() {
+			t.Errorf("with %s damaged: position %d had a receipt, but the recovery is %+v, %v", name, r.Last(), recovery, err)
+		}
+	}
+	if damaged == 0 {
+		t.Error("the archive has no file")
+	}
+
+	// With nothing left to read, the recovery must not pass for one that has used a survivor.
+	mustSucceed(t, survivor.RemoveAll(nodetest.Dir+"/"+sequencer.RaftFolders[0]))
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			flipBit(t, survivor, nodetest.Dir+"/relay/"+name)
+		}
+	}
+	_, err = original.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: survivor, Dir: nodetest.Dir}}})
+	mustFail(t, err, "has any of the log that can be read")
+}
+
+// Nothing can be recovered across a gap until the ledger has passed it, so that must not wait for the ledger's next round.
+func TestARunningBackupTakesItsLedgerAcrossAGapAtOnce(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b := newBackup(t, r)
+	file := *r.File
+	b.Cluster = &file
+	r.Run(100)
+	awaitSealed(t, r, r.Last())
+	sealed, err := protocol.Sealed.Call(t.Context(), r.Operator.History()[0].Peer, &protocol.None{})
+	mustSucceed(t, err)
+	file.History.DroppedBeforeBlock = sealed.EndBlock + 1 // so the backup copies none of those
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- b.Keep(ctx, r.Operator, backup.Schedule{Every: time.Hour}) }()
+	defer func() { stop(); <-done }()
+	r.Until("the backup has a ledger", func() bool {
+		names, _ := b.FS.List(b.Dir)
+		return slices.Contains(names, "ledger")
+	})
+	if first := catalogOf(t, b).Segments(0)[0]; first.First <= 1 {
+		t.Errorf("history begins with %s, so there is no gap", first.Name())
+	}
+}
+
+// The recovered log runs, unseen by the backup, and is lost too. Its survivor turns up only after the next recovery.
+func TestALateSurvivorOfARecoveredLogCounts(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	outrunHistory(t, r, b)
+	first, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+	bringBack(t, r, b)
+	var reached uint64
+	operator := r.Dial(certs.Operator)
+	r.Until("the new log has blocks", func() bool {
+		head, err := operator.Latest(t.Context())
+		mustSucceed(t, err)
+		reached = head.Block
+		return reached > first.Block+2
+	})
+	logs := []backup.NodeFolder{{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}}
+	wipeAll(r)
+
+	for range 2 {
+		_, err = b.Recover(t.Context(), nil)
+		mustSucceed(t, err)
+	}
+	var recovery *backup.Recovery
+	for _, options := range []backup.RecoverOptions{{Logs: logs}, {}, {Logs: logs}} {
+		recovery, err = b.RecoverWith(t.Context(), options)
+		if mustSucceed(t, err); recovery.Block < reached {
+			t.Fatalf("the survivor has block %d, but the recovery is %+v", reached, recovery)
+		}
+	}
+	bringBack(t, r, b)
+	checkSums(t, r, recovery.Position)
+}
