@@ -23,3 +23,10 @@ A fresh copy of the backup, taken before any restore, has no such record. No fil
 ## Cost
 
 The backup must be writable where a sequencer is restored. A restored sequencer that loses its disk before the start can't be restored again: it starts empty, or the recovery is repeated.
+
+## Review
+
+A reviewer seeded a second time from a fresh copy of the backup, with no survivor running, and sent the same transaction again. The first log's host came back only after the relays had pruned its last batch.
+It answered nothing, and the sequencers stopped and said why. `weft restore` was also killed at random times and repeated, on real processes. All of that held.
+
+The second seed itself can't be refused in that case. Its inputs are byte for byte those of the first, and no node that knows better can be heard.

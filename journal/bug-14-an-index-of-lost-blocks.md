@@ -22,3 +22,8 @@ An index that has both dropped blocks and lost ones is the only record of the fo
 ## Cost
 
 Objects have other names, so older stores can't be read. Each listing that finds something lists `ends` too; that was not measured. Objects of lost blocks stay on the disk.
+
+## Review
+
+A reviewer took one network through three recoveries in a row, under load and with moves under way: with a shared folder, with stores of their own, and with a bucket. The third began from a backup that had not seen the first two.
+After each, every earlier receipt was the same (about 3,000 at the end), and `weft verify` passed. Nothing broke.

@@ -19,3 +19,8 @@ As for [bug 14](bug-14-an-index-of-lost-blocks.md): the segment names the old lo
 ## Cost
 
 As for bug 14.
+
+## Review
+
+A reviewer took one network through three recoveries in a row, under load and with moves under way: with a shared folder, with stores of their own, and with a bucket. The third began from a backup that had not seen the first two.
+After each, every earlier receipt was the same (about 3,000 at the end), and `weft verify` passed. Nothing broke.

@@ -33,3 +33,20 @@ A recovery needs disk for a copy of each survivor. A record that was never commi
 ## Attempts that failed
 
 To seal every ended block on silence would have made a fork worse: it stops the log a few records after it began, and history would then keep the wrong side's last blocks. So the newest four blocks are never sealed.
+
+## Review
+
+Held: the three recoveries in a row of [bug 14's review](bug-14-an-index-of-lost-blocks.md#review), each with history killed first and then all nodes, from two sequencers of three.
+
+Mended:
+
+- **History dropped the newest blocks although it was the only survivor.** That is the usual case, since every relay is in a sequencer unless more are laid out. The writer now saves the batches that it has not sealed, on silence and when it is stopped gently
+  (`internal/history/unsealed.go`). A recovery takes them only where no survivor has the next batch, and gives them the new log's name, so they can't make a fork worse.
+  With all sequencers wiped under load, 78 and 85 of about 950 receipts were lost before, and 12 and 12 after. History fetches the log only every 50 ms, so some loss remains.
+  It costs one small object in the store, and a history node may take 2 s more to stop if its store hangs. `TestARecoveryKeepsWhatHistoryHadNotSealed`, `TestUnsealedBatchesNeverContradictASurvivor`.
+- **A survivor whose archive would not open failed the recovery,** even with a whole Raft log beside it, or with other survivors. Now each part that can be read is used, and it is an error only if none can.
+  A Raft log may also lead past what another survivor can't read. `TestASurvivorWithADamagedArchiveStillGivesItsRaftLog`, `TestARaftLogLeadsPastWhatAnotherSurvivorCannotRead`.
+  Then a bit was flipped at two places in each file of a real sequencer's and a real relay's folder. The sequencer alone always gave everything. The relay did, or failed with an error, and with a second survivor nothing was lost.
+
+Beyond a fix: what a crashed relay had not flushed is on no disk of its own, and hosts keep no signed transactions. A record that was never committed can't be told from one whose commit nobody heard of;
+it is a signed transaction that its sender was told nothing about, so to keep it breaks no promise.

@@ -21,3 +21,10 @@ A backup that keeps running makes the same check, and logs an error.
 ## Cost
 
 One new call. Each round without `--every` makes history seal one or two short segments, and waits for them. It fails if history is far behind, and takes 10 s to do so.
+
+## Review
+
+A reviewer recovered from each of the backups that reported success under load in [bug 14's review](bug-14-an-index-of-lost-blocks.md#review), and from one across a gap. Each brought the network back.
+
+A round that succeeds with a warning, while history trails a little, was left as it is. It can bring the network back as of a few seconds earlier, and relays keep the rest.
+[Bug 15](bug-15-a-late-segment-of-the-old-log.md)'s test requires both that such a round succeeds and that it lacks the last transaction.

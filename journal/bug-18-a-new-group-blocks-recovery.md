@@ -20,3 +20,8 @@ A running backup now looks every 20 s for groups that have no snapshot, or whose
 ## Cost
 
 One more field in the ledger, and one more question for the list of nodes every 20 s.
+
+## Review
+
+Mended: if the group was also newer than the backup's list of nodes, as with any backup that is not running, `weft recover` still refused, and asked for the list to be edited by hand.
+It now lays out hosts for such a group beside those of group 0, and says so. `TestAGroupThatIsNewerThanTheBackupIsRecovered`, on real processes, fails without that.

@@ -23,3 +23,12 @@ If the network is destroyed between such a gap and the next round, the backup re
 ## Cost
 
 Two new calls. The log waits while the leader reads each page of 8,192 keys. That happens only after a gap, and was not measured.
+
+## Review
+
+Held, on real processes: a backup that was begun after a drop, under load and with moves under way. A contract that had been created in the dropped blocks and never called had its code afterwards, and ran.
+
+Mended: with `--every`, the ledger's first round usually came before any segment had been copied, and the next only 10 minutes later. Until then a backup across a gap could recover nothing.
+A ledger that is missing, or that a gap follows, is now renewed within 5 s. `TestARunningBackupTakesItsLedgerAcrossAGapAtOnce`.
+
+Beyond a fix: a backup that has made no round since a gap can't know what was in it.

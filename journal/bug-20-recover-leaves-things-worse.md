@@ -35,3 +35,11 @@ Every round without `--every`, and every recovery, reads the whole backup. A rec
 ## Attempts that failed
 
 The first version lost a label's deletion with the power, and then refused to restore: folders did not sync deletions. The tests with a loss of power showed it.
+
+## Review
+
+Held: `weft recover` and `weft restore` were killed with SIGKILL at random times and repeated, on real processes, with a shared folder, with stores of their own, and with a bucket.
+
+Mended: **a repeated recovery ignored a survivor without a word.** A recovered log ran, unseen by the backup, and was lost too. The next recovery had no survivor, and so took itself for a repetition of the first.
+When a sequencer of that log then turned up, `--log` accepted it and kept none of its transactions. The identity now keeps every log since the last that is known to have run, and a recovery begins from the newest for which there is evidence.
+`TestALateSurvivorOfARecoveredLogCounts` fails without that.

@@ -15,8 +15,12 @@ A sealed block has its rules, and the ledger takes them from there too. The writ
 
 ## Tests
 
-`TestARecoveryKeepsASwitchThatNoEntryHasFollowed`, `TestASegmentHasTheVersionOfItsLayout` and `TestOldEntriesRunAfterTheOldestRulesAreRaised`. They change the spans in the test's process; none takes real processes through an upgrade and a recovery.
+`TestARecoveryKeepsASwitchThatNoEntryHasFollowed`, `TestASegmentHasTheVersionOfItsLayout` and `TestOldEntriesRunAfterTheOldestRulesAreRaised`. They change the spans in the test's process. The review added one with real processes.
 
 ## Cost
 
 One more byte in each sealed block, so older segments can't be read.
+
+## Review
+
+A reviewer added `TestARecoveryKeepsTheUpgradeOfAnIdleNetwork`, which takes real processes through a backup, an upgrade and a recovery, and ran `TestAnUpgradeUnderLoad`. Nothing broke.
