@@ -114,6 +114,10 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 			s.sleep(between(own, 100, 500))
 			s.round(own, config.Faults)
 		}
+		if name, own := lastProcedure(config); name != "" && s.ctx.Err() == nil {
+			s.awaitReady()
+			procedures[name](s, own)
+		}
 		s.awaitReady()
 		if config.Rounds > 0 && s.counts.VoidsInFaults == 0 {
 			s.strikeVoid(rand.New(rand.NewPCG(config.Seed, 3)), config.Faults)

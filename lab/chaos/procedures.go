@@ -3,16 +3,30 @@ package chaos
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/checker"
 )
 
-// A procedure is a script in which an operator follows the guide. It takes several rounds' time, so it is drawn only if it is asked for.
+// A procedure is a script in which an operator follows the guide. It takes several rounds' time, so one comes only
+// if it is asked for, or after the last round of a run that has all faults and at least procedureRounds.
 var procedures = map[string]func(*stage, *rand.Rand){
-	"each-disk":    (*stage).replaceEachDisk,
-	"flip-replace": (*stage).flipAndReplace,
+	"each-disk":     (*stage).replaceEachDisk,
+	"flip-replace":  (*stage).flipAndReplace,
+	"before-change": (*stage).diskFromBeforeAChange,
+}
+
+const procedureRounds = 4
+
+// lastProcedure draws the procedure that ends a run, if any. It has a stream of its own, so the rounds draw what they would without it.
+func lastProcedure(config Config) (name string, r *rand.Rand) {
+	r = rand.New(rand.NewPCG(config.Seed, 4))
+	if config.Faults == nil && config.Rounds >= procedureRounds && r.IntN(2) == 0 {
+		name = pick(r, allowed(procedures, nil))
+	}
+	return name, r
 }
 
 // copies draws the nodes that keep the same data, in random order: all relays, or one group's hosts.
@@ -53,4 +67,17 @@ func (s *stage) flipAndReplace(r *rand.Rand) {
 	s.bitFlip(r, names)
 	s.awaitReady()
 	s.replaceInTurn(r, names[1:])
+}
+
+// diskFromBeforeAChange gives a node the disk that it had before another was replaced.
+func (s *stage) diskFromBeforeAChange(r *rand.Rand) {
+	name := s.copies(r)[0]
+	s.copyDisk(name)
+	s.replace(r)
+	s.awaitReady()
+	if slices.Contains(s.except(), name) {
+		defer s.note(&checker.Fault{Forgot: true}, "%s gets its disk from before that", name)()
+		s.rollBack(name)
+		s.do(launch.Start, name)
+	}
 }

@@ -66,6 +66,9 @@ func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, err
 		return nil, err
 	}
 	if guard, ok := options.FS.(*blobGuard); ok {
+		if err := guardCatalog(guard.FS, dir, options.Logger); err != nil {
+			return nil, err
+		}
 		if err := guard.findMissing(dir); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,148 @@
+package database
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble takes damage in its catalog for the catalog's end. It goes back to the state before that record, and
+// deletes every later file, although this may be the last copy. So the catalog is looked at first.
+
+// keptSuffix names the folder, beside a database's, with the files that it had before it last lost part of its catalog.
+const keptSuffix = ".kept"
+
+// A catalog is cut into blocks, and its records into chunks that cross none. A chunk's header has a checksum, a length and a kind.
+const (
+	catalogBlock = 32 << 10
+	chunkHeader  = 7
+
+	wholeRecord, firstChunk, lastChunk = 1, 2, 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// guardCatalog sets flipped bits in a closed database's catalog right. If that is beyond repair, or gone, it keeps the files.
+func guardCatalog(disk vfs.FS, dir string, log pebble.Logger) error {
+	found, err := pebble.Peek(dir, disk)
+	if err != nil {
+		return err
+	}
+	if found.ManifestFilename != "" {
+		catalog, err := readFile(disk, found.ManifestFilename)
+		if err != nil {
+			return err
+		}
+		mended, cut := mendChunks(catalog)
+		for _, at := range mended {
+			log.Errorf("a bit was flipped in byte %d of %s, and is set right", at, found.ManifestFilename)
+			file, err := disk.OpenReadWrite(found.ManifestFilename, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_, err = file.WriteAt(catalog[at:at+1], int64(at))
+			if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+				return err
+			}
+		}
+		if !cut {
+			return nil
+		}
+	}
+	names, err := disk.List(dir)
+	if err != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+		return err
+	}
+	log.Errorf("the catalog of %s is damaged, so it goes back to an older state; its files are kept in %s", dir, dir+keptSuffix)
+	return keepFiles(disk, dir, names)
+}
+
+func readFile(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// mendChunks repairs the chunks that have one flipped bit, and lists those bytes. cut means that records follow
+// a chunk which it can't repair. That is no crash's work: each record is synced before the next is written.
+func mendChunks(catalog []byte) (mended []int, cut bool) {
+	for at := 0; at < len(catalog); {
+		rest := restOfBlock(catalog, at)
+		if len(rest) < chunkHeader {
+			at += len(rest)
+			continue
+		}
+		if !isChunk(rest) {
+			i, ok := mendChunk(rest)
+			if !ok {
+				return mended, hasRecord(catalog, at+1)
+			}
+			mended = append(mended, at+i)
+		}
+		at += chunkBytes(rest)
+	}
+	return mended, false
+}
+
+func mendChunk(b []byte) (at int, ok bool) {
+	for i := range min(len(b), chunkBytes(b)) {
+		for bit := range 8 {
+			if b[i] ^= 1 << bit; isChunk(b) {
+				return i, true
+			}
+			b[i] ^= 1 << bit
+		}
+	}
+	return 0, false
+}
+
+// hasRecord reports whether a record begins anywhere from an offset on.
+func hasRecord(catalog []byte, from int) bool {
+	for at := from; at < len(catalog); at++ {
+		if rest := restOfBlock(catalog, at); len(rest) >= chunkHeader && rest[6] <= firstChunk && isChunk(rest) {
+			return true
+		}
+	}
+	return false
+}
+
+func restOfBlock(catalog []byte, at int) []byte {
+	return catalog[at:min(len(catalog), (at/catalogBlock+1)*catalogBlock)]
+}
+
+func chunkBytes(b []byte) int { return chunkHeader + int(binary.LittleEndian.Uint16(b[4:])) }
+
+// isChunk reports whether a sound chunk begins b, which is at least as long as a header.
+func isChunk(b []byte) bool {
+	if kind := b[6]; kind < wholeRecord || kind > lastChunk || chunkBytes(b) > len(b) {
+		return false
+	}
+	sum := crc32.Checksum(b[6:chunkBytes(b)], castagnoli)
+	return binary.LittleEndian.Uint32(b) == (sum>>15|sum<<17)+0xa282ead8 // as Pebble masks it
+}
+
+// keepFiles links a database's files into the folder beside it, in place of those that were kept before.
+func keepFiles(disk vfs.FS, dir string, names []string) error {
+	kept := dir + keptSuffix
+	if err := errors.Join(disk.RemoveAll(kept), disk.MkdirAll(kept, 0o755)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name == "LOCK" {
+			continue
+		}
+		if err := vfs.LinkOrCopy(disk, disk.PathJoin(dir, name), disk.PathJoin(kept, name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(syncFolder(disk, kept), syncFolder(disk, disk.PathDir(dir)))
+}
