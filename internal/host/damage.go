@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -23,7 +24,10 @@ const (
 	syncOverdue = 30 * time.Second
 )
 
-var errMended = errors.New("a peer's store has been copied, to replace a damaged one")
+var (
+	errMended   = errors.New("a peer's store has been copied, to replace a damaged one")
+	errLastCopy = errors.New("its store is damaged, and is opened again since nothing can replace it")
+)
 
 // notWhole says why this host's disk could not stand in for its replicas', or nothing if it could.
 func (h *host) notWhole() string {
@@ -95,13 +99,32 @@ func (r *replica) standIns(ctx context.Context) (sources []*peers.Member) {
 // replica must serve meanwhile. Those that are there but give no copy are damaged too, and the first by name goes first.
 func (r *replica) canStartOver(ctx context.Context, standIns []*peers.Member) bool {
 	isFirst := len(standIns) > 0 && !slices.ContainsFunc(standIns, func(m *peers.Member) bool { return m.Name < r.env.Self.Name })
+	// Relays may be about to prune. So they are told to keep the log, and asked again when a pruning under way is over.
+	if r.logIsWhole(ctx, false) && r.logIsWhole(ctx, true) && wait.For(ctx, 2*watchEvery) && r.logIsWhole(ctx, true) {
+		return true
+	}
+	return (isFirst || r.env.Self.Archive) && r.historyIsWhole(ctx)
+}
+
+// logIsWhole reports whether a relay has the group's entries from the genesis on. With keep, relays spare those for some seconds.
+func (r *replica) logIsWhole(ctx context.Context, keep bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
 	defer cancel()
-	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, &protocol.FollowRequest{Group: r.env.Self.Group, Need: 1}, busyPatience)
-	if err != nil && (isFirst || r.env.Self.Archive) {
-		_, err = peers.AskHistory(ctx, r.env.Network, protocol.Replay, &protocol.ReplayRequest{Group: r.env.Self.Group})
-	}
+	request := &protocol.FollowRequest{Group: r.env.Self.Group, Need: 1, FromGenesis: keep}
+	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
 	return err == nil
+}
+
+func (r *replica) historyIsWhole(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
+	defer cancel()
+	_, err := peers.AskHistory(ctx, r.env.Network, protocol.Replay, &protocol.ReplayRequest{Group: r.env.Self.Group})
+	return err == nil
+}
+
+// isLastCopy reports whether a read has broken the store, and nothing could take its place. Then what is left of it must stay in use.
+func (r *replica) isLastCopy(ctx context.Context) bool {
+	return database.IsCorruption(r.store.Err()) && len(r.standIns(ctx)) == 0 && !r.historyIsWhole(ctx) && !r.canStartOver(ctx, nil)
 }
 
 // adoptMended puts the copy in the place of the closed store, and keeps that for an operator to look at.

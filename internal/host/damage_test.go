@@ -19,6 +19,10 @@ import (
 
 // plantColdDamage gives a stopped host a blob file with code that nothing will read, and damages that.
 func plantColdDamage(t *testing.T, r *hosttest.Rig, name string) {
+	plantDamageAt(t, r, name, []byte("cold code"))
+}
+
+func plantDamageAt(t *testing.T, r *hosttest.Rig, name string, key []byte) {
 	disk := r.FS(name)
 	options := database.Options(disk, slog.New(slog.DiscardHandler), func(error) {})
 	options.DisableAutomaticCompactions = true
@@ -29,7 +33,7 @@ func plantColdDamage(t *testing.T, r *hosttest.Rig, name string) {
 	noError(t, err)
 	db, err := database.Open(stateDir, compat.Store, options)
 	noError(t, err)
-	noError(t, db.Set([]byte("cold code"), make([]byte, 4<<10), pebble.NoSync))
+	noError(t, db.Set(key, make([]byte, 4<<10), pebble.NoSync))
 	noError(t, db.Flush())
 	noError(t, db.Close())
 	after, err := disk.List(stateDir)

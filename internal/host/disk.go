@@ -35,6 +35,10 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		return err
 	}
 	scrubber := database.NewScrubber(h.env.FS, h.path(StateFolder), h.env.Log)
+	if h.damage != nil {
+		scrubber.Report(h.damage)
+		h.damage = nil
+	}
 	if scrubber.Damage() == nil {
 		if err := errors.Join(snapshot.Abandon(h.env, h.path(mendFolder)), h.env.FS.RemoveAll(h.path(mendFolder))); err != nil {
 			return err
@@ -51,11 +55,19 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	if _, started := s.Position(); !started {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
 	}
+	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied}
 	if err == nil {
-		err = (&replica{host: h, store: s, scrubber: scrubber, copied: copied}).run(ctx)
+		err = r.run(ctx)
 	}
 	if unsynced := s.Close(); unsynced != nil && s.Err() == nil {
 		h.env.Log.Warn("the store did not close cleanly", "error", unsynced)
+	}
+	if s.Err() != nil {
+		h.env.SetNotReady(s.Err().Error())
+	}
+	if r.isLastCopy(ctx) {
+		h.damage = s.Err()
+		return errLastCopy
 	}
 	return cmp.Or(s.Err(), err)
 }

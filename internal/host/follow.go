@@ -183,6 +183,7 @@ func (e *engine) followRequest() *protocol.FollowRequest {
 		Placements: len(e.env.Network.Placement().Placements()), Unsettled: e.graph.Unsettled(maxUnsettled),
 	}
 	e.mu.Unlock()
+	request.FromGenesis = request.Durable == 0
 	request.Uncompared = e.uncompared(request.Unsettled)
 	return request
 }

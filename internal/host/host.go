@@ -31,6 +31,8 @@ type host struct {
 	objections objections
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
+	// damage is what broke a store that is to be opened again.
+	damage error
 }
 
 // Run is the host's role.
@@ -63,6 +65,10 @@ func Run(ctx context.Context, env *node.Env) error {
 			}
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, errLastCopy):
+			env.SetNotReady(err.Error())
+			env.Log.Error("the host keeps its damaged store, which may be its group's last", "why", h.damage)
+			wait.For(ctx, watchEvery)
 		case errors.Is(err, syscall.ENOSPC):
 			env.SetNotReady("the disk is full: " + err.Error())
 			wait.For(ctx, watchEvery)

@@ -70,7 +70,8 @@ func (r *replica) prune(ctx context.Context) error {
 	for wait.For(ctx, every) {
 		milestones = append(milestones, milestone{r.position(), time.Now()})
 		// Whoever copies a snapshot needs all results since, even if that takes longer than the retention.
-		if r.lent.Swap(false) || snapshot.Offered(r.env) {
+		// A damaged store gives no snapshot, so its results are all that a replica could catch up with.
+		if r.lent.Swap(false) || snapshot.Offered(r.env) || r.scrubber.Damage() != nil && len(r.others()) > 0 {
 			neededAt = time.Now()
 		}
 		if time.Since(neededAt) < holdAfterUse && time.Since(milestones[0].at) < retention+longestHold {

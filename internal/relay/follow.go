@@ -61,7 +61,7 @@ func (ps *polls) wakeAll() {
 // follow answers the poll now or later. It does not block.
 func (m *recent) follow(p *poll) {
 	m.mu.Lock()
-	if p.Durable != 0 {
+	if p.Durable != 0 || p.FromGenesis {
 		m.reports.note(p.Group, p.Durable, m.head.Block)
 	}
 	decided := m.decide(p, p.since)

@@ -74,10 +74,10 @@ func lowest(all []protocol.Restart, groups int) []entry.Position {
 	for _, r := range all {
 		heard[r.Group] = max(heard[r.Group], r.Block)
 	}
-	durable := make([]entry.Position, groups)
+	durable, known := make([]entry.Position, groups), make([]bool, groups)
 	for _, r := range all {
-		if g := int(r.Group); g < groups && r.Block+graceBlocks >= heard[r.Group] && (durable[g] == 0 || r.Durable < durable[g]) {
-			durable[g] = r.Durable
+		if g := int(r.Group); g < groups && r.Block+graceBlocks >= heard[r.Group] && (!known[g] || r.Durable < durable[g]) {
+			durable[g], known[g] = r.Durable, true
 		}
 	}
 	return durable

@@ -8,6 +8,16 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
+func TestAHostWithNothingDurableHoldsAllOfItsGroupsLog(t *testing.T) {
+	all := []protocol.Restart{{Durable: 0, Block: 10}, {Durable: 500, Block: 10}}
+	for range 2 {
+		if got := lowest(all, 1); got[0] != 0 {
+			t.Errorf("of %v, the lowest is %d", all, got[0])
+		}
+		slices.Reverse(all)
+	}
+}
+
 func TestAGroupRestartsWhereItsSlowestLiveHostWould(t *testing.T) {
 	a, b := newRecent(), newRecent()
 	for now := uint64(100); now <= 200; now++ {

@@ -49,6 +49,8 @@ type FollowRequest struct {
 	// Durable is where the host would start again after a power loss. Relays keep
 	// what a group needs from there on, even beyond their retention.
 	Durable entry.Position
+	// FromGenesis is set by a host whose Durable is 0. Other callers leave both out, and hold nothing back.
+	FromGenesis bool
 	// Placements is how many of the log's the caller has.
 	Placements int
 	// Unsettled are entries that the host has, and whose settlements it wants.
