@@ -25,8 +25,8 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 )
 
-// mostLead is how long the load goes on while the indexers catch up. A busy machine makes them slower than the load,
-// and without a bound they would have more to do at each stage than at the one before.
+// mostLead is how long the load goes on while Ponder catches up. A busy machine makes it slower than the load,
+// and without a bound it would have more to do at each stage than at the one before. The others must keep up.
 const mostLead = 10 * time.Second
 
 // Three indexers read from block 0 once that has been pruned, then follow the chain, also
@@ -41,7 +41,8 @@ func TestIndexers(t *testing.T) {
 	awaitPruning(t, config, load.sofar()[0].BlockNumber.Uint64()+20, 1)
 	follower := followWithGoEthereum(t, url)
 	env := []string{"WEFT_RPC=" + url}
-	indexers := []indexer{follower, startNode(t, "Subsquid", ".", env, "indexers/subsquid.js"), startPonder(t, "indexers/ponder", ".", env)}
+	ponder := startPonder(t, "indexers/ponder", ".", env)
+	indexers := []indexer{follower, startNode(t, "Subsquid", ".", env, "indexers/subsquid.js"), ponder}
 	catchUp := func(when string) {
 		t.Helper()
 		began := len(lines(load.sofar()))
@@ -51,7 +52,7 @@ func TestIndexers(t *testing.T) {
 		defer load.held.Store(false)
 		for _, i := range indexers {
 			await(t, i.name+" catches up "+when, func() bool {
-				load.held.Store(time.Since(since) > mostLead)
+				load.held.Store(i.name == ponder.name && time.Since(since) > mostLead)
 				return strings.Contains(i.found(t), want[len(want)-1])
 			})
 			t.Logf("%s has %d events %s, within %v", i.name, len(want), when, time.Since(since).Round(time.Millisecond))
