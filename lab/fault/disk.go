@@ -25,6 +25,14 @@ type disk struct {
 	dir    string
 	full   atomic.Bool
 	power  sync.RWMutex // held for writing once it is off
+
+	writesHang, readsHang atomic.Bool
+}
+
+func hangWhile(hangs *atomic.Bool) {
+	for hangs.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func newDisk(dir string) (*disk, error) {
@@ -59,6 +67,7 @@ func (d *disk) powerOff(keepPercent int) error {
 
 // both makes a change on the real disk and, if that works, on the shadow.
 func (d *disk) both(change func(vfs.FS) error) error {
+	hangWhile(&d.writesHang)
 	d.power.RLock()
 	defer d.power.RUnlock()
 	if err := change(d.FS); err != nil {
@@ -121,6 +130,30 @@ func (d *disk) MkdirAll(name string, perm os.FileMode) error {
 	return d.both(func(on vfs.FS) error { return on.MkdirAll(name, perm) })
 }
 
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &readFile{f, d}, nil
+}
+
+// A readFile is open only for reading, so it has no shadow.
+type readFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f *readFile) Read(b []byte) (int, error) {
+	hangWhile(&f.disk.readsHang)
+	return f.File.Read(b)
+}
+
+func (f *readFile) ReadAt(b []byte, offset int64) (int, error) {
+	hangWhile(&f.disk.readsHang)
+	return f.File.ReadAt(b, offset)
+}
+
 type file struct {
 	vfs.File
 	shadow vfs.File
@@ -129,6 +162,7 @@ type file struct {
 
 // write stops half-way on a full disk.
 func (f *file) write(b []byte, write func(vfs.File, []byte) (int, error)) (int, error) {
+	hangWhile(&f.disk.writesHang)
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
 	var full error
@@ -150,6 +184,7 @@ func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 
 func (f *file) Sync() error {
 	time.Sleep(syncTakes)
+	hangWhile(&f.disk.writesHang)
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
 	return f.shadow.Sync()

@@ -1,5 +1,5 @@
 // Package fault is a node's side of a fault test: links that can be cut, a disk
-// that can fill or lose power, and a clock that can be wrong.
+// that can fill, hang or lose power, and a clock that can be wrong.
 //
 // It is linked into weft-lab only, and does nothing unless the environment names a
 // switchboard. The switchboard is a TCP server. Each connection to it
@@ -36,6 +36,8 @@ const (
 type Condition struct {
 	ClockError time.Duration
 	DiskFull   bool
+	// While WritesHang, no change of the disk returns, and no sync. While ReadsHang, no read of a file does.
+	WritesHang, ReadsHang bool
 	// PowerOff ends the process, and leaves on the disk what was synced and KeepPercent of the rest.
 	PowerOff    bool
 	KeepPercent int
@@ -94,6 +96,8 @@ func (m *Machine) obey(conditions *json.Decoder) error {
 	}
 	m.clockError.Store(int64(c.ClockError))
 	m.disk.full.Store(c.DiskFull)
+	m.disk.writesHang.Store(c.WritesHang)
+	m.disk.readsHang.Store(c.ReadsHang)
 	if c.PowerOff {
 		if err := m.disk.powerOff(c.KeepPercent); err != nil {
 			panic(err)
