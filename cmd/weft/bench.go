@@ -81,6 +81,8 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.IntVar(&load.Contracts, "contracts", load.Contracts, "how many tokens, pools, fee contracts and apps to deploy")
 	f.IntVar(&load.OldSlots, "old-slots", load.OldSlots, "on real bytecode: how many balances and approvals to set up; fewer means fewer senders too")
 	f.StringVar(&load.Cache, "cache", "", "where real bytecode is kept once npm has fetched it (default: $WEFT_CACHE, else weft in the user's cache folder)")
+	// The setup warms the gateways, which flatters a run; by how much was not measured. --cold is off because it needs a dev network that
+	// may be restarted. Use it for figures of a cold start. See journal/real-workloads.md. bench.Config explains the other switches.
 	f.BoolVar(&b.cold, "cold", false, "restart the gateways and lanes of the dev network in --dir after the setup, so that they have seen none of the state")
 	f.StringVar(&b.afterSetup, "after-setup", "", "a shell command to run between the setup and the load, such as one that restarts the gateways and lanes")
 	cmd.MarkFlagsMutuallyExclusive("cold", "after-setup")

@@ -56,8 +56,11 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
 	portFlags(cmd, &ports)
 	flags.Uint64Var(&file.ChainID, "chain-id", 0, "the chain ID (default: a random one or, with --dev-accounts, that of weft dev)")
+	// cluster.Limits says why this, --require-key and --trusted-proxy are off, and cluster.File why TLS is.
 	flags.BoolVar(&file.Limits.AllowUnprotectedTxs, "allow-unprotected-txs", false, "take transactions that were signed without a chain ID, and so can be replayed from any chain")
 	flags.StringToInt64Var(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
+	// With --dev-accounts, tools and benchmarks work with no setup; there is no gain to measure. It is off because anybody can then spend
+	// those funds, and fill the disks. Use it only for a test network. The journal has no entry on it.
 	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
 	flags.Float64Var(&file.Limits.CallsPerSecond, "rate-limit", 1000, "calls a second from each client address (0: no limit)")
 	flags.BoolVar(&file.Limits.RequireKey, "require-key", false, "turn away every client that shows no team's API key")

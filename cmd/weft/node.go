@@ -48,6 +48,9 @@ func placeFlags(cmd *cobra.Command, n *cluster.Node) (machine *string) {
 	return flags.String("machine", "", "the name or address of the machine that it will run on")
 }
 
+// forceFlag lets a node be dropped although no other is known to have its data; there is no gain to measure. It is off because that
+// can lose the last copy. Use it for a group that will be restored from a backup, or for history that is to be given up.
+// See journal/bug-10-replace-removes-the-last-history.md.
 func forceFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("force", false, "drop a host even though no other of its group is caught up")
 }
@@ -82,6 +85,7 @@ func nodeAddCommand() *cobra.Command {
 	machine := placeFlags(cmd, &like)
 	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway, lane or history")
 	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
+	// cluster.Node says what --archive gains, and why it is off.
 	cmd.Flags().BoolVar(&like.Archive, "archive", false, "make hosts keep their group's state at every block since the genesis")
 	wait := cmd.Flags().Bool("wait", true, "wait until the nodes are ready")
 	return editing(cmd, func(e *membership.Editor, names []string) error {

@@ -29,10 +29,12 @@ import (
 
 // Config describes a run. Start from Defaults.
 type Config struct {
-	Load      workload.Config
-	RPC       []string
-	Sockets   int    // to each endpoint
-	Sync      bool   // use eth_sendRawTransactionSync even on a node that is not Weft
+	Load    workload.Config
+	RPC     []string
+	Sockets int // to each endpoint
+	// Sync uses eth_sendRawTransactionSync even on a node that is not Weft, and so times the receipt itself. The difference was not measured.
+	// It is off because not every node has the method. Turn it on to compare waits with one that has. The journal has no entry on it.
+	Sync      bool
 	FunderKey string // in hex; empty for the last dev account
 
 	AfterSetup func(context.Context) error // if set, it runs between the setup and the load
@@ -44,6 +46,8 @@ type Config struct {
 	// ResendRate, if not zero, slows the resends of refused transactions to about so many a second in all.
 	ResendRate int
 	// ResendAfter, if not zero, is the clients' time-out: a request with no answer by then is given up, and sent again.
+	// It shows what impatient clients do to an overload. It is off because resends add load that the rate does not name: up to 280,000 a second
+	// at 50,000 tx/s. Set it to measure an overload. See journal/measuring-overload.md.
 	ResendAfter time.Duration
 	// GiveUpPast, if not zero, ends the load early once its p99 is sure to be longer. What was sent is still checked.
 	GiveUpPast time.Duration
@@ -55,9 +59,14 @@ type Config struct {
 	Events []Event // in order of time
 	Watch  Watch
 
-	CheckLive   bool // replay during the load, on half the cores
-	Release     bool // be done with the network before the replay
-	StateChecks int  // at most about this many values are read back
+	// CheckLive replays during the load, on half the cores, so that the verdict comes sooner; how much was not measured. It is off because it
+	// disturbs the load: even with the replay at idle priority, the generator sent late by 7 and 33 ms at p99, against 3 to 4.
+	// Use it with cores to spare. See journal/load-generator.md.
+	CheckLive bool
+	// Release is done with the network before the replay, which ran at 20,000 to 71,000 tx/s, so that machines can be given back that much sooner.
+	// It is off because the run then ends without weft verify. Use it on rented machines. See journal/load-generator.md.
+	Release     bool
+	StateChecks int // at most about this many values are read back
 
 	Nodes    []cluster.Node // whose metrics to report
 	Progress io.Writer

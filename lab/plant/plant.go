@@ -16,7 +16,9 @@ import (
 // An Edit replaces some text in a file under internal.
 type Edit = struct{ File, Old, New string }
 
-// SkipUnlessAsked skips a test that builds and runs such binaries, unless WEFT_PLANTED is set.
+// SkipUnlessAsked skips a test that builds and runs such binaries, unless WEFT_PLANTED is set. Such tests show that a check can fail:
+// four of twelve planted bugs were at some time not caught. They are off because they take minutes. Run them after a change
+// to a checker or to its load. See journal/chaos.md.
 func SkipUnlessAsked(t *testing.T) {
 	if os.Getenv("WEFT_PLANTED") == "" {
 		t.Skip("it takes minutes: set WEFT_PLANTED=1")

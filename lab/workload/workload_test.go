@@ -18,7 +18,8 @@ import (
 	"weft.dev/weft/internal/ops/verify"
 )
 
-// uniswapDir is where npm installed Uniswap, for the tests and benchmarks that use it.
+// uniswapDir is where npm installed Uniswap, for the tests and benchmarks that use it. They then run the real bytecode; there is
+// no gain to measure. It is off because that is not in this repository. Set it after a change to the EVM or to hot-pool. The journal has no entry on it.
 var uniswapDir = os.Getenv("WEFT_UNISWAP")
 
 // setUp returns a plan and an oracle on which its setup has run.

@@ -44,6 +44,8 @@ type stateTest struct {
 	Transaction struct{ SecretKey hexutil.Bytes }
 }
 
+// loadStateTests reads the archive that WEFT_STATE_TESTS names, which adds 1,904 of Ethereum's own cases. It is off because
+// they are not in this repository. Set it after a change to the EVM. See journal/evm.md.
 func loadStateTests(t *testing.T) map[string]stateTest {
 	path := os.Getenv("WEFT_STATE_TESTS")
 	if path == "" {

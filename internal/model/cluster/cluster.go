@@ -41,7 +41,9 @@ type Node struct {
 	Addr  string      `json:"addr"`          // for other nodes, with mutual TLS
 	Ops   string      `json:"ops"`           // metrics, pprof and health, over HTTP
 	RPC   string      `json:"rpc,omitempty"` // gateways only: for clients
-	// Archive makes a host keep its group's state at every position since the genesis.
+	// Archive makes a host keep its group's state at every position since the genesis, so that calls and forks work at any block.
+	// It is off because the disk then grows for ever: by 687 bytes a transaction on steady and 6,429 on uniswap-v3, summed over the groups.
+	// Turn it on for an added host of each group if indexers or forks read state older than the retention. See journal/archive-hosts.md.
 	Archive bool `json:"archive,omitempty"`
 }
 
@@ -58,15 +60,22 @@ type File struct {
 	History          HistorySettings `json:"history,omitzero"`
 	// Anonymous is the first quota of the clients that show no API key. Without it they have none.
 	Anonymous *Quota `json:"anonymous,omitempty"`
-	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else.
+	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else, which keeps API keys from eavesdroppers. Its cost was not measured.
+	// It is off because it needs a certificate. Set it if clients cross an open network, and no proxy does this. The journal has no entry on it.
 	GatewayTLS *TLS `json:"gatewayTLS,omitempty"`
 	// DrainSeconds is how long a gateway that is told to stop goes on taking calls, while it fails its health check. The default is 5.
 	DrainSeconds float64 `json:"drainSeconds,omitempty"`
-	// OpenProfiles serves /debug/pprof to other machines too.
+	// OpenProfiles serves /debug/pprof to other machines too, so that one can collect every node's profile. Nothing was measured of it.
+	// It is off because the page has no login, shows what a node is doing, and slows it.
+	// Turn it on for a benchmark on a private network. The journal has no entry on it.
 	OpenProfiles bool `json:"openProfiles,omitempty"`
 	// DiskWarningPercent is how full a node's disk may be before status calls it a problem; 0 for never.
+	// It gives notice before a full disk stops a node; there is no gain to measure. "weft init" sets it to 80. A dev network leaves it off,
+	// since its disk is mostly filled by other things. Set it wherever nodes have disks of their own. The journal has no entry on it.
 	DiskWarningPercent int `json:"diskWarningPercent,omitempty"`
 	// SimulatedRTTMicros is added to the round trip between any two nodes, which must then all be on one machine.
+	// It shows the round trips that loopback hides: 2 ms took hot-pool's p50 from 6 to 8 ms to 14. It is off because it only slows
+	// a network. Set it for every measurement on one machine. See journal/measuring.md.
 	SimulatedRTTMicros int64 `json:"simulatedRttMicros,omitempty"`
 	// Version counts the changes that "weft node" has made to Nodes. A node that
 	// learns of a higher one from the log uses that list instead.

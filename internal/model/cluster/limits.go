@@ -25,11 +25,16 @@ type Limits struct {
 	CallGas uint64 `json:"callGas,omitempty"`
 	// CallsPerSecond is the rate of each client address that shows no key.
 	CallsPerSecond float64 `json:"callsPerSecond,omitempty"`
-	// RequireKey turns away every client that shows no team's API key.
+	// RequireKey turns away every client that shows no team's API key, so that strangers can't even read. The load that this spares was not measured.
+	// It is off because wallets have no key. Turn it on if every client belongs to a team. See journal/wallets.md.
 	RequireKey bool `json:"requireKey,omitempty"`
-	// AllowUnprotectedTxs takes transactions that were signed without a chain ID. Anybody who has seen one on another chain can send it.
+	// AllowUnprotectedTxs takes transactions that were signed without a chain ID, such as the presigned one that deploys a factory.
+	// There is no gain to measure. It is off, except in "weft dev", because anybody who has seen such a transaction on another chain can send it.
+	// Turn it on if such a factory is needed, and is not in the genesis. See journal/bug-73-no-chain-id.md.
 	AllowUnprotectedTxs bool `json:"allowUnprotectedTxs,omitempty"`
 	// TrustedProxies are the networks, such as "10.0.0.0/8", whose X-Forwarded-For header names the client.
+	// Clients behind them then have a share each, and not one for all; that was not measured. None is trusted by default, since a client can
+	// forge the header. Set it if gateways are behind a load balancer. See journal/wallets.md.
 	TrustedProxies []netip.Prefix `json:"trustedProxies,omitempty"`
 }
 

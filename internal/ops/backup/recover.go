@@ -57,7 +57,9 @@ type NodeFolder struct {
 type RecoverOptions struct {
 	Stores []objects.Store // of history nodes
 	Logs   []NodeFolder
-	// UntilGap gives up what follows a gap that nothing can fill. Otherwise that is an error.
+	// UntilGap gives up what follows a gap that nothing can fill. Otherwise that is an error. It brings back a network that would
+	// stay down; there is no gain to measure. It is off because it loses saved transactions. Turn it on only once every
+	// surviving disk has been offered, and the gap remains. See journal/bug-16-recovery-ignores-survivors.md.
 	UntilGap bool
 	// Nodes are the recovered network's, if they differ from the old.
 	Nodes []cluster.Node

@@ -14,6 +14,8 @@ import (
 )
 
 // Variable names a real server, such as http://127.0.0.1:7480, whose keys are in the AWS variables.
+// Tests then meet what the imitation lacks, which was not measured. It is off because it needs such a server.
+// Set it after a change to the bucket's client. The journal has no entry on it.
 const Variable = "WEFT_TEST_S3"
 
 var inventKeys = sync.OnceFunc(func() {
