@@ -7,6 +7,11 @@ of its time, in the words and folders of its time. [docs/](../docs/README.md) sa
 and the sequencer put off what came "too soon". Its second had locks, an overlay and leases. [Gateways and lanes](lanes.md) replaced them all. Such a page's problems and measurements
 are still of use, but not as a guide to the code.
 
+## Bugs
+
+Each numbered bug has a page, `bug-NN-….md`: how it showed, its cause, the fix and its tests, what that cost, and what a reviewer tried. [docs/bugs.md](../docs/bugs.md#numbered-bugs) lists them.
+Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who had written none of the code, and who read and attacked `5f19178`.
+
 ## Ordering and delivery
 
 - [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.

@@ -1,0 +1,52 @@
+package lint
+
+import (
+	"io/fs"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	knownRow  = regexp.MustCompile(`(?m)^\| \[?(\d+)`)
+	knownMark = regexp.MustCompile(`(?m)^\s*known\.Bug\(t, (\d+)\)`)
+)
+
+func TestEachKnownIssueHasARowAndATest(t *testing.T) {
+	readme, err := fs.ReadFile(root, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed, marked := map[string]bool{}, map[string]bool{}
+	addNumbers(listed, knownRow, section)
+
+	err = fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != "." && (entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".")):
+			return fs.SkipDir
+		case !strings.HasSuffix(name, "_test.go"):
+			return nil
+		}
+		text, err := fs.ReadFile(root, name)
+		addNumbers(marked, knownMark, string(text))
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !maps.Equal(listed, marked) {
+		t.Errorf("the README's known issues are %v, but tests are marked for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+	}
+}
+
+func addNumbers(set map[string]bool, pattern *regexp.Regexp, text string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		set[match[1]] = true
+	}
+}
