@@ -84,7 +84,7 @@ func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
 	mustSucceed(t, survivor.RemoveAll(nodetest.Dir+"/"+sequencer.RaftFolders[0]))
 	for _, name := range names {
 		if strings.HasPrefix(name, "MANIFEST") {
-			flipBit(t, survivor, nodetest.Dir+"/relay/"+name)
+			mustSucceed(t, survivor.Remove(nodetest.Dir+"/relay/"+name)) // one flipped bit there would be set right
 		}
 	}
 	_, err = original.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: survivor, Dir: nodetest.Dir}}})
