@@ -72,7 +72,19 @@ func openToRead(disk vfs.FS, dir string) (*pebble.DB, error) {
 
 // liveFiles names the tables and blob files that make up a database now. They are finished, and never change.
 func liveFiles(db *pebble.DB) (names []string) {
-	version := db.DebugCurrentVersion() // nothing else tells the blob files
+	// Nothing but the version tells the blob files, and Pebble empties one that has been replaced and is not in use.
+	// An iterator uses the version of its making, which is this one if it was current both before and after.
+	version := db.DebugCurrentVersion()
+	for {
+		user, _ := db.NewIter(nil) // only options can be refused
+		now := db.DebugCurrentVersion()
+		if now == version {
+			defer user.Close()
+			break
+		}
+		_ = user.Close() // it has read nothing
+		version = now
+	}
 	for level := range version.Levels {
 		for table := range version.Levels[level].All() {
 			names = append(names, table.TableBacking.DiskFileNum.String()+".sst")

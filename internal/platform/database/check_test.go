@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -183,5 +184,29 @@ func TestAScrubFindsDamageAndRemembersItUntilItIsGone(t *testing.T) {
 			flipAll()
 			await(s, false)
 		})
+	}
+}
+
+// A scrub that was given too few files would end well, and forget damage that was known.
+func TestTheListOfFilesIsWholeWhileTheDatabaseChanges(t *testing.T) {
+	db := openSample(t, newSample(t), func(err error) { t.Error(err) })
+	defer db.Close()
+	var done atomic.Bool
+	var listers sync.WaitGroup
+	defer listers.Wait()
+	defer done.Store(true)
+	for range 4 {
+		listers.Go(func() {
+			for !done.Load() {
+				if names := strings.Join(liveFiles(db), " "); !strings.Contains(names, ".sst") || !strings.Contains(names, ".blob") {
+					t.Errorf("the files are %q", names)
+					return
+				}
+			}
+		})
+	}
+	for i := range 300 {
+		noError(t, db.Set(fmt.Append(nil, "c", i), nil, pebble.NoSync))
+		noError(t, db.Flush())
 	}
 }
