@@ -24,6 +24,7 @@ There were three ways from a harmless prediction to a dear run, and the quota wa
 
 **What remains.** A client that may not deploy can still do so through an existing factory, if it changes the state between its attempt's prediction and its position. The attempt is then saved and void.
 To stop its retry would break P1, and to make it fail would let a quota change an outcome, against P2. Exact attempts can't be void, but to demand them of every wallet would stop busy contracts. The code is charged as state, within the bound above.
+`TestASavedCallDeploysNothingAgainstItsQuota` shows it, and is expected to fail. The README lists it.
 
 ## Tests
 

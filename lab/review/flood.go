@@ -53,9 +53,9 @@ func (h *history) isNext(s *story, c *call) bool {
 	return s.Nonce() == 0 || ran && heard < c.Began
 }
 
-// blamed returns the group that a refusal says is down.
+// blamed returns the group that a refusal says its transaction waits for.
 func blamed(c *call) (group int, named bool) {
-	_, err := fmt.Sscanf(c.Error, "group %d is down", &group)
+	_, err := fmt.Sscanf(c.Error, "group %d is ", &group)
 	return group, err == nil
 }
 

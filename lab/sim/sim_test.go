@@ -28,7 +28,7 @@ func TestSeeds(t *testing.T) {
 		"fault: crash of a lane at work", "fault: pause of a lane at work", "fault: a lane at work is cut off from some nodes",
 		"fault: crash of a lane with a backlog", "fault: pause of a lane with a backlog", "fault: a lane with a backlog is cut off from some nodes",
 		"fault: an offer or its answer is lost", "fault: an offer is repeated", "fault: a report is lost", "fault: a report is repeated",
-		"refusal: the gateway is overloaded", "refusal: group is down and too many transactions wait for it", "refusal: nonce too low",
+		"refusal: the gateway is overloaded", "refusal: group is not answering in time and too many transactions wait for it", "refusal: nonce too low",
 		"host catches up by results", "host gets an empty disk", "host gets an old disk",
 		"host has an input from another participant", "host recomputes an entry", "host tells an outcome from its disk",
 		"host voids an entry because of the sender's previous",

@@ -37,7 +37,7 @@ type wager struct {
 // putAtStake reports false if the payer has too much at stake already. Like checkGas, it lets any
 // transaction go while there is some room, so that small ones can't keep a large one waiting for ever.
 func (p payer) putAtStake(gas, gateways int64, now time.Time) (wager, bool) {
-	if gas == 0 || p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
+	if gas == 0 || !p.hasStakes() {
 		return wager{}, true
 	}
 	s := p.stakes[p.ip]
@@ -48,15 +48,44 @@ func (p payer) putAtStake(gas, gateways int64, now time.Time) (wager, bool) {
 		s = &stake{youngSince: now}
 		p.stakes[p.ip] = s
 	} else {
-		if now.Sub(s.youngSince) >= stakeAge {
-			s.youngGas, s.youngSince = 0, now
-		}
+		s.age(now)
 		if limit := p.stakeLimit(gateways); s.youngGas >= limit || s.gas >= stakesInAll*limit {
 			return wager{}, false
 		}
 	}
 	s.gas, s.youngGas = s.gas+gas, s.youngGas+gas
 	return wager{gas, s.youngSince}, true
+}
+
+// MayLead reports whether a transaction may ask for admission while so many of its sender's nonces have yet to reach the log.
+// It would keep its stake until they have. So it gets only half of the limit, and the rest is left for those whose turn it is.
+func (m *Meter) MayLead(client string, tx *evm.Tx, nonces uint64) bool {
+	if client == "" {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.payerOf(client, tx.To)
+	if !p.hasStakes() {
+		return true
+	}
+	half, gas := p.stakeLimit(m.gateways)/2, int64(max(tx.Gas, 1))
+	if s := p.stakes[p.ip]; s != nil {
+		if s.age(m.now()); max(s.youngGas, s.gas/stakesInAll)+gas > half {
+			return false
+		}
+	}
+	return nonces < uint64(half/gas) // or else its run would be wasted, once those before it have been admitted
+}
+
+func (p payer) hasStakes() bool {
+	return p.Quota.GasPerSecond != cluster.Unlimited || p.Quota.StateBytes != cluster.Unlimited
+}
+
+func (s *stake) age(now time.Time) {
+	if now.Sub(s.youngSince) >= stakeAge {
+		s.youngGas, s.youngSince = 0, now
+	}
 }
 
 // stakeLimit is never so low that one transaction which lingers could hold up all others.

@@ -16,6 +16,8 @@ type bill struct {
 	admitted *protocol.Addition   // see protocol.Offered
 	needs    protocol.Addition    // the most that a lane has returned it for
 
+	wasPostponed bool // since its last admission
+
 	author author
 	logEnd entry.Position // as the gateway knew it when the job arrived
 }
@@ -65,7 +67,44 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	}
 	j.settle(nil)
 	j.charge = charge
+	if j.wasPostponed {
+		j.wasPostponed = false
+		p.wakePostponed(j.client)
+	}
 	return nil
+}
+
+func (p *Pool) mayLead(j *job) bool {
+	return j.exposure == saved || p.config.MayLead == nil || p.config.MayLead(j.client.name, j.tx, j.tx.Nonce-j.sender.next)
+}
+
+// postpone has a job wait until its client has less at stake. Each try costs a run, so such jobs don't poll: they queue, and the first
+// is woken when a job with a stake ends, or one from the queue is admitted. A stake also shrinks in other ways, so one tries at each tick.
+func (p *Pool) postpone(j *job) {
+	p.setState(j, resting)
+	c := j.client
+	j.nature.restsFor, j.wasPostponed = forStake, true
+	if c.postponed.Push(j.ref()); !c.isRetrying {
+		p.retryPostponed(c)
+	}
+}
+
+func (p *Pool) retryPostponed(c *client) {
+	if c.isRetrying = c.postponed.Len() > 0; c.isRetrying {
+		p.clock.After(tickEvery, func() {
+			p.wakePostponed(c)
+			p.retryPostponed(c)
+		})
+	}
+}
+
+func (p *Pool) wakePostponed(c *client) {
+	for c.postponed.Len() > 0 {
+		if j := c.postponed.Pop().job(); j != nil {
+			p.wake(j)
+			return
+		}
+	}
 }
 
 func (b *bill) noteNeeds(needs protocol.Addition) {

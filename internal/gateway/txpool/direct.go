@@ -179,7 +179,7 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 	case protocol.NonceGap:
 		p.stopSender(s, admission.Next)
 		if admission.Next == j.tx.Nonce { // too many of the sender's attempts are unsettled
-			p.rest(j)
+			p.rest(j, forSender)
 		} else {
 			p.tryAgain(j)
 		}

@@ -99,6 +99,7 @@ type nature struct {
 	isCopy     bool          // the updates had named it before its signature was checked
 	funded     bool          // its sender was seen to have the value
 	failures   int           // rests so far
+	restsFor   cause         // of the last
 }
 
 // A Timeline says where a transaction's time went.
@@ -209,14 +210,27 @@ const (
 	longestRest  = 320 * time.Millisecond
 )
 
+// A cause says why a job rests, in the words of its refusal if there turns out to be no room for it to wait.
+type cause string
+
+const (
+	forStake     cause = "too many of this client's transactions are unfinished"
+	forSender    cause = "too many transactions are waiting, and this one needs its sender's earlier ones to end"
+	forRival     cause = "too many transactions are waiting, and another with the same sender and nonce is under way"
+	forLaneGroup cause = "too many transactions are waiting, and a group that this one needs is not answering the lane in time"
+	forBusyLane  cause = "too many transactions are waiting, and the lane could not take this one"
+	forBalance   cause = "too many transactions are waiting, and the sender's balance could not be read"
+)
+
 // rest has a job try again later, each time after twice as long.
-func (p *Pool) rest(j *job) {
-	p.restFor(j, min(shortestRest<<min(j.nature.failures, 16), longestRest))
+func (p *Pool) rest(j *job, why cause) {
+	p.restFor(j, why, min(shortestRest<<min(j.nature.failures, 16), longestRest))
 	j.nature.failures++
 }
 
-func (p *Pool) restFor(j *job, d time.Duration) {
+func (p *Pool) restFor(j *job, why cause, d time.Duration) {
 	p.setState(j, resting)
+	j.nature.restsFor = why
 	p.clock.After(d, p.waker(j))
 }
 
@@ -275,6 +289,9 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
 	}
 	j.requests = nil
+	if j.charge != nil {
+		p.wakePostponed(j.client)
+	}
 	j.settle(j.owedFor(place, outcome))
 	if p.age(j) > backlogAge {
 		j.client.lateUntil = p.clock.Now() + gapPatience
@@ -288,6 +305,9 @@ func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
 	p.setState(j, ended)
 	j.settle(j.owedFor(nil, nil))
+	if j.wasPostponed { // it may have been woken, and passes its turn on
+		p.wakePostponed(j.client)
+	}
 	delete(p.jobs, j.tag)
 	p.freeRoom(j)
 	if j.sender != nil {

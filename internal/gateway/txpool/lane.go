@@ -301,7 +301,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.NonceTaken:
 		p.findOriginal(j)
 	case protocol.NonceOffered: // the other will probably take the nonce, and news of that ends the rest
-		p.restFor(j, longestRest)
+		p.restFor(j, forRival, longestRest)
 		p.watchSender(j.sender)
 	case protocol.NonceEarly:
 		j.sender.isStuck = true
@@ -318,12 +318,12 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.tryAgain(j)
 	case protocol.GroupAbsent:
 		p.checkGroup(r.Absent)
-		p.rest(j)
+		p.rest(j, forLaneGroup)
 	case protocol.LogFull:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.KeysMove:
 		p.refuse(j, &protocol.Refusal{Message: "the keys that this transaction uses keep changing: try again later", Retry: true})
 	default:
-		p.rest(j)
+		p.rest(j, forBusyLane)
 	}
 }

@@ -1,7 +1,9 @@
 package txpool_test
 
 import (
+	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 const keyless = "192.0.2.1"
@@ -191,4 +194,48 @@ func TestAJobDoesNotWaitForItsOwnStake(t *testing.T) {
 	n.pass(4 * promptly)
 	n.gateways[1].take(a.into(0, 0)).runs(promptly)
 	late.runs(10 * promptly)
+}
+
+// Each signs 16M gas, so that nine fill the stake. The meter's clock hardly moves, so a stake that is taken out of turn stays taken.
+func TestABurstBeyondItsStakeIsNeitherSlowNorDear(t *testing.T) {
+	const burst = 400
+	for _, senders := range []int{1, 20, burst} {
+		t.Run(fmt.Sprint(senders, " senders"), func(t *testing.T) {
+			n, g, _ := startSnare(t, cluster.Quota{GasPerSecond: 10_000_000, StateBytes: 64 << 20})
+			var txs []*evm.Tx
+			for range senders {
+				for a, i := n.newAccount(), 0; i < burst/senders; i++ {
+					txs = append(txs, a.call(uint64(i), snare, nil))
+				}
+			}
+			rand.New(rand.NewPCG(1, 2)).Shuffle(burst, func(i, j int) { txs[i], txs[j] = txs[j], txs[i] })
+			var all []*submission
+			for i, tx := range txs {
+				if all = append(all, g.takeFrom(keyless, tx)); i%8 == 0 {
+					n.step()
+				}
+			}
+			atMost(n, "the longest wait", longestOf(all), 3*time.Second)
+			atMost(n, "runs", g.Counts().Runs, 5*burst)
+			n.isLeftEmpty()
+		})
+	}
+}
+
+// The factory's state changes while the call is on its way to the log. So it is saved and void, and its next attempt deploys.
+func TestASavedCallDeploysNothingAgainstItsQuota(t *testing.T) {
+	known.Bug(t, 62)
+	n, g, spring := startSnare(t, mayNotDeploy)
+	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
+	s := g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil))
+	n.pass(promptly)
+	spring()
+	n.pass(promptly)
+	g.holdQuestions[submissions] = false
+	s.await(10 * time.Second)
+	for _, e := range s.attempts() {
+		if created := e.outcome.Growth.Created; len(created) > 0 {
+			t.Errorf("a client that may not deploy has created %v", created)
+		}
+	}
 }

@@ -242,6 +242,9 @@ func (d *node) startGateway(waiting int) {
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
 		Admit: g.admit, Extend: g.extend,
+		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
+			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
+		},
 	}, &g.clock, g)
 	d.hearers, d.n.gateways = append(d.hearers, g.Hear), append(d.n.gateways, g)
 	g.adoptOrphans()

@@ -72,6 +72,8 @@ type Config struct {
 	// Extend, if set, follows Admit before an offer. It is asked for what a lane has found the transaction to add beyond the
 	// gateway's run, which may be nothing, and holds that until release. spare is how far the lane may go beyond the gateway's run.
 	Extend func(client string, tx *evm.Tx, more protocol.Addition) (spare protocol.Addition, release func(), refusal *protocol.Refusal)
+	// MayLead, if set, says whether Admit has room to spare for a transaction that is so many nonces ahead of its turn.
+	MayLead func(client string, tx *evm.Tx, nonces uint64) bool
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
 }

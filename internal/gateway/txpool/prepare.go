@@ -337,7 +337,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		return
 	}
 	if refusal := p.askQuota(j); refusal == protocol.Postponed {
-		p.rest(j)
+		p.postpone(j)
 		return
 	} else if refusal != nil {
 		p.refuse(j, refusal)

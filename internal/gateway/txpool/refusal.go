@@ -85,7 +85,7 @@ func (p *Pool) findOriginal(j *job) {
 // checkFunds refuses a transfer that the sender can't afford at the end of the log. A witness may be out of date.
 func (p *Pool) checkFunds(j *job) {
 	if j.sender.first().tx.Nonce < j.tx.Nonce || !j.sender.isNext(j) { // an earlier transaction may yet bring the money
-		p.rest(j)
+		p.rest(j, forSender)
 		p.watchSender(j.sender)
 		return
 	}
@@ -96,7 +96,7 @@ func (p *Pool) checkFunds(j *job) {
 		switch {
 		case ref.job() == nil:
 		case err != nil:
-			p.rest(j)
+			p.rest(j, forBalance)
 		case balance.Lt(&j.tx.Value):
 			p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, balance, &j.tx.Value)})
 		default:

@@ -64,6 +64,9 @@ type client struct {
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
 	lateUntil time.Duration
 
+	postponed  step.FIFO[jobRef] // see postpone
+	isRetrying bool              // a timer is set for those
+
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes
 }
@@ -193,10 +196,14 @@ func (p *Pool) keepOrShed(j *job) {
 }
 
 // reasonForWait returns nothing if the job is under way, and can't be taken back.
+// It says only what the pool knows: a group that is suspected may be down, or merely slow, or this gateway may be.
 func (p *Pool) reasonForWait(j *job) string {
 	switch j.state {
 	case awaitingGroup:
-		return fmt.Sprintf("group %d is down and too many transactions wait for it", j.nature.group)
+		if !p.fetcher.IsSuspected(j.nature.group) {
+			return fmt.Sprintf("group %d is working off a backlog and too many transactions wait for it", j.nature.group)
+		}
+		return fmt.Sprintf("group %d is not answering in time and too many transactions wait for it", j.nature.group)
 	case awaitingNonce:
 		if first := j.sender.first(); first.state == awaitingGroup {
 			return p.reasonForWait(first)
@@ -204,7 +211,9 @@ func (p *Pool) reasonForWait(j *job) string {
 		return fmt.Sprintf("the gateway is nearly full, and an earlier transaction of %s is held up", j.tx.From)
 	case awaitingCredit:
 		return "a contract that this transaction uses is overloaded"
-	case queued, resting:
+	case resting:
+		return string(j.nature.restsFor)
+	case queued:
 		return "the gateway is overloaded"
 	}
 	return ""

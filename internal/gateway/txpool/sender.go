@@ -164,7 +164,7 @@ func (s *sender) isChained(j *job) bool {
 //
 // It may go ahead to the lane if the nonces before it will soon be there too. Of those that this gateway does not have, only
 // the sender's pace tells. So it may skip as many as the sender's reach: a window that opens as they move, and closes when they stop.
-// Such jobs leave a part of their client's active bytes free, or they could keep the very nonces that they wait for from a core.
+// Such jobs leave a part of their client's active bytes and of its stake free, or they could hold up the very nonces that they wait for.
 func (p *Pool) isTooEarly(j *job) bool {
 	s := j.sender
 	switch {
@@ -177,7 +177,7 @@ func (p *Pool) isTooEarly(j *job) bool {
 		return true
 	}
 	missing := int(j.tx.Nonce-s.next) - len(s.jobs.Between(s.next, j.tx.Nonce))
-	return missing > int(p.reach(s)) || !p.room.active.admits(2*j.client.footprint.active)
+	return missing > int(p.reach(s)) || !p.room.active.admits(2*j.client.footprint.active) || !p.mayLead(j)
 }
 
 func (p *Pool) reach(s *sender) float64 {
