@@ -64,6 +64,7 @@ func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, instal
 			env.SetNotReady("copying filters from the other gateways")
 			installed.Restore(ctx)
 			env.SetReady()
+			env.ReadyWhileLed(ctx)
 			return
 		}
 		time.Sleep(20 * time.Millisecond)

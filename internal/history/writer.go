@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -85,7 +86,9 @@ func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) err
 	}
 	blocks := make(chan *block, queuedBlocks)
 	stages, ctx := errgroup.WithContext(ctx)
-	stages.Go(func() error { return follow(ctx, env.Network, end, blocks, r.unsealed.add) })
+	stages.Go(func() error {
+		return follow(ctx, env.Network, end, blocks, func(b *entry.Batch) { env.Network.Reach(protocol.ProofOf(b)) }, r.unsealed.add)
+	})
 	stages.Go(func() error { return w.fill(ctx, r, blocks) })
 	stages.Go(func() error { return w.store(ctx) })
 	stages.Go(func() error {

@@ -41,6 +41,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		for l.status().Lane.Term == 0 && wait.For(ctx, 20*time.Millisecond) {
 		}
 		env.SetReady()
+		env.ReadyWhileLed(ctx)
 	}()
 	remote.FollowUpdates(ctx, env.Network, c, l.Hear)
 	return nil

@@ -20,7 +20,7 @@ func (r *Relay) Reached() protocol.Proof {
 }
 
 // Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs differ.
-// It fails if the relay has not got so far, or with rpc.Pruned if neither it nor history can tell any more.
+// It fails if the relay has not got so far. Only for a proof without a Tenure can it also fail with rpc.Pruned.
 func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
 	r.recent.mu.Lock()
 	own, ok := r.recent.proofAt(p.Seq)
@@ -28,22 +28,32 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 	if ok {
 		return own, nil
 	}
+	var tenure uint64
 	_, err := read(r, func(v *logstore.View) (_ *protocol.None, err error) {
-		own, err = v.Proof(p.Seq)
+		if own, err = v.Proof(p.Seq); rpc.CodeOf(err) == rpc.Pruned {
+			tenure = v.Tenure(p.Seq)
+		}
 		return nil, err
 	})
 	if rpc.CodeOf(err) != rpc.Pruned {
 		return own, err
 	}
+	known := tenure != 0 && p.Tenure != 0
+	if known && tenure == p.Tenure {
+		return p, nil
+	}
 	// History keeps no batches. But a log that went back has made each lost block again at a later time.
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
 	block, failure := peers.AskHistory(ctx, r.env.Network, protocol.Block, &protocol.BlockRequest{Number: p.Block})
-	if failure != nil {
-		return own, err
-	}
-	if own = p; block.Time != p.Time || p.Position+1 < block.First || p.Position > block.Last {
-		own.Hash, own.Time, own.Position = ^p.Hash, block.Time, block.Last
+	own = p
+	switch {
+	case failure == nil && (block.Time != p.Time || p.Position+1 < block.First || p.Position > block.Last):
+		own.Hash, own.Tenure, own.Time, own.Position = ^p.Hash, tenure, block.Time, block.Last
+	case known:
+		own.Hash, own.Tenure = ^p.Hash, tenure
+	case failure != nil:
+		return protocol.Proof{}, err
 	}
 	return own, nil
 }
@@ -70,7 +80,7 @@ func (m *recent) checkShown(p *poll) {
 }
 
 // followChecked looks for a poll's proof on the disk, and then takes the poll again.
-// What nobody can tell any more is let pass: a host must be able to return after any time.
+// One that can't be compared is from before the log's first leader, so there is no branch that it could be of.
 func (r *Relay) followChecked(p *poll) {
 	own, err := r.Counterpart(context.Background(), p.shown)
 	if err == nil {

@@ -54,13 +54,21 @@ func (s *sequencer) full() string {
 	if why := s.fitness.full.Load(); why != nil {
 		return *why
 	}
+	return s.ownLack()
+}
+
+// ownLack says why this sequencer has no room for more of the log, or nothing.
+func (s *sequencer) ownLack() string {
+	if !s.applier.takesRecords() {
+		return "it can't save a snapshot, and holds as much of the Raft log in memory as it may"
+	}
 	return s.applier.relay.Full()
 }
 
 // judgeFitness runs at each tick.
 func (s *sequencer) judgeFitness() {
 	f := &s.fitness
-	f.own = protocol.Fitness{Hangs: s.hangs() != "", Full: s.applier.relay.Full() != ""}
+	f.own = protocol.Fitness{Hangs: s.hangs() != "", Full: s.ownLack() != ""}
 	var full *string
 	defer func() { f.full.Store(full) }()
 	if s.lead == nil {
@@ -92,7 +100,7 @@ func (s *sequencer) judgeFitness() {
 			return ok && !fit.Hangs && (f.own.Hangs || !fit.Full)
 		}
 		if s.raft.ResignFor(fitter) {
-			s.env.Log.Warn("this sequencer hands over the lead", "why", cmp.Or(s.hangs(), s.applier.relay.Full()))
+			s.env.Log.Warn("this sequencer hands over the lead", "why", cmp.Or(s.hangs(), s.ownLack()))
 			f.handedAt = time.Now()
 		}
 	}

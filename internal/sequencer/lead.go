@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -249,6 +250,7 @@ type leadership struct {
 	canvassed bool           // the other nodes' proofs have been compared with the log
 	rounds    []*round       // uncommitted, oldest first
 	rules     compat.Version // for its proposals
+	tenure    uint64         // likewise
 	proposed  time.Time
 	stamped   time.Duration // on that proposal
 	buffer    []byte
@@ -264,7 +266,7 @@ type confirmation struct {
 }
 
 func (s *sequencer) stepUp() {
-	s.lead = &leadership{}
+	s.lead = &leadership{tenure: rand.Uint64() | 1}
 	s.metrics.leader.Set(1)
 	s.prepare()
 }
@@ -334,8 +336,8 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		var r *round
 		r, more = s.inbox.takeRound()
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
-		r.proposal.Rules, r.proposal.Derived = l.rules, *s.applier.chain.last.Load()
-		r.proposal.Full = s.full() != "" || !s.applier.takesRecords()
+		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.chain.last.Load()
+		r.proposal.Full = s.full() != ""
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
 			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))

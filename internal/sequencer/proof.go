@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	spreadLossEvery = 250 * time.Millisecond
 	maxExamined     = 4096
 )
+
+var errNotCompared = errors.New("this sequencer's relay can't yet compare the proof")
 
 // proofs is a sequencer's state for comparing other nodes' proofs with its log.
 //
@@ -147,7 +150,7 @@ func (s *sequencer) holds(ctx context.Context, p protocol.Proof) bool {
 }
 
 // examine stops the log if it has lost the batch of a proof. If the witness is the one that
-// has left the true log, it says why. It fails if this node can't tell, because it does not lead.
+// has left the true log, it says why. It fails if this node can't tell, because it does not lead, or with errNotCompared.
 func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proof) (astray string, _ error) {
 	if s.agrees(&p) {
 		return "", nil
@@ -158,19 +161,27 @@ func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proo
 	}
 	own := head.Proof()
 	if p.Seq <= head.Seq {
-		if own, err = s.counterpart(ctx, p); err != nil || own.Hash == p.Hash {
-			return "", nil // a node must be able to return, however long it was away
+		switch own, err = s.counterpart(ctx, p); {
+		case rpc.CodeOf(err) == rpc.Pruned, err == nil && own.Hash == p.Hash:
+			return "", nil
+		case err != nil:
+			return "", fmt.Errorf("%w: %v", errNotCompared, err)
 		}
 	}
 	switch {
-	case own.Seq == p.Seq && own.Block == p.Block && own.Time == p.Time:
-		// Both come from the same record. A log that had gone back would have made the batch at another time.
+	case fromOneRecord(own, p):
 		return fmt.Sprintf("this node has seen batch %d with the hash %016x, and the leader has derived %016x", p.Seq, p.Hash, own.Hash), nil
 	case s.proofs.named.Load().wasLeftBy(p, own):
 		return fmt.Sprintf("this node has seen a batch %d of a sequencer that had gone back to an older list of nodes, and led a log of its own", p.Seq), nil
 	}
 	s.noteLoss(witness, p)
 	return "", nil
+}
+
+// fromOneRecord reports whether two batches differ only because two binaries have derived them. A log that
+// had gone back would have made the batch under another leader, and nearly always at another time.
+func fromOneRecord(own, p protocol.Proof) bool {
+	return own.Seq == p.Seq && own.Block == p.Block && own.Time == p.Time && (p.Tenure == 0 || own.Tenure == p.Tenure)
 }
 
 // wasLeftBy reports whether a proof is of a branch that began from a disk older than this roster, while this log is the original.

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -144,7 +145,9 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	var err error
 	for _, a := range answers {
 		if err == nil && s.notes.read().Loss == nil {
-			_, err = s.examine(lookups, a.from.Name, a.Proof)
+			if _, err = s.examine(lookups, a.from.Name, a.Proof); errors.Is(err, errNotCompared) {
+				err = nil // that node gets no answers meanwhile, and so shows its proof again
+			}
 		}
 	}
 	s.post(func() { l.checking, l.canvassed = false, err == nil })

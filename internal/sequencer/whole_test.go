@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,4 +108,32 @@ func TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords(t *testing.T) {
 	release()
 	g.ready(name)
 	g.check(name)
+}
+
+func TestALeaderThatCanSaveNoSnapshotHandsOver(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 3}, func(ctx context.Context, env *node.Env) error {
+		return run(ctx, env, compaction{keepBytes: 64 << 20, catchUpBytes: 64 << 20, unsavedBytes: 1 << 20})
+	})
+	stuck := map[string]*atomic.Bool{}
+	g.submit(1)
+	for name := range g.envs {
+		g.ready(name)
+		g.Stop(name)
+		hangs := new(atomic.Bool)
+		stuck[name] = hangs
+		g.restart(name, errorfs.Wrap(g.FS(name), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if hangs.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/snapshot-") {
+				<-t.Context().Done()
+			}
+			return nil
+		})))
+		g.ready(name)
+	}
+	leader, _ := g.roles()
+	stuck[leader].Store(true)
+	g.eventually("another leads", func() bool {
+		g.apply(&protocol.SubmitRequest{Settled: []entry.Settlement{{Inputs: make([]byte, 32<<10)}}})
+		time.Sleep(50 * time.Millisecond)
+		return g.gateway.Leader().Name != leader
+	})
 }

@@ -157,6 +157,9 @@ type Batch struct {
 	Code     [][]byte     // code that the log had not seen before
 
 	Rules compat.Version // under which it was made; they never go back
+	// Tenure is a random number that a leader draws when it takes over, and gives to all its batches. So two batches with the same
+	// Seq and Tenure stem from the same records, whatever became of any disk or clock.
+	Tenure uint64
 	// Hash covers the rest of the batch, and so, through Parent, all the batches before it.
 	Parent, Hash uint64
 }

@@ -20,6 +20,7 @@ var (
 type Proof struct {
 	Log       uint64
 	Seq, Hash uint64
+	Tenure    uint64 // the batch's; 0 if the proof was made from a sealed block
 	Position  entry.Position
 	Block     uint64
 	Time      uint64
@@ -28,12 +29,12 @@ type Proof struct {
 
 // Proof names the head's last batch, but not its log.
 func (h *Head) Proof() Proof {
-	return Proof{Seq: h.Seq, Hash: h.Hash, Position: h.Position, Block: h.Block, Time: h.Time}
+	return Proof{Seq: h.Seq, Hash: h.Hash, Tenure: h.Tenure, Position: h.Position, Block: h.Block, Time: h.Time}
 }
 
 // ProofOf names a batch, but not its log.
 func ProofOf(b *entry.Batch) Proof {
-	return Proof{Seq: b.Seq, Hash: b.Hash, Position: b.Last, Block: b.Block, Time: b.Time}
+	return Proof{Seq: b.Seq, Hash: b.Hash, Tenure: b.Tenure, Position: b.Last, Block: b.Block, Time: b.Time}
 }
 
 // A Testimony is what a node knows of the log.

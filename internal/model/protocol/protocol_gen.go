@@ -3226,8 +3226,8 @@ func (z GroupCount) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
@@ -3240,6 +3240,7 @@ func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Sealed))
 	o = msgp.AppendInt(o, z.Placements)
 	o = msgp.AppendUint64(o, z.Hash)
+	o = msgp.AppendUint64(o, z.Tenure)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	o = msgp.AppendUint64(o, uint64(z.RulesFrom))
 	o = msgp.AppendUint64(o, z.Roster)
@@ -3254,8 +3255,8 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -3306,6 +3307,11 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Hash")
 		return
 	}
+	z.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenure")
+		return
+	}
 	{
 		var zb0004 uint8
 		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
@@ -3335,7 +3341,7 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Head) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -8143,11 +8149,12 @@ func (z *PendingAttempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proof) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Log)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, z.Hash)
+	o = msgp.AppendUint64(o, z.Tenure)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
@@ -8163,8 +8170,8 @@ func (z *Proof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Log, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8180,6 +8187,11 @@ func (z *Proof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	z.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenure")
 		return
 	}
 	{
@@ -8212,21 +8224,22 @@ func (z *Proof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proof) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Derived.Seq)
 	o = msgp.AppendUint64(o, z.Derived.Hash)
 	o = msgp.AppendInt64(o, z.WallMs)
+	o = msgp.AppendUint64(o, z.Tenure)
 	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
 	for za0001 := range z.Requests {
@@ -8251,8 +8264,8 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -8287,6 +8300,11 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "WallMs")
+		return
+	}
+	z.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenure")
 		return
 	}
 	z.Full, bts, err = msgp.ReadBoolBytes(bts)
@@ -8329,7 +8347,7 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proposal) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Requests {
 		if z.Requests[za0001] == nil {
 			s += msgp.NilSize

@@ -44,6 +44,7 @@ type Head struct {
 	Sealed     entry.Position // the last position of the block before it
 	Placements int            // how many the log holds
 	Hash       uint64         // of the last batch
+	Tenure     uint64         // likewise
 	Rules      compat.Version // in force
 	RulesFrom  entry.Position // the first position under them
 	Roster     uint64         // the Revision of the leader's roster. Only Latest sets it
@@ -163,6 +164,7 @@ type Proposal struct {
 	Rules    compat.Version // from this record on, unless newer ones are in force. It stays first: see RulesOf
 	Derived  Checkpoint     // the leader's newest batch
 	WallMs   int64          // the leader's clock, in Unix milliseconds
+	Tenure   uint64         // for the batch
 	Full     bool           // the leader wants no new transactions
 	Requests []*SubmitRequest
 }

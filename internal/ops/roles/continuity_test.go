@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -179,9 +180,10 @@ func TestAnyOneNodeStopsALogThatHasGoneBack(t *testing.T) {
 
 // The log has outgrown the host's position by the time that the host returns, so only the hash can tell.
 func TestAHostThatReturnsLateStopsALogThatDiffers(t *testing.T) {
-	for _, pruned := range []bool{false, true} {
-		t.Run(map[bool]string{false: "within the retention", true: "beyond it"}[pruned], func(t *testing.T) {
+	for _, when := range []string{"within the retention", "beyond it", "beyond it, while history is down"} {
+		t.Run(when, func(t *testing.T) {
 			const host = "host-0-0"
+			pruned := strings.HasPrefix(when, "beyond")
 			l := newLineage(t, cluster.Shape{History: 1})
 			if pruned {
 				l.File.RetentionSeconds = 2
@@ -214,6 +216,9 @@ func TestAHostThatReturnsLateStopsALogThatDiffers(t *testing.T) {
 				l.putBack(l.stop(l.sequencers...)) // which empties the relay's memory
 				l.save()
 			}
+			if strings.HasSuffix(when, "down") {
+				l.stop("history-0")
+			}
 			l.start(host)
 			l.mustBeStopped()
 			if reached := l.envs[host].Network.Reached(); reached.Position != 3 {
@@ -221,6 +226,60 @@ func TestAHostThatReturnsLateStopsALogThatDiffers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The control of the last case above: the proof is of the true log.
+func TestAHostReturnsLateWhileHistoryIsDown(t *testing.T) {
+	const host = "host-0-0"
+	l := newLineage(t, cluster.Shape{History: 1})
+	l.File.RetentionSeconds = 2
+	l.start("sequencer-0", "history-0", "gateway-0", host)
+	seen := l.show(host)
+	l.stop(host, "gateway-0")
+	l.putBack(l.stop(l.sequencers...))
+	l.until("the batch is pruned", func() bool {
+		_, err := protocol.Block.Call(t.Context(), l.operator.Leader().Peer, &protocol.BlockRequest{Number: seen + 2*entry.BlocksPerSecond})
+		return rpc.CodeOf(err) == rpc.Pruned
+	})
+	l.stop("history-0")
+	l.putBack(l.stop(l.sequencers...))
+	l.start(host, "gateway-0")
+	l.show(host)
+	l.says("", "sequencer-0", "gateway-0", host)
+}
+
+// The clock goes back with the disk, so the log makes the same block again, at the same time.
+func TestALogThatGoesBackWithItsClockIsNotTakenForAFork(t *testing.T) {
+	const host = "host-0-0"
+	l := newLineage(t, cluster.Shape{})
+	var ahead atomic.Int64
+	ahead.Store(int64(time.Hour))
+	l.ClockError = func(string) time.Duration { return time.Duration(ahead.Load()) }
+	l.start(l.sequencers...)
+	l.save()
+	old := l.stop(l.sequencers...)
+	ahead.Store(0) // from now on the log's time goes on from its last record, however long it has stood still
+	l.start(append(l.sequencers, host)...)
+	l.show(host)
+	l.stop(host)
+	seen := l.envs[host].Network.Reached().Seq
+
+	l.putBack(old)
+	l.outgrow(l.save().Seq + 2*entry.BlocksPerSecond) // as show did, but what is saved is not the same
+	l.save()
+	l.outgrow(seen)
+	l.start(host)
+	l.mustBeStopped()
+}
+
+func TestAGatewayAndALaneAreNotReadyWhileTheLogIsStopped(t *testing.T) {
+	l := newLineage(t, cluster.Shape{Lanes: 1})
+	l.start("sequencer-0", "gateway-0", "lane-0")
+	l.says("", "gateway-0", "lane-0")
+	l.stop("sequencer-0")
+	l.says("the log has stopped", "gateway-0", "lane-0")
+	l.start("sequencer-0")
+	l.says("", "gateway-0", "lane-0")
 }
 
 func TestRestartsRaiseNoAlarm(t *testing.T) {

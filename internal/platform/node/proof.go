@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -19,6 +20,7 @@ const (
 	// A node whose proof has not moved for stuckAfter shows it to the sequencers, and again every showAgainAfter.
 	stuckAfter     = 1500 * time.Millisecond
 	showAgainAfter = time.Second
+	askLeaderEvery = time.Second
 	lookEvery      = 250 * time.Millisecond
 )
 
@@ -92,4 +94,23 @@ func (e *Env) stopAstray(why string) {
 	e.roster.mu.Lock() // the role may be starting again, after a quarantine
 	defer e.roster.mu.Unlock()
 	e.roster.stop(fmt.Errorf("%w: %s", entry.ErrFork, why))
+}
+
+// ReadyWhileLed keeps the node from being ready while it gets no answer from a leader, which is longer than any election takes.
+// It returns when the context ends.
+func (e *Env) ReadyWhileLed(ctx context.Context) {
+	var unled atomic.Bool
+	e.ReadyUnless(func() string {
+		if unled.Load() {
+			return "no sequencer answers this node as the leader: the log has stopped, or this node is cut off from it"
+		}
+		return ""
+	})
+	for pause := askLeaderEvery; wait.For(ctx, pause); {
+		_, err := e.Network.Latest(ctx) // it tries for seconds
+		pause = askLeaderEvery
+		if unled.Store(err != nil); err != nil {
+			pause = askLeaderEvery / 50
+		}
+	}
 }

@@ -32,6 +32,7 @@ const (
 	code       = 'C' // hash → code
 	nonces     = 'N' // sender → its count as of the oldest era
 	placements = 'P' // position → placement
+	tenures    = 'T' // the Seq of a leader's first batch → its Tenure
 )
 
 const (

@@ -22,3 +22,12 @@ func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	}
 	return protocol.ProofOf(&b), v.failure
 }
+
+// Tenure returns that of a batch which the archive has, or has pruned; or 0 for one from before a recovery.
+func (v *View) Tenure(seq uint64) (tenure uint64) {
+	for _, value := range v.descend(lasting.table(tenures), lasting.table(tenures).number(seq+1)) {
+		unpack(value, &tenure)
+		break
+	}
+	return tenure
+}

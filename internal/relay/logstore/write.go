@@ -24,7 +24,7 @@ func Advance(head protocol.Head, b *entry.Batch) protocol.Head {
 		head.Rules, head.RulesFrom = b.Rules, head.Position+1
 	}
 	head.Seq, head.Position, head.Block, head.Time, head.Ancestry = b.Seq, b.Last, b.Block, b.Time, b.Ancestry
-	head.Hash = b.Hash
+	head.Hash, head.Tenure = b.Hash, b.Tenure
 	for _, e := range b.Entries {
 		if _, ok := e.Placement(); ok {
 			head.Placements++
@@ -75,6 +75,9 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		}
 		if err := head.CheckNext(b); err != nil {
 			return err
+		}
+		if b.Tenure != head.Tenure {
+			w.set(lasting.table(tenures).number(b.Seq), pack(nil, b.Tenure))
 		}
 		head, all = Advance(head, b), append(all, b.Entries...)
 		w.header(b)

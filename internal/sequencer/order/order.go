@@ -82,8 +82,8 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
 	}
 	m.tick(p.WallMs)
-	m.full = p.Full
-	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry}
+	m.full, m.head.Tenure = p.Full, p.Tenure
+	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
 		replies[i] = m.serve(request, batch)
