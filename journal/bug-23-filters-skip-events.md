@@ -15,12 +15,12 @@ The cursor is now in the sequencers' replicated state (`order/cursors.go`), and 
    because of a time-out, a limit, a client that has left or a write that failed, it gives the lease back. `jsonrpc.Pledge` ties this to the write.
 
 A lease is renewed while its reply waits, as in a batch, and expires after 50 blocks otherwise. The next poll then asks the keepers whether the reply was written after all, and breaks it.
-A gateway does not begin a reply whose lease is over 3 s old. So no skip depends on a clock: only a repeat does.
+A gateway [finishes a reply](bug-84-a-slow-reply-repeats-events.md) only if the sequencers have just confirmed its lease. So no skip depends on a clock: only a repeat does.
 
 A poll with no events takes no lease. It tells the keepers how far it has looked, and the log every 5 s.
 
 ## A reply that is lost after it was written
-No fix is possible within this API. Take two runs. In one the reply reaches the client; in the other a proxy or the client's own time-out drops it. In both, the gateway's write
+This is [bug 86](bug-86-a-reply-that-is-lost.md). No fix is possible within this API. Take two runs. In one the reply reaches the client; in the other a proxy or the client's own time-out drops it. In both, the gateway's write
 succeeds and TCP acknowledges it, and the client's next call is the same: `eth_getFilterChanges` with the same ID, perhaps on a new connection to another gateway. No node can tell
 the runs apart. To give the events again repeats them in the first, and not to skips them in the second.
 
@@ -41,3 +41,8 @@ can't be one step. We chose to repeat, which a client can notice by `position` a
 - Protocol: `ReadCursor`, `ChangeCursor` and `SubmitRequest.Cursor`.
 
 None of this was measured.
+
+## Review
+A tester who had not written the fix read the lease for skips: overlapping polls, late copies of a claim or a release, a lease that is broken and granted again, notifications and batches. None skips.
+On real processes two ways to *repeat* events were found, which are [bug 84](bug-84-a-slow-reply-repeats-events.md). What no fix can reach had no test and no row in the README, and is now [bug 86](bug-86-a-reply-that-is-lost.md).
+The tests that first showed the bug lost only their marks.

@@ -20,3 +20,7 @@ and `lab/audit/known` first showed the bug.
 
 ## Cost
 That of bug 23. Besides, a filter whose every copy is lost says "try again", and not "not found", for as long as any gateway on the list is down. Uninstalling needs the sequencers.
+
+## Review
+A tester who had not written the fix read every way to "not found": a suspected keeper counts as silent, the list of gateways is brought up to date first, and a cursor is swept only long after its filter may be.
+No wrong one was found. Events could still come twice when a reply was slow: see [bug 84](bug-84-a-slow-reply-repeats-events.md). The tests that first showed the bug lost only their marks.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/lab/known"
 )
 
 // at returns the user as a client of one gateway, over HTTP. It shares no nonce with u.
@@ -66,4 +67,15 @@ func TestConcurrentPollsGiveEachEventOnce(t *testing.T) {
 	polls.Wait()
 	slices.SortFunc(polled, func(a, b gjson.Result) int { return cmp.Compare(number(a.Get("position")), number(b.Get("position"))) })
 	u.equal("the filter's logs", polled, sent)
+}
+
+// The gateways see the same as if the client had got the first reply.
+func TestTheEventsOfAReplyThatWasLostOnItsWayComeAgain(t *testing.T) {
+	known.Bug(t, 86)
+	u := newUser(t)
+	coin := u.deployToken()
+	filter := u.call("eth_newFilter", object{"address": coin}).Str
+	u.send(coin, transfer(1))
+	u.call("eth_getFilterChanges", filter) // a proxy drops this one
+	u.equal("the events of the next poll", u.call("eth_getFilterChanges", filter).Get("#"), 1)
 }

@@ -11,10 +11,10 @@
 //  1. Find gives the filter, with its cursor.
 //  2. Read what follows that cursor. If that is nothing, Pass it.
 //  3. Otherwise take a Lease, which says how much of it concurrent polls have given.
-//  4. Check the lease, write the reply, and Settle the lease.
+//  4. Check the lease just before the reply's last bytes are written, and then Settle it.
 //
 // No copy of a cursor passes an event until a reply with it has been written, so no failure of a node makes a filter skip one.
-// Events come twice only if a gateway writes a reply, and then can tell neither the sequencers nor a keeper before its lease expires.
+// Events come twice only if a gateway fails between that check and the settling, and can tell neither the sequencers nor a keeper before its lease expires.
 package filters
 
 import (

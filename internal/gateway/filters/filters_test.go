@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/lab/known"
 )
 
 // apart returns two gateways that have a filter and reach the sequencer, but not each other.
@@ -58,6 +59,29 @@ func TestTheEventsOfAGatewayThatDiedComeAgain(t *testing.T) {
 	if err := dead.Check(); !errors.Is(err, ErrLapsed) {
 		t.Errorf("the broken lease says %v", err)
 	}
+}
+
+func TestAGatewayThatCannotReachTheLogFinishesNoReply(t *testing.T) {
+	c, a, _ := apart(t)
+	held := poll(t, a, 20, 10)
+	defer held.stopRenewing()
+	c.Stop("sequencer-0")
+	time.Sleep(2 * freshTime)
+	if err := held.Check(); !errors.Is(err, ErrLapsed) {
+		t.Errorf("the lease says %v", err)
+	}
+}
+
+// The other nodes see the same as in TestTheEventsOfAGatewayThatDiedComeAgain.
+func TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite(t *testing.T) {
+	known.Bug(t, 86)
+	_, a, b := apart(t)
+	written := poll(t, a, 20, 10)
+	if err := written.Check(); err != nil {
+		t.Fatal(err)
+	}
+	written.stopRenewing()
+	poll(t, b, 30, 20).Settle(true)
 }
 
 func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {

@@ -15,8 +15,10 @@ import (
 
 const (
 	leaseTime = protocol.LeaseBlocks * entry.BlockInterval
-	// A reply is begun only within trustTime of asking for its lease, which leaves the rest for saying that it was written.
+	// A reply is finished only within trustTime of asking for its lease, which leaves the rest for saying that it was written.
 	trustTime = leaseTime * 3 / 5
+	// It is also finished only within freshTime of a grant's arrival, so that a gateway which has been cut off since then gives nothing.
+	freshTime = 20 * time.Millisecond
 	renewTime = leaseTime / 5
 	// settleWait is how long the end of a lease holds up its connection. After that it goes on in the background.
 	settleWait = time.Second
@@ -29,6 +31,8 @@ var (
 	ErrBusy = errors.New("another poll of this filter is under way: try again")
 	// ErrLapsed means that another poll may have been given the same events.
 	ErrLapsed = errors.New("this gateway lost touch with the sequencers during the poll: try again")
+
+	errOvertaken = errors.New("another poll has taken the lease")
 )
 
 // A Lease is one poll's right to give what lies after From, up to the end that it asked for. It is renewed until it is settled.
@@ -39,8 +43,8 @@ type Lease struct {
 	claim        protocol.CursorChange
 	stopRenewing context.CancelFunc
 
-	mu      sync.Mutex
-	askedAt time.Time // for the last grant
+	mu                 sync.Mutex
+	askedAt, grantedAt time.Time // of the last grant
 }
 
 // Lease waits until no other poll has one on a filter that Find returned. It returns nil
@@ -65,8 +69,8 @@ func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to ui
 		case time.Since(l.askedAt) < renewTime:
 			var renewing context.Context
 			renewing, l.stopRenewing = context.WithCancel(context.Background())
-			l.From = cursor.Given
-			go l.renew(renewing)
+			l.From, l.grantedAt = cursor.Given, time.Now()
+			go l.keepRenewing(renewing)
 			return l, nil
 		}
 	}
@@ -96,31 +100,46 @@ func (r *Registry) awaitLease(ctx context.Context, held *protocol.FilterCursor, 
 	return nil
 }
 
-func (l *Lease) renew(ctx context.Context) {
-	for wait.For(ctx, renewTime) {
-		askedAt := time.Now()
-		cursor, err := l.registry.change(ctx, l.claim)
-		if err != nil {
-			continue
-		}
-		// The lease may have been broken and granted again. It is then as good, unless something was given in between.
-		if cursor.Lease != l.claim.Lease || cursor.Given != l.From {
-			return
-		}
-		l.mu.Lock()
-		l.askedAt = askedAt
-		l.mu.Unlock()
+func (l *Lease) keepRenewing(ctx context.Context) {
+	for wait.For(ctx, renewTime) && l.renew(ctx) != errOvertaken {
 	}
 }
 
-// Check returns an error unless the reply may still be written.
-func (l *Lease) Check() error {
+func (l *Lease) renew(ctx context.Context) error {
+	askedAt := time.Now()
+	cursor, err := l.registry.change(ctx, l.claim)
+	if err != nil {
+		return err
+	}
+	// The lease may have been broken and granted again. It is then as good, unless something was given in between.
+	if cursor.Lease != l.claim.Lease || cursor.Given != l.From {
+		return errOvertaken
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.askedAt) > trustTime {
+	l.askedAt, l.grantedAt = askedAt, time.Now()
+	return nil
+}
+
+// Check returns an error unless the reply may be finished now. It asks the sequencers, unless they have just answered.
+func (l *Lease) Check() error {
+	if _, granted := l.ages(); granted > freshTime {
+		ctx, cancel := context.WithTimeout(context.Background(), trustTime)
+		defer cancel()
+		if l.renew(ctx) != nil {
+			return ErrLapsed
+		}
+	}
+	if asked, _ := l.ages(); asked > trustTime {
 		return ErrLapsed
 	}
 	return nil
+}
+
+func (l *Lease) ages() (asked, granted time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.askedAt), time.Since(l.grantedAt)
 }
 
 // Settle ends the lease. The cursor moves only if the reply has been written.

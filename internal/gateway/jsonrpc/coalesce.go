@@ -19,9 +19,14 @@ const (
 	owedStepBytes = 32 << 10
 	// flushInterval is the least time between two writes to a client.
 	flushInterval = time.Millisecond
+	// longestFrameHeader is the most that WebSocket adds to a server's message, and so the most of it that follows a gate.
+	longestFrameHeader = 10
 )
 
-var errOwedTooMuch = errors.New("the client does not take its replies")
+var (
+	errOwedTooMuch = errors.New("the client does not take its replies")
+	errStopped     = errors.New("a reply may not be finished")
+)
 
 // writeBuffers are shared, so that an idle connection holds none.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -59,8 +64,10 @@ type coalescer struct {
 	waiting  *[]byte // nil if there is nothing
 	owed     int     // bytes that are waiting or leaving
 	taken    int     // of memory
+	queued   int64   // bytes that Write has taken
 	written  int64   // bytes that have left
 	failed   bool    // a system call has, so nothing more will leave
+	gates    []*gate // that have yet to be reached, in order
 	closed   bool
 	draining bool // drain is running
 }
@@ -79,15 +86,36 @@ func (c *coalescer) awaitRoom() {
 	}
 }
 
-// awaitWritten reports whether all that has been written so far has left.
-func (c *coalescer) awaitWritten() bool {
+// A gate lies just before the end of a message. What follows it leaves only if mayPass agrees, once all before it has left.
+// Otherwise the connection is closed.
+type gate struct {
+	mayPass func() bool
+	at, end int64 // in the connection's bytes; the message ends at end
+}
+
+// beginGated puts a gate into the next message, which has more than so many bytes.
+func (c *coalescer) beginGated(g *gate, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	end := c.written + int64(c.owed)
-	for c.written < end && !c.failed {
+	g.at = c.queued + int64(bytes)
+	c.gates = append(c.gates, g)
+}
+
+// endGated is called once that message has been written.
+func (c *coalescer) endGated(g *gate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g.end = c.queued
+}
+
+// awaitWritten reports whether a gate's message has left, whatever becomes of later ones.
+func (c *coalescer) awaitWritten(g *gate) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.written < g.end && !c.failed {
 		c.changed.Wait()
 	}
-	return !c.failed
+	return c.written >= g.end
 }
 
 // Read takes no more requests from a client that does not take its replies. It
@@ -121,6 +149,7 @@ func (c *coalescer) Write(b []byte) (int, error) {
 		c.waiting = writeBuffers.Get().(*[]byte)
 	}
 	*c.waiting = append(*c.waiting, b...)
+	c.queued += int64(len(b))
 	c.startDraining()
 	return len(b), nil
 }
@@ -171,10 +200,43 @@ func (c *coalescer) drain() {
 		time.Sleep(flushInterval - time.Since(c.lastWrite))
 		leaving := c.next()
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.stall)) // if it fails, so does the write
-		_, err := c.Conn.Write(*leaving)
+		err := c.send(*leaving)
 		c.lastWrite = time.Now()
 		c.left(leaving, err)
 	}
+}
+
+// send writes some bytes, and stops at each gate among them.
+func (c *coalescer) send(b []byte) error {
+	for len(b) > 0 {
+		length, g := c.nextPart(len(b))
+		if g != nil && !g.mayPass() {
+			return errStopped
+		}
+		n, err := c.Conn.Write(b[:length])
+		c.mu.Lock()
+		c.written += int64(n)
+		c.changed.Broadcast()
+		c.mu.Unlock()
+		if b = b[n:]; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nextPart returns how many of the next bytes may leave in one system call, and the gate before them, if there is one.
+func (c *coalescer) nextPart(most int) (length int, before *gate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.gates) > 0 && c.gates[0].at == c.written {
+		before, c.gates = c.gates[0], c.gates[1:]
+		most = min(most, longestFrameHeader) // so that the message's end does not wait in the call for what follows it
+	}
+	if len(c.gates) > 0 {
+		most = int(min(int64(most), c.gates[0].at-c.written))
+	}
+	return most, before
 }
 
 // keepDraining reports whether something waits. If nothing does, it notes that drain
@@ -202,7 +264,6 @@ func (c *coalescer) left(buffer *[]byte, failure error) {
 		c.closed, c.failed, c.waiting = true, true, nil
 		c.owe(0)
 	}
-	c.written += int64(len(*buffer))
 	c.changed.Broadcast()
 	if *buffer = (*buffer)[:0]; cap(*buffer) <= 2*backlogBytes {
 		writeBuffers.Put(buffer)

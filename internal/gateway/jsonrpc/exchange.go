@@ -95,7 +95,11 @@ func (e *exchange) answer(ctx context.Context, parsed gjson.Result, deliver func
 	}
 	withBuffer(func(b []byte) []byte {
 		index := parsed.Index
-		return e.pledges.check(index, e.run(ctx, parsed, b))
+		answer := e.run(ctx, parsed, b)
+		if failure, ok := e.pledges.drop()[index]; ok {
+			return failure
+		}
+		return answer
 	}, deliver)
 }
 
@@ -158,9 +162,11 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	started()
 	begun()
 	running.Wait()
-	size := 1
+	size, failures := 1, e.pledges.drop()
 	for i := range answers {
-		answers[i] = e.pledges.check(indexes[i], answers[i])
+		if failure, ok := failures[indexes[i]]; ok {
+			answers[i] = failure
+		}
 		size += len(answers[i]) + 1
 	}
 	reply := make([]byte, 0, size)

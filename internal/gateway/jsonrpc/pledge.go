@@ -9,7 +9,9 @@ import (
 
 // A Pledge is an effect of a call that is to last only if the call's result is written to its client.
 type Pledge interface {
-	// Check is called just before the write. If it fails, the client gets that error instead of the result.
+	// Check is called before the reply is begun. If it fails, the client gets that error instead of the result.
+	// A write may take any time, so it is called again before the reply's last bytes. If it fails then, the connection is closed.
+	// It may wait for some seconds.
 	Check() error
 	// Settle is called once. written means that the operating system has taken all of the reply.
 	// It may wait briefly, and a gateway that is stopping waits for it.
@@ -75,30 +77,50 @@ func (ps *pledges) keep(slot *pledgeSlot, at int, id string, answer []byte) {
 
 // The rest is for when all the exchange's calls have ended.
 
-// check returns a call's answer, or an error in its place if its pledge no longer holds.
-func (ps *pledges) check(at int, answer []byte) []byte {
-	p, ok := ps.byCall[at]
-	if !ok {
-		return answer
-	}
-	err := p.Check()
-	if err == nil {
-		return answer
-	}
-	delete(ps.byCall, at)
-	p.Settle(false)
-	return appendFailure(answer[:0], p.id, Errorf(Internal, "%v", err))
-}
-
-// settle calls written only if there are pledges. That may wait for the write.
-func (ps *pledges) settle(written func() bool) {
-	if len(ps.byCall) == 0 {
-		return
+// drop settles the pledges that no longer hold, and returns the answers that take the place of their calls'.
+func (ps *pledges) drop() (failures map[int][]byte) {
+	if !ps.any() {
+		return nil
 	}
 	var settling sync.WaitGroup
-	was := written()
+	defer settling.Wait()
+	failures = map[int][]byte{}
+	for at, err := range ps.broken() {
+		p := ps.byCall[at]
+		delete(ps.byCall, at)
+		settling.Go(func() { p.Settle(false) })
+		failures[at] = appendFailure(nil, p.id, Errorf(Internal, "%v", err))
+	}
+	return failures
+}
+
+// hold reports whether the reply may be finished.
+func (ps *pledges) hold() bool { return len(ps.broken()) == 0 }
+
+func (ps *pledges) any() bool { return len(ps.byCall) > 0 }
+
+// broken checks all at once, so that no check grows old while the others are made.
+func (ps *pledges) broken() map[int]error {
+	var checking sync.WaitGroup
+	errs := map[int]error{}
+	for at, p := range ps.byCall {
+		checking.Go(func() {
+			if err := p.Check(); err != nil {
+				ps.mu.Lock()
+				defer ps.mu.Unlock()
+				errs[at] = err
+			}
+		})
+	}
+	checking.Wait()
+	return errs
+}
+
+// settle ends the pledges that are left.
+func (ps *pledges) settle(written bool) {
+	var settling sync.WaitGroup
 	for _, p := range ps.byCall {
-		settling.Go(func() { p.Settle(was) })
+		settling.Go(func() { p.Settle(written) })
 	}
 	settling.Wait()
 }

@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -73,5 +75,45 @@ func TestAPledgeHoldsOnlyIfItsResultIsWritten(t *testing.T) {
 	s.ServeHTTP(brokenWriter{httptest.NewRecorder()}, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(request(1, "pledge_make", `""`))))
 	if <-p.settled {
 		t.Error("a write that failed counts as made")
+	}
+}
+
+// A fickle pledge holds when its reply is begun, and not when that is to be finished.
+type fickle struct {
+	pledger
+	checks *atomic.Int32
+}
+
+func (p fickle) Settle(written bool) { p.settled <- written }
+
+func (p fickle) Check() error {
+	if p.checks.Add(1) > 1 {
+		return errors.New("lapsed")
+	}
+	return nil
+}
+
+func (p pledger) Waver(ctx context.Context, bytes int) string {
+	OnReply(ctx, fickle{p, new(atomic.Int32)})
+	return strings.Repeat("x", bytes)
+}
+
+func TestAReplyIsNotFinishedOnceItsPledgeHasLapsed(t *testing.T) {
+	s, p := newServer(t, cluster.Limits{}, nil), pledger{make(chan bool, 1)}
+	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
+		t.Fatal(err)
+	}
+	for _, bytes := range []string{"0", "200", "100000"} { // a frame's header has three sizes
+		call := request(1, "pledge_waver", bytes)
+		if _, reply := post(s, "/", call); <-p.settled || gjson.Valid(reply) {
+			t.Errorf("over HTTP, a reply of %s bytes was finished", bytes)
+		}
+		conn := dial(t, s)
+		if err := conn.WriteMessage(websocket.TextMessage, []byte(call)); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := conn.ReadMessage(); <-p.settled || err == nil {
+			t.Errorf("over WebSocket, a reply of %s bytes was finished", bytes)
+		}
 	}
 }

@@ -214,11 +214,26 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 	e := s.newExchange(name, from, nil).of(request)
 	defer e.held.release()
 	e.answer(r.Context(), e.parse(), func(reply []byte) {
-		listens := r.Context().Err() == nil // afterwards it may hang up because it has the reply
 		setDeadline(w, time.Now().Add(s.stall))
-		respond(w, http.StatusOK, reply)
-		e.pledges.settle(func() bool { return http.NewResponseController(w).Flush() == nil && listens })
+		if !e.pledges.any() {
+			respond(w, http.StatusOK, reply)
+			return
+		}
+		// Afterwards the client may hang up because it has the reply.
+		e.pledges.settle(respondIf(w, reply, func() bool { return e.pledges.hold() && r.Context().Err() == nil }))
 	})
+}
+
+// respondIf writes a reply's last byte only if mayFinish agrees once all others have left, and reports whether that has left too.
+// The server closes a connection whose reply is cut short.
+func respondIf(w http.ResponseWriter, body []byte, mayFinish func() bool) (written bool) {
+	send := func(part []byte) bool {
+		_, err := w.Write(part)
+		return err == nil && http.NewResponseController(w).Flush() == nil
+	}
+	writeHeader(w, http.StatusOK, len(body))
+	last := len(body) - 1
+	return send(body[:last]) && mayFinish() && send(body[last:])
 }
 
 // setDeadline fails only on a connection that is gone, and then so does all else.
@@ -228,10 +243,14 @@ func setDeadline(w http.ResponseWriter, t time.Time) {
 }
 
 func respond(w http.ResponseWriter, status int, body []byte) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	w.WriteHeader(status)
+	writeHeader(w, status, len(body))
 	_, _ = w.Write(body) // the client has left
+}
+
+func writeHeader(w http.ResponseWriter, status, bodyBytes int) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(bodyBytes))
+	w.WriteHeader(status)
 }
 
 var (

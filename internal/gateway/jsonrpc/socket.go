@@ -104,28 +104,44 @@ func (e *exchange) start() {
 	defer k.calls.end()
 	defer e.held.release()
 	e.answer(k.ctx, parsed, func(reply []byte) {
-		taken := k.write(reply)
-		e.pledges.settle(func() bool { return taken && k.conn.NetConn().(*coalescer).awaitWritten() })
+		if !e.pledges.any() {
+			k.write(reply)
+			return
+		}
+		g := &gate{mayPass: func() bool { return e.pledges.hold() && k.ctx.Err() == nil }}
+		e.pledges.settle(k.writeThrough(g, reply) && k.conn.NetConn().(*coalescer).awaitWritten(g))
 	})
 }
 
-// write waits while the client is behind. It reports whether the message is on its way.
-func (k *socket) write(message []byte) bool {
+// write waits while the client is behind.
+func (k *socket) write(message []byte) { k.writeThrough(nil, message) }
+
+// writeThrough has the message's last bytes wait at a gate, unless that is nil. It reports whether the message is on its way.
+func (k *socket) writeThrough(g *gate, message []byte) bool {
 	k.queue.Lock()
 	defer k.queue.Unlock()
 	k.conn.NetConn().(*coalescer).awaitRoom()
-	return k.push(message)
+	return k.pushThrough(g, message)
 }
 
 // push does not wait. A client that is behind is not read from, and one that is owed too much all the same is hung up on.
-func (k *socket) push(message []byte) bool {
+func (k *socket) push(message []byte) { k.pushThrough(nil, message) }
+
+func (k *socket) pushThrough(g *gate, message []byte) bool {
 	if len(message) == 0 {
 		return false
 	}
 	k.writing.Lock()
 	defer k.writing.Unlock()
+	wire := k.conn.NetConn().(*coalescer)
+	if g != nil {
+		wire.beginGated(g, len(message)) // the frame's header makes it longer
+	}
 	// After a close has been sent, whoever sent it hangs up.
 	err := k.conn.WriteMessage(websocket.TextMessage, message)
+	if g != nil {
+		wire.endGated(g)
+	}
 	if err != nil && !errors.Is(err, websocket.ErrCloseSent) {
 		k.hangUp()
 	}

@@ -1,0 +1,21 @@
+# Bug 86: a filter can't know whether its last reply arrived (still open)
+
+## How it showed
+It is what the fixes of bugs [23](bug-23-filters-skip-events.md) and [84](bug-84-a-slow-reply-repeats-events.md) leave, and the author of the first found it. If a reply is lost after the gateway has written it, the next poll skips its events.
+If the gateway fails just as it writes the last bytes, the next poll repeats them.
+
+## Cause
+`eth_getFilterChanges` takes only the filter's ID. A poll can't say what its client has got.
+
+## Why no fix can work
+[The page of bug 23](bug-23-filters-skip-events.md#a-reply-that-is-lost-after-it-was-written) has the argument: two runs look the same to every node, and need different answers. A tester attacked it with these, which were worked through and not built.
+
+- **To move the cursor only once TCP has acknowledged the reply.** A proxy acknowledges what it then drops, and a lost acknowledgement turns a reply that arrived into a repeat.
+- **To take the next poll on the same connection as the acknowledgement.** A load balancer shares its connections between clients, and sends the next poll to any gateway.
+- **To put the cursor in a second argument.** No library would send it. `eth_getLogs` is that method already.
+
+## Tests
+`TestTheEventsOfAReplyThatWasLostOnItsWayComeAgain`, in `internal/gateway`, and `TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite`, in `internal/gateway/filters`, are expected to fail.
+
+## Cost
+None: nothing changed.
