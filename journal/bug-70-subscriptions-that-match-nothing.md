@@ -15,3 +15,7 @@ of the gateway's memory for subscriptions, so all clients together have only som
 
 ## Cost
 The sets take memory, within the 128 bytes that a value was charged already. No format or message changed.
+
+## Review
+A tester who had not written the fix looked for other work under the hub's lock that a client can multiply. Matching is bounded, as claimed. Ending subscriptions was not: see [bug 85](bug-85-subscriptions-that-end-together.md).
+The test that first showed the bug lost only its mark.

@@ -30,7 +30,13 @@ func Cost(filter *protocol.Filter) time.Duration {
 // nothing costs no time, however it is written, unless it has too many combinations to list.
 type index struct {
 	shapes map[shape]int // how many filters have each
-	byKey  map[uint64][]*logSubscription
+	byKey  map[uint64][]listed
+}
+
+// A listed is a subscription under its nth key.
+type listed struct {
+	*logSubscription
+	nth int
 }
 
 // A shape says which fields a filter is listed by, and how many topics it demands.
@@ -43,6 +49,8 @@ type shape struct {
 type listing struct {
 	shape shape
 	keys  []uint64
+	// slots says where it is in each key's list, so that to take it off needs no search. Thousands may end at once, under the hub's lock.
+	slots []int32
 	// exact is false if a field had to be left out, so that the index also offers events that don't match.
 	exact bool
 }
@@ -94,13 +102,15 @@ func allSums(as, bs []uint64) []uint64 {
 }
 
 func newIndex() index {
-	return index{shapes: map[shape]int{}, byKey: map[uint64][]*logSubscription{}}
+	return index{shapes: map[shape]int{}, byKey: map[uint64][]listed{}}
 }
 
 func (x *index) add(s *logSubscription) {
 	x.shapes[s.listing.shape]++
-	for _, key := range s.listing.keys {
-		x.byKey[key] = append(x.byKey[key], s)
+	s.listing.slots = make([]int32, len(s.listing.keys))
+	for nth, key := range s.listing.keys {
+		s.listing.slots[nth] = int32(len(x.byKey[key]))
+		x.byKey[key] = append(x.byKey[key], listed{s, nth})
 	}
 }
 
@@ -109,9 +119,12 @@ func (x *index) remove(s *logSubscription) {
 	if x.shapes[s.listing.shape] == 0 {
 		delete(x.shapes, s.listing.shape)
 	}
-	for _, key := range s.listing.keys {
-		x.byKey[key] = slices.DeleteFunc(x.byKey[key], func(other *logSubscription) bool { return other == s })
-		if len(x.byKey[key]) == 0 {
+	for nth, key := range s.listing.keys {
+		list, slot := x.byKey[key], s.listing.slots[nth]
+		last := len(list) - 1
+		moved := list[last]
+		list[slot], moved.listing.slots[moved.nth] = moved, slot
+		if x.byKey[key] = slices.Delete(list, last, last+1); last == 0 {
 			delete(x.byKey, key)
 		}
 	}
@@ -133,7 +146,9 @@ func (x *index) appendCandidates(found []*logSubscription, log *entry.Log) []*lo
 				key += hash
 			}
 		}
-		found = append(found, x.byKey[key]...)
+		for _, l := range x.byKey[key] {
+			found = append(found, l.logSubscription)
+		}
 	}
 	return found
 }

@@ -1,0 +1,17 @@
+# Bug 85: subscriptions that ended together stopped everybody's events
+
+## How it showed
+A tester of the fix of [bug 70](bug-70-subscriptions-that-match-nothing.md) made 24,000 like subscriptions as one client without a key, and read none. One transaction then emitted more events than they had room for.
+Another team's event came 51 s after its receipt.
+
+## Cause
+All of them ended at once, under the hub's lock. To take one off the index searched the list of each of its 64 keys, and each list had all the others.
+
+## Fix
+A subscription knows its place in each list, and the last of the list takes that place. So to end one takes the time that it was charged when it began, however many others there are.
+
+## Tests
+`TestToTakeASubscriptionOffTheIndexMovesOneOtherAtMost`, in `internal/gateway/subscriptions`. `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents`, in `lab/audit/security`, first showed the bug.
+
+## Cost
+Twelve more bytes for each key, within the 128 that it was charged already. No format or message changed.
