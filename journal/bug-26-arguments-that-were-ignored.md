@@ -32,3 +32,13 @@ One row of `TestAccesses`, "a call from a contract", pinned the nonce that was t
 
 ## Cost
 A client that sent an override which did nothing now gets an error. A call that uses such a nonce runs twice and asks a relay once. That was not measured.
+
+## Review
+A tester who had not written the fix put some thirty odd arguments to a real gateway. Two were still ignored, and are mended, with rows in `arguments_test.go`:
+
+- A call with `gas` of zero ran with all the gas there is. It now fails, as in go-ethereum. An estimate still takes zero for "no bound", as there.
+- A null in a list of addresses matched every address, so the others in the list were ignored. It is now refused.
+
+A range from a tag back to an earlier block is empty, which is true, though go-ethereum refuses it. A call's `type` is passed over, as there.
+
+The changed row of `TestAccesses` is as strict as before, and right: go-ethereum raises the sender's nonce before a call, so a creation by that sender leaves it at 2. The other tests lost only their marks.

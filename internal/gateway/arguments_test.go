@@ -43,6 +43,10 @@ func TestAnArgumentThatIsNotObeyedIsRefused(t *testing.T) {
 	refused("has no maxFeePerGas", "eth_fillTransaction", object{"to": u.address, "type": "0x0", "maxFeePerGas": "0x1"})
 	refused("has no accessList", "eth_fillTransaction", object{"to": u.address, "type": "0x0", "accessList": []object{{"address": u.address, "storageKeys": []any{}}}})
 	refused("block range", "eth_newFilter", object{"fromBlock": "0x2", "toBlock": "0x1"})
+	refused("non-string address", "eth_getLogs", object{"address": []any{u.address, nil}})
+	u.call("eth_getLogs", object{"address": nil, "topics": []any{[]any{hash, nil}}})
+	u.fails(jsonrpc.Failed, "intrinsic gas", "eth_call", object{"to": u.address, "gas": "0x0"})
+	u.equal("an estimate without a bound", u.call("eth_estimateGas", object{"to": u.address, "gas": "0x0"}), "0x5208")
 	refused("too many arguments", "eth_subscribe", "newHeads", object{"includeTransactions": true})
 	refused("percentile", "eth_feeHistory", "0x1", "latest", []int{101})
 

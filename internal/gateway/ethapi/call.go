@@ -107,7 +107,7 @@ func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 	case args.Data != nil:
 		message.Data = *args.Data
 	}
-	if args.Gas != nil && *args.Gas > 0 {
+	if args.Gas != nil {
 		message.Gas = min(uint64(*args.Gas), mostGas)
 	}
 	if args.Value != nil {
@@ -183,6 +183,9 @@ func (e eth) EstimateGas(ctx context.Context, args callArgs, r *blockRef, overri
 }
 
 func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
+	if args.Gas != nil && *args.Gas == 0 { // as in go-ethereum, that is no bound
+		args.Gas = nil
+	}
 	s, err := e.simulate(ctx, args, r, overrides, block)
 	if err != nil {
 		return 0, err

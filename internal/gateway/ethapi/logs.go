@@ -41,9 +41,12 @@ func (c *criteria) UnmarshalJSON(data []byte) error {
 	if len(given.Topics) > maxTopics {
 		return errors.New("exceed max topics")
 	}
-	c.filter.Addresses, c.from, c.to = given.Address, orLatest(given.FromBlock), orLatest(given.ToBlock)
+	if given.Address.listsNull {
+		return errors.New("non-string address in the list")
+	}
+	c.filter.Addresses, c.from, c.to = given.Address.values, orLatest(given.FromBlock), orLatest(given.ToBlock)
 	for _, topic := range given.Topics {
-		c.filter.Topics = append(c.filter.Topics, topic)
+		c.filter.Topics = append(c.filter.Topics, topic.values)
 	}
 	if given.BlockHash != nil {
 		if given.FromBlock != nil || given.ToBlock != nil {
@@ -60,12 +63,16 @@ func (c *criteria) covers(record *protocol.Record) bool {
 	return c.from.compare(record) <= 0 && c.to.compare(record) >= 0
 }
 
-// choices is one value or a list of them. An empty list matches anything, and so does a null in it.
-type choices[T any] []T
+// choices is one value or a list of them. An empty list matches anything, and so does a null in a list of topics.
+type choices[T any] struct {
+	values    []T
+	listsNull bool
+}
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (c *choices[T]) UnmarshalJSON(data []byte) error {
-	if data[0] != '[' {
+	isList := data[0] == '['
+	if !isList {
 		data = append(append([]byte{'['}, data...), ']')
 	}
 	var listed []*T
@@ -77,10 +84,10 @@ func (c *choices[T]) UnmarshalJSON(data []byte) error {
 	}
 	for _, choice := range listed {
 		if choice == nil {
-			*c = nil
+			c.values, c.listsNull = nil, isList
 			break
 		}
-		*c = append(*c, *choice)
+		c.values = append(c.values, *choice)
 	}
 	return nil
 }
