@@ -19,3 +19,8 @@ Subscriptions read only up to a head.
 
 ## Cost
 A read that ends in the open block may take one more question to the leader, which all of a gateway's reads share. That was not measured. No format changed.
+
+## Review
+A tester who had not written the fix read every user of the placement and of the number of groups: ranges that end at a tag, a number, a hash or a position; filters; subscriptions that
+begin during a move; and the way round a group that is down. Each ends at a head from the leader or at a covered span. Heads that come with updates are not covered, but only reads of state use them, and there a host answers `Moved`.
+Nothing was found. The test that first showed the bug lost only its mark.

@@ -33,3 +33,9 @@ A node that can reach no source that follows the log still can't hear of a chang
 - A removal takes 3 s longer if a node is down.
 
 None of this was measured.
+
+## Review
+A tester who had not written the fix followed each part of the issue through the code: reads, the leader's check of revision and vouchers, the second source, and the command's list of nodes. All are there, and in nodes.md.
+A revision is the sum of two counts, which is sound because both only grow along one log. The lane takes a gateway's name from its certificate, and not from the request. The tests that first showed the bug lost only their marks.
+
+Nothing was found. One lead was not tried: while a lane has yet to hear of a removal, it also takes *witnesses* from that certificate, and vouchers don't cover those. The command names such a lane.

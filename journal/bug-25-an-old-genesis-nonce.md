@@ -14,3 +14,7 @@ History answers with the genesis's nonce if that is greater, as relays do. `pres
 
 ## Cost
 A history node keeps the genesis's nonces in memory. No format or message changed.
+
+## Review
+A tester who had not written the fix looked for accounts that it would get wrong. A contract in the genesis, whose nonce rises as it creates others, is not among the genesis's nonces, so its state is read as before.
+An account that has sent since has more than its first nonce. Relays and history take those nonces from one function. Nothing was found, and the test lost only its mark.

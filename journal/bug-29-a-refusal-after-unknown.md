@@ -39,3 +39,12 @@ In `internal/gateway/txpool`, `TestARefusalCancelsAnEarlierSubmissionToo` shows 
 ## Cost
 
 None.
+
+## Review
+A tester who had not written this attacked the argument, and it holds: it needs only that the same bytes may be sent again, and that a submission carries no time. These further ways were worked through, and not built.
+
+- **The time-out of `eth_sendRawTransactionSync` as a deadline.** It is a duration, which a paused gateway starts to count when it wakes.
+- **To drop a submission whose client has hung up.** That helps only if the client has. And after a cut the bytes arrive before the hang-up does.
+- **To call every such refusal "unknown".** Then no refusal is ever untrue of a transaction. But a client that has sent only once loses what it knows today, which is a weaker promise and no fix.
+
+Only `refuse` and "nonce too low" refuse a valid transaction that the pool has, and both ask the log first. A gateway that knows of an earlier attempt of its own answers "unknown".

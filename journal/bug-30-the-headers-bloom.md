@@ -23,10 +23,29 @@ Whether a transaction logs is known only once it has run, since it may revert. S
 | A bloom from the entries' claims | It is not zero for a block whose only logging transaction reverts or is void, which stops both indexers. And the first receipt of a block would still wait for its end |
 | All ones, and a log from each opening transaction | It meets all four. But every range, filter and subscription without an address gets ten logs a second that no contract emitted. That is a wrong answer to every reader, in place of one to those who test blooms |
 | An exact bloom in the JSON, outside the hash | go-ethereum's client gets another hash than the next block's parent, and sees a reorganisation at every block |
-| One value for Go's decoder and another for JavaScript's, under two spellings of the field | It rests on an accident of one decoder, and the header would say two things |
+| One value for Go's decoder and another for JavaScript's, under two spellings of the field | It was built: see below. Outside Go, a block without logs then has the wrong hash |
 | No bloom at all, so that its readers fail loudly | go-ethereum's client refuses a header without one |
 
-The first, second, fifth and sixth were reasoned, and not built. [The earlier page](filters.md#the-headers-bloom) has what the tools did with all ones.
+The first, second and sixth were reasoned, and not built. [The earlier page](filters.md#the-headers-bloom) has what the tools did with all ones.
+
+## An attempt that failed: two blooms
+A tester of this argument saw that demands 2 and 3 come from different readers, and built the fifth way. [The patch](patches/two-blooms.patch) applies to `6130900`, and leaves out generated and golden files.
+
+The header that is hashed has all ones, which is true of any block. A block with logs shows just that. A block without shows a zero `logsBloom`, for Ponder and Subsquid, and after it
+all ones as `logsbloom`. Go's decoder ignores case and keeps the last value, so go-ethereum's client gets the header that was hashed. One bit of a settlement says whether its entry has logs, so a block waits for nothing new.
+
+| Checked on real processes | Result |
+|---|---|
+| No bloom denies a log, in blocks, new heads and simulated blocks | Passed |
+| `TestIndexers`: go-ethereum's client, Ponder and Subsquid, from history, live, and with a group paused | Passed, with 10,407 events. Ponder's warning was gone |
+| The hash of the header as JavaScript reads it, encoded with viem | Right in all 189 blocks with logs, and **wrong in all 14 without** |
+| The same from Foundry's `cast block --raw` | Right in the block with logs that was tried, and **wrong in both without** |
+
+So it would break another promise, that a block's hash is its header's, for every reader outside Go, and on most blocks of a quiet network. A new head would also differ from the same block
+when that is asked for. That trades one wrong answer for another, and it was not kept.
+
+It does make the argument tighter. Whoever computes hashes in JavaScript reads the very field that Ponder and Subsquid read, so no spelling can part demands 2 and 3. Subsquid has a switch for its check. Ponder has none.
+If it drops its check, all ones is the fix: the few lines of the patch in `entry/block.go`, `verify/blocks.go` and `newHeader`.
 
 ## Tests
 `TestAHeadersBloomNeverDeniesALog`, in `internal/gateway`, is expected to fail.

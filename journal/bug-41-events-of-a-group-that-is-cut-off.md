@@ -15,3 +15,7 @@ The group's own answer still wins if it comes first. The time counts from when t
 
 ## Cost
 A group that is merely slow has its events computed twice, by other groups too. That was not measured. No format or message changed.
+
+## Review
+A tester who had not written the fix cut all three hosts of a group off from the log for 25 s, with a retention of 4 s and one entry that they had not heard of. Thirty readers of one client asked for all logs meanwhile, and a filter was polled.
+All 126,000 reads were answered, the slowest in 1.2 s. The filter, and a range from block 0, had every event once, the unheard one included. The test lost only its mark.

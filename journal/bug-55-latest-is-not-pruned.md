@@ -15,3 +15,7 @@ between its start and its end. It holds for calls, estimates, access lists, simu
 
 ## Cost
 Such a read is run, and charged, again. No format or message changed.
+
+## Review
+A tester who had not written the fix checked that every method which reads state at `latest` goes through `whileLatest`, and that a second try sees nothing of the first: overrides are copied, and a simulation starts from its arguments.
+Blocks and logs need no second try, since history has them. Nothing was found, and the test lost only its mark.
