@@ -38,4 +38,4 @@ None of this was measured.
 A tester who had not written the fix followed each part of the issue through the code: reads, the leader's check of revision and vouchers, the second source, and the command's list of nodes. All are there, and in nodes.md.
 A revision is the sum of two counts, which is sound because both only grow along one log. The lane takes a gateway's name from its certificate, and not from the request. The tests that first showed the bug lost only their marks.
 
-Nothing was found. One lead was not tried: while a lane has yet to hear of a removal, it also takes *witnesses* from that certificate, and vouchers don't cover those. The command names such a lane.
+One hole was found, on real processes. A lane that has yet to hear of a removal also takes *witnesses* from that certificate: see [bug 88](bug-88-a-removed-gateways-witness.md).

@@ -53,8 +53,8 @@ type Config struct {
 type Attempt struct {
 	Tx    *evm.Tx
 	Owner any
-	// Voucher is the gateway that has checked the signature, if the attempt is a lane's.
-	Voucher string
+	// Vouchers are the gateways that have checked the signature or passed on a witness, if the attempt is a lane's.
+	Vouchers []string
 
 	Claims   entry.Claims
 	Inputs   []common.Hash // as predicted, for each claim

@@ -110,12 +110,12 @@ func (f *Finisher) sendRequest() {
 			break
 		}
 		a := f.outbox.Pop()
-		if a.Voucher != "" {
+		for _, voucher := range a.Vouchers {
 			if request.Trust == nil {
 				request.Trust = new(protocol.Trust)
 			}
-			if !slices.Contains(request.Trust.Vouchers, a.Voucher) {
-				request.Trust.Vouchers = append(request.Trust.Vouchers, a.Voucher)
+			if !slices.Contains(request.Trust.Vouchers, voucher) {
+				request.Trust.Vouchers = append(request.Trust.Vouchers, voucher)
 			}
 		}
 		a.After = nil // or it would keep a whole chain in memory

@@ -116,7 +116,7 @@ func (l *Lane) fillBatch() {
 		b.members = slices.Grow(b.members, 1)[:i+1]
 		m := &b.members[i]
 		m.job, m.parent, m.next = j, i, -1
-		l.absorb(j.Offer)
+		l.absorb(j)
 		b.meet(&j.sender.mark, i)
 		for k, c := range j.cells {
 			if j.Keys[k].Write {

@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -36,6 +37,10 @@ type cell struct {
 	witnessed bool
 	site      cache.Site // where base was guessed, until the witness has come
 	witness   entry.Witness
+	// voucher is the gateway whose offer had the witness, or nil if that came from a host. Every attempt that uses the witness names it to the leader.
+	voucher *gateway
+	// doubted means that the leader may not take that gateway's word, so that any other witness is better.
+	doubted bool
 
 	// base is its value as of baseAt, by the newest witness, update or final outcome. If baseAt is 0 it may be a guess.
 	baseAt entry.Position
@@ -71,33 +76,57 @@ func (t *table) renewCells(o *Offer) {
 }
 
 // absorb takes the witnesses of an offer. Its cells are then good until the step ends.
-func (l *Lane) absorb(o *Offer) {
+func (l *Lane) absorb(j *job) {
+	o := j.Offer
 	l.table.renewCells(o)
 	for i, c := range o.cells {
 		claim := &o.Keys[i]
 		if claim.AsOf == entry.Forever && c.witness.AsOf != entry.Forever {
 			l.fetcher.WantCode(protocol.CodeRef{Address: claim.Address, Hash: claim.Value})
 		}
-		l.takeWitness(c, claim.Witness)
+		l.takeWitness(c, claim.Witness, j.gateway)
 	}
 }
 
 func (l *Lane) witnessArrived(k *entry.Key, tag uint64, w entry.Witness) {
 	if c := l.table.find(tag); c != nil && c.key == *k {
-		l.takeWitness(c, w)
+		l.takeWitness(c, w, nil)
 	}
 }
 
-func (l *Lane) takeWitness(c *cell, w entry.Witness) {
-	if c.witnessed && w.AsOf <= c.witness.AsOf {
+func (l *Lane) takeWitness(c *cell, w entry.Witness, voucher *gateway) {
+	if c.witnessed && !c.doubted && w.AsOf <= c.witness.AsOf {
 		return
 	}
 	if c.site != 0 {
 		l.config.Cache.Train(c.site, w.Value)
 	}
 	c.witness, c.witnessed, c.site = w, true, 0
+	c.voucher, c.doubted = voucher, false
 	if w.AsOf >= c.baseAt {
 		l.setBase(c, w.Value, w.AsOf)
+	}
+}
+
+// vouchers returns the gateways on whose word an attempt rests: for its signature, and for its witnesses.
+func (a *attempt) vouchers() []string {
+	names := []string{a.job.gateway.name}
+	for i := range a.uses {
+		if g := a.uses[i].cell.voucher; g != nil && !slices.Contains(names, g.name) {
+			names = append(names, g.name)
+		}
+	}
+	return names
+}
+
+// doubtWitnesses has those of an attempt's that came from gateways replaced. The leader has rejected it, perhaps because one of them has been removed.
+func (a *attempt) doubtWitnesses() {
+	for i := range a.uses {
+		if c := a.uses[i].cell; c.voucher != nil {
+			if c.doubted = true; c.baseAt == c.witness.AsOf {
+				c.baseAt = 0
+			}
+		}
 	}
 }
 

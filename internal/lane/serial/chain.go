@@ -311,7 +311,7 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 				after = max(after, c.baseAt)
 			}
 		}
-		if c.witnessed && c.witness.AsOf >= after {
+		if c.witnessed && !c.doubted && c.witness.AsOf >= after {
 			continue
 		}
 		if l.isAbsent(c) {
@@ -453,7 +453,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		l.setFetches(a, nil)
 	}
 	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
-	s.Voucher = j.gateway.name
+	s.Vouchers = a.vouchers()
 	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
 	j.claims, j.inputs = nil, nil
 	s.Time, s.Ancestry = a.run.Block()

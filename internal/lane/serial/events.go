@@ -55,6 +55,8 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 	isOwnFault := a.phase == sent && !anyHasNoPlace(a.after)
 	var missing []protocol.CodeRef
 	switch status {
+	case 0:
+		a.doubtWitnesses()
 	case protocol.NonceGap:
 		j.sender.next = min(j.sender.next, admission.Next)
 		l.advanceSender(j.sender, admission.Next)

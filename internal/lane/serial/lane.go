@@ -164,7 +164,7 @@ func (l *Lane) work() bool {
 		if j == nil {
 			break
 		}
-		l.absorb(j.Offer)
+		l.absorb(j)
 		spent += max(l.predict(j, l.keptRun(j)), time.Microsecond)
 	}
 	return spent > 0

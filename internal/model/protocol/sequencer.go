@@ -72,7 +72,7 @@ type SubmitRequest struct {
 type Trust struct {
 	// Roster is the Revision of the node's roster. If the leader's is newer, the request is rpc.Outdated.
 	Roster uint64
-	// Vouchers are the gateways that have checked the signatures. Unless all are on the list, the request is rpc.Invalid.
+	// Vouchers are the gateways that have checked the signatures, or passed on witnesses. Unless all are on the list, the request is rpc.Invalid.
 	Vouchers []string
 }
 

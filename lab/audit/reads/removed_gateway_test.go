@@ -4,6 +4,7 @@ package reads_test
 
 import (
 	"context"
+	"io"
 	"math"
 	"math/big"
 	"strings"
@@ -13,8 +14,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/membership"
@@ -54,5 +57,45 @@ func TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns(t *testing.T) {
 	c.emit(newAccount(), 1)
 	if nonce := quantity(c.call("eth_getTransactionCount", victim, "pending")); nonce != 0 {
 		t.Errorf("the forged transaction is in the log: its sender's nonce is %d", nonce)
+	}
+}
+
+// As above, but the offer's harm is a false witness: it says that a contract has another's code. An honest gateway's transactions then call that contract.
+func TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed(t *testing.T) {
+	silent := common.Address{0: 0xe2}
+	genesis := map[common.Address]cluster.Account{silent: {Nonce: 1, Code: []byte{0}}}
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Lanes: 1, Gateways: 2}, Genesis: genesis}, true)
+	identity, err := certs.Load(certs.Beside(n.ClusterFile), "gateway-1", cluster.Gateway)
+	n.must(err)
+	thief := peers.New(n.File, "gateway-1", identity)
+	defer thief.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	editor, err := membership.Open(ctx, n.ClusterFile, io.Discard)
+	n.must(err)
+	defer editor.Close()
+	c, from := n.client(0), newAccount()
+	c.call("eth_sendRawTransactionSync", from.sign(&silent, nil))
+
+	mend := n.board.part([]string{"lane-0"}, n.names(cluster.Sequencer))
+	n.must(editor.Remove(ctx, "gateway-1", false))
+	lie := entry.Claim{Key: entry.Key{Address: emitter, Kind: entry.Code}, Witness: entry.Witness{Value: crypto.Keccak256Hash([]byte{0}), AsOf: entry.Forever}}
+	unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), To: &emitter, Gas: 50_000}).MarshalBinary()
+	offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: newAccount().address, Raw: unsigned, Keys: entry.Claims{lie}, Client: "thief", Term: math.MaxUint32}
+	_, err = protocol.Offer.Call(ctx, thief.Member("lane-0").Peer, &protocol.OfferRequest{Offers: []protocol.Offered{offer}})
+	n.must(err)
+	mend()
+
+	for began := time.Now(); time.Since(began) < 5*time.Second; {
+		sends := make([]rpc.BatchElem, 20) // nonces that come quickly go to the lane
+		for i := range sends {
+			sends[i] = rpc.BatchElem{Method: "eth_sendRawTransactionSync", Args: []any{from.sign(&emitter, nil)}, Result: new(types.Receipt)}
+		}
+		n.must(c.BatchCallContext(ctx, sends))
+		for _, send := range sends {
+			if n.must(send.Error); len(send.Result.(*types.Receipt).Logs) != 1 {
+				t.Fatal("a call of the contract has run the code that the removed gateway named")
+			}
+		}
 	}
 }
