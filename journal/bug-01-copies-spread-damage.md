@@ -23,7 +23,8 @@ When the block was read at last, each of them gave up its whole store. The group
 - **The same cause in a sequencer.** Its table's files were checked when copied, but otherwise read only at a start. They are scrubbed now, and those that are in memory are written again.
   Its newest snapshot is given to peers from memory: a damaged file could have kept out the one follower without which no later snapshot would come.
 
-What is left: a host that *needs* a damaged block still sets its whole store aside, and answers nothing until it is rebuilt. Two damaged copies are not pieced together into a whole one.
+A host that *needs* a damaged block sets its whole store aside and rebuilds it, unless nothing could replace it. Damaged copies are not pieced together:
+the promises ask for one whole copy.
 
 ## Tests
 
@@ -46,3 +47,21 @@ What is left: a host that *needs* a damaged block still sets its whole store asi
 ## Attempts that failed
 
 To take a new Raft snapshot when the last proves damaged: the rules allow one only at certain records, and a log that stands still brings none.
+
+## Review
+
+A first reviewer found three holes, and mended them.
+- Pebble takes a flipped bit in its catalog for the catalog's end, goes back, and deletes every later file. Such a bit is now set right first, and if that fails the files are kept (`database/catalog.go`).
+- One read of a damaged block had a group's last store set aside. That is now opened again: `TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage`.
+- Relays pruned the log under a host that had started over and had nothing durable. It now says so (`FromGenesis`, a new field): `TestRelaysKeepTheLogForAHostThatHasNothingDurable`.
+
+A second read all of that, for the order of renames and syncs, and for what two damaged replicas do at once. It found two more.
+- **History counted as whole if its first page could be replayed.** So a last store was given up for a history with a gap further on, and the group stayed down.
+  Now a history node must claim all up to where the log takes over, and nothing may have been dropped: `TestTheLastStoreIsNotGivenUpForAHistoryWithAGap`. Hosts may now call `Sealed`.
+- **A bad sector was damage only to the scrub.** A host that met one while it stored results ended, and its next start needed the same block. It is now damage to any read: `TestABadSectorIsDamage`.
+
+Both were shown by those tests, not with separate processes. A disk that can't be read at all still ends its node at the start, with that error.
+
+With `FromGenesis`, relays spare a new group's entries for some seconds longer. `TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` had counted on their being gone,
+and failed because its host was rebuilt, rightly, from the log. It now waits until they are pruned, so its first archives come from history too, and no longer from a relay's memory.
+The changes to `TestADamagedStoreServesUntilAWholeOneArrives` (the order of the stops) and to `rottenFile` (which bit) leave what they check as it was.

@@ -15,7 +15,14 @@ So the walk reached the pruned part of the log, or else the entry that was spare
 - If a host still needs an entry that is pruned, it first looks up the settlements of the tasks that wait, and then asks history for that entry's outcome. See [bug 32](bug-32-a-recomputation-that-cannot-finish.md).
 
 A chain in which *every* settlement lacks its inputs is still followed to its end, and may reach what is pruned. A client can make one, by calling a contract that its previous transaction created.
-History covers that. A network without history does not, and the host then says what it lacks.
+History covers that.
+
+## Still open without history
+There the host says what it lacks, and stays down: `TestAChainOfCreationsIsSparedForAGroupThatStops`, which is expected to fail. The chain must have lasted for about the retention.
+Three ways out were thought through, and none was built.
+- Relays could spare every such chain from its start. They can't know which group will stop, so one client could have them keep the whole log.
+- Other groups could keep their outcomes while a stopped group needs one. Their disks would then grow for as long as it is away.
+- A settlement could bring the code that its entry took from a writer, and then state its inputs like any other. That is the way to mend it, and it changes the sequencers' rules.
 
 ## Tests
 `TestAuditAGroupRestartsAfterTheRetention` and `TestAuditADeadGroupDoesNotKeepAPoolsWholeLog`, at the default retention, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.

@@ -19,3 +19,8 @@ A move to a lost group is still listed for ever, and at most 256 moves are kept 
 
 ## Cost
 The sequencers' rules take requests that they refused before, and a move has one more phase. So the golden log of the rules was recorded again. Speed was not measured.
+
+## Review
+A reviewer read the rules for requests that overlap a cancelled move, and gave the lost group new, empty hosts after the retention, when it had an outdated copy and its move was superseded.
+They replayed history, dropped the copy and ended the move, and the range could be moved there again: `TestNewHostsEndTheCancelledMoveOfALostGroup`, in `internal/host`. So that is how to get such a move off the list.
+The golden test itself is unchanged. Only its recording is new, as the rules are.

@@ -540,6 +540,14 @@ func TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap(t *testing.T) {
 	n.remember("eth_call", object{"to": last.Get("to").Str, "data": hexutil.Bytes(token.Call("balanceOf", common.Address{1}))}, at)
 	n.remember("eth_getTransactionCount", last.Get("from").Str, at)
 	n.awaitPruning(last)
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	for g := range entry.Group(2) { // it spares a group's entries until some seconds after its hosts' first sync
+		n.until("the relay prunes a group's first entries", func() bool {
+			_, err := protocol.Follow.Call(t.Context(), n.operator.Relays()[0].Peer, &protocol.FollowRequest{Group: g})
+			return rpc.CodeOf(err) == rpc.Pruned
+		})
+	}
 	for _, name := range []string{"host-0-0", "host-1-0"} {
 		n.becomeArchive(name)
 		n.awaitState(name, "")
@@ -547,8 +555,6 @@ func TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap(t *testing.T) {
 	n.askAgain()
 
 	n.Stop("history-0")
-	n.Stop("sequencer-0") // its memory has more of the log than its disk
-	n.run("sequencer-0")
 	n.SetFS("history-0", vfs.NewMem())
 	n.run("history-0")
 	n.awaitState("history-0", "lacks blocks 1 to")

@@ -10,13 +10,17 @@ import (
 // keepProof has the node bear witness to the last block that is sealed.
 func (h *historian) keepProof(ctx context.Context) {
 	for known := uint64(0); wait.For(ctx, h.round); {
-		last := h.catalog.End().LastBlock
-		if last <= known {
-			continue
-		}
-		if b, err := h.catalog.Block(ctx, last); err == nil { // or else at the next round
-			h.env.Network.Reach(protocol.Proof{Seq: b.Seq, Hash: b.Hash, Position: b.Last, Block: b.Number, Time: b.Time})
+		if last := h.catalog.End().LastBlock; last > known && h.prove(ctx, last) == nil { // or else at the next round
 			known = last
 		}
 	}
+}
+
+// prove has the node bear witness to a sealed block.
+func (h *historian) prove(ctx context.Context, block uint64) error {
+	b, err := h.catalog.Block(ctx, block)
+	if err == nil {
+		h.env.Network.Reach(protocol.Proof{Seq: b.Seq, Hash: b.Hash, Position: b.Last, Block: b.Number, Time: b.Time})
+	}
+	return err
 }

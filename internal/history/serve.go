@@ -155,7 +155,10 @@ func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayReq
 		return nil, err
 	}
 	runner, began, size := NewRunner(h.env.Cluster.ChainID, h.library), time.Now(), 0
-	reply.Through = through
+	if h.env.Network.Reached().Position < through {
+		_ = h.prove(ctx, h.catalog.End().LastBlock) // damage there must not keep a host from these results
+	}
+	reply.Through, reply.Reached = through, h.env.Network.Reached()
 	for _, r := range records {
 		h.env.FollowRules(r.Entry.Rules)
 		outcome, err := runner.Run(ctx, r.Work())

@@ -2,8 +2,10 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
@@ -32,19 +34,23 @@ func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 	return r.applyFromAny(ctx, slices.DeleteFunc(ahead, hasPruned))
 }
 
-// historyStint is how long an ordinary host replays history before it looks again for a quicker way: a replica, or the log.
-const historyStint = 3 * time.Second
+const (
+	// historyStint is how long an ordinary host replays history before it looks again for a quicker way: a replica, or the log.
+	historyStint = 3 * time.Second
+	// replayTimeout is as long as a history node works on one page.
+	replayTimeout = 10 * time.Second
+)
 
 // applyHistory brings the store towards the end of history, as far as history allows. It fails only if the store does.
 func (r *replica) applyHistory(ctx context.Context) error {
 	defer r.life.showProgress(0, 0, 0)
 	for began := time.Now(); r.env.Self.Archive || time.Since(began) < historyStint; {
-		request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
-		page, err := peers.AskHistory(ctx, r.env.Network, protocol.Replay, request)
+		page, err := r.replayNext(ctx)
 		if r.historyLacks = err; err != nil {
-			r.env.Log.Warn("can't replay history", "position", request.After, "error", err)
+			r.env.Log.Warn("can't replay history", "position", r.position(), "error", err)
 			return nil
 		}
+		r.reach(r.store, page.Reached)
 		if err := r.store.Apply(page.Results, page.Through); err != nil {
 			return err
 		}
@@ -61,4 +67,28 @@ func (r *replica) applyHistory(ctx context.Context) error {
 		r.env.SetNotReady(fmt.Sprintf("%s from history: at position %d of %d", doing, page.Through, page.Stored))
 	}
 	return nil
+}
+
+// replayNext returns a page of the results that follow the store's. History nodes with stores of their own may end at
+// different positions, or have gaps. So it asks one after another, first the one that has given the last page.
+func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, error) {
+	nodes := r.env.Network.History()
+	if len(nodes) == 0 {
+		return nil, errNoHistory
+	}
+	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
+	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.replayer }), 0)
+	var refusals []string
+	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
+		call, cancel := context.WithTimeout(ctx, replayTimeout)
+		page, err := protocol.Replay.Call(call, m.Peer, request)
+		if cancel(); err == nil && page.Through > request.After {
+			r.replayer = m.Name
+			return page, nil
+		} else if err == nil {
+			err = fmt.Errorf("it ends at position %d", page.Stored)
+		}
+		refusals = append(refusals, fmt.Sprintf("%v (%s)", err, m.Name))
+	}
+	return nil, errors.New(strings.Join(refusals, "; "))
 }

@@ -100,25 +100,32 @@ func (r *replica) standIns(ctx context.Context) (sources []*peers.Member) {
 func (r *replica) canStartOver(ctx context.Context, standIns []*peers.Member) bool {
 	isFirst := len(standIns) > 0 && !slices.ContainsFunc(standIns, func(m *peers.Member) bool { return m.Name < r.env.Self.Name })
 	// Relays may be about to prune. So they are told to keep the log, and asked again when a pruning under way is over.
-	if r.logIsWhole(ctx, false) && r.logIsWhole(ctx, true) && wait.For(ctx, 2*watchEvery) && r.logIsWhole(ctx, true) {
+	logIsWhole := func(keep bool) bool { return r.findLog(ctx, 0, keep) == nil }
+	if logIsWhole(false) && logIsWhole(true) && wait.For(ctx, 2*watchEvery) && logIsWhole(true) {
 		return true
 	}
 	return (isFirst || r.env.Self.Archive) && r.historyIsWhole(ctx)
 }
 
-// logIsWhole reports whether a relay has the group's entries from the genesis on. With keep, relays spare those for some seconds.
-func (r *replica) logIsWhole(ctx context.Context, keep bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
-	defer cancel()
-	request := &protocol.FollowRequest{Group: r.env.Self.Group, Need: 1, FromGenesis: keep}
-	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
-	return err == nil
+// historyIsWhole reports whether some history node has all from the genesis up to where the log takes over, with no gap or known damage.
+func (r *replica) historyIsWhole(ctx context.Context) bool {
+	if r.env.Cluster.History.DroppedBeforeBlock > 1 { // no claim covers those blocks
+		return false
+	}
+	for m, claim := range askAll(ctx, r.env.Network.History(), func(ctx context.Context, m *peers.Member) (*protocol.SealedReply, error) {
+		return protocol.Sealed.Call(ctx, m.Peer, &protocol.None{})
+	}) {
+		if claim.Confirmed && r.findLog(ctx, claim.Position, false) == nil && r.replaysGenesis(ctx, m) {
+			return true
+		}
+	}
+	return false
 }
 
-func (r *replica) historyIsWhole(ctx context.Context) bool {
+func (r *replica) replaysGenesis(ctx context.Context, historian *peers.Member) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
 	defer cancel()
-	_, err := peers.AskHistory(ctx, r.env.Network, protocol.Replay, &protocol.ReplayRequest{Group: r.env.Self.Group})
+	_, err := protocol.Replay.Call(ctx, historian.Peer, &protocol.ReplayRequest{Group: r.env.Self.Group})
 	return err == nil
 }
 

@@ -1,6 +1,8 @@
 package host_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
@@ -42,6 +46,19 @@ func TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage(t *testing.T) {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
+	readDamageOfTheLastStore(t, r)
+	r.Outlast() // so that the others can catch up only by its results
+	for _, name := range replicas[1:] {
+		r.StartHost(name)
+	}
+	for _, name := range replicas {
+		r.Ready(name)
+	}
+	r.Check()
+	expectUndamaged(t, r, replicas...)
+}
+
+func readDamageOfTheLastStore(t *testing.T, r *hosttest.Rig) {
 	for _, name := range replicas {
 		r.Stop(name)
 	}
@@ -63,13 +80,32 @@ func TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage(t *testing.T) {
 	if why := r.Env(first).NotReady(); why == "" {
 		t.Error("it is ready")
 	}
-	r.Outlast() // so that the others can catch up only by its results
-	for _, name := range replicas[1:] {
-		r.StartHost(name)
+}
+
+// History's first segments are there, but it could not take a new store past a later one.
+func TestTheLastStoreIsNotGivenUpForAHistoryWithAGap(t *testing.T) {
+	folder := t.TempDir()
+	r := hosttest.NewWithHistory(t, 2, 0, shortRetention, folder)
+	var segments []string
+	r.Run(100)
+	for _, later := range []int{1, 3} {
+		goal := len(segments) + later
+		r.Until("history has sealed more", func() bool {
+			segments, _ = filepath.Glob(filepath.Join(folder, segment.Segments, "*"))
+			segments = slices.DeleteFunc(segments, func(path string) bool {
+				ref, ok := segment.ParseRef(segment.Segments+"/"+filepath.Base(path), 0)
+				return !ok || ref.Last < 100
+			})
+			return len(segments) >= goal
+		})
 	}
-	for _, name := range replicas {
-		r.Ready(name)
-	}
-	r.Check()
-	expectUndamaged(t, r, replicas...)
+	r.Pruned(0, r.Last())
+	r.Stop("history-0")
+	noError(t, os.Remove(segments[1]))
+	r.Start("history-0", history.Run)
+	r.Until("history gives the first results", func() bool {
+		page, err := protocol.Replay.Call(t.Context(), r.Env(first).Network.History()[0].Peer, new(protocol.ReplayRequest))
+		return err == nil && len(page.Results) > 0
+	})
+	readDamageOfTheLastStore(t, r)
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +24,10 @@ import (
 const watchEvery = time.Second
 
 var (
-	errCopied      = errors.New("a peer's store has been copied")
-	errBehind      = errors.New("a peer is seconds ahead")
-	errHistoryEnds = errors.New("it ends there too")
-	errDisputed    = errors.New("its state differs from another replica's, and no majority says which is right")
+	errCopied    = errors.New("a peer's store has been copied")
+	errBehind    = errors.New("a peer is seconds ahead")
+	errNoHistory = errors.New("this network keeps only its retention")
+	errDisputed  = errors.New("its state differs from another replica's, and no majority says which is right")
 )
 
 // A replica is a host with one open store. It takes the quickest way to the
@@ -43,7 +42,8 @@ type replica struct {
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 
-	historyLacks error // why the last replay of history failed
+	historyLacks error  // why the last replay of history failed
+	replayer     string // the history node that has given the last page
 }
 
 // run returns errCopied, errMended, the store's failure or the context's.
@@ -83,7 +83,7 @@ func (r *replica) advance(ctx context.Context) error {
 		}
 		r.copied = false
 		if r.stranded.Load() {
-			if err := r.findLog(ctx); err != nil {
+			if err := r.findLog(ctx, r.position(), false); err != nil {
 				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
 					return err
 				}
@@ -109,12 +109,11 @@ func (r *replica) advance(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// findLog fails unless a relay has the entries that follow the store's.
-func (r *replica) findLog(ctx context.Context) error {
+// findLog fails unless a relay has the group's entries after a position. With fromGenesis, relays spare all of those for some seconds.
+func (r *replica) findLog(ctx context.Context, after entry.Position, fromGenesis bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
 	defer cancel()
-	p := r.position()
-	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: p, Need: p}
+	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: after, Need: max(after, 1), FromGenesis: fromGenesis}
 	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
 	return err
 }
@@ -130,11 +129,12 @@ func (r *replica) bridge(ctx context.Context, pruned bool) error {
 	}
 	switch {
 	case !pruned:
-	case r.env.Self.Archive && r.historyLacks != nil:
+	case r.historyLacks == nil: // an archive host that has just got further
+	case r.env.Self.Archive:
 		r.env.SetBroken(fmt.Sprintf("down: its archive ends at position %d, and history does not give what follows: %v", p, r.historyLacks))
 	default:
 		r.env.SetBroken(fmt.Sprintf("down: its state ends at position %d, the log no longer reaches back there, and no replica has more; "+
-			"start one that has, or use weft restore. History does not give what follows: %v", p, cmp.Or(r.historyLacks, errHistoryEnds)))
+			"start one that has, or use weft restore. History does not give what follows: %v", p, r.historyLacks))
 	}
 	wait.For(ctx, watchEvery)
 	return nil

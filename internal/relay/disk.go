@@ -207,7 +207,7 @@ func read[Reply any](r *Relay, answer func(*logstore.View) (*Reply, error)) (rep
 	})
 	if rpc.CodeOf(err) == rpc.Failed {
 		if scrubber := r.scrubber.Load(); scrubber.Damage() == nil {
-			scrubber.Hurry() // a bad sector is no corruption to Pebble
+			scrubber.Hurry() // whatever the cause, it may be in the files
 		}
 		return nil, rpc.Errorf(rpc.NotReady, "the relay can't read its archive: %v", err)
 	}

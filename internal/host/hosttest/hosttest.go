@@ -81,6 +81,11 @@ func NewWithHistory(t *testing.T, groups, empty, retentionSeconds int, store ...
 	return start(t, groups, empty, 1, retentionSeconds, cmp.Or(store...))
 }
 
+// NewWithHistories is New with several history nodes, each with a store of its own.
+func NewWithHistories(t *testing.T, groups, historyNodes, retentionSeconds int) *Rig {
+	return start(t, groups, 0, historyNodes, retentionSeconds, "")
+}
+
 func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, store string) *Rig {
 	t.Parallel()
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})

@@ -12,7 +12,7 @@ import (
 // has lost or the operator has dropped is rpc.Pruned.
 var (
 	// Sealed says how far the node's store reaches.
-	Sealed = rpc.Define[None, SealedReply](130, "Sealed", sequencer, relay, history, operator)
+	Sealed = rpc.Define[None, SealedReply](130, "Sealed", sequencer, relay, host, history, operator)
 	// Inputs returns what an entry ran on.
 	Inputs = rpc.Define[AwaitRequest, InputsReply](131, "Inputs", gateway, operator)
 	// ListSegments returns a page of the store's segments, in order.

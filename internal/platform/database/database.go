@@ -98,8 +98,10 @@ func (b *brake) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 var errBlob = errors.New("the blob file is damaged")
 
-// IsCorruption reports whether a read failed because of damage.
-func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) }
+// IsCorruption reports whether a read failed because of damage. A bad sector counts, though not for Pebble.
+func IsCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) || errors.Is(err, syscall.EIO)
+}
 
 // IsDamage tells damage to a folder that would not open from the troubles of a
 // machine, which pass, and from another release's format. Pebble marks only some of the former.

@@ -1,0 +1,176 @@
+package host_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/lab/known"
+)
+
+// A counter leaves its group and comes back, and the other arrives. All that the group then replays, with a loss of power on the way.
+func TestHistoryReplaysMovesForAStrandedGroup(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 1, shortRetention)
+	r.Run(100)
+	r.Stop(first)
+	away := r.Last()
+	r.Move(0, 2)
+	r.Run(50)
+	r.Move(1, 0)
+	r.Run(50)
+	r.Move(0, 0)
+	r.Pruned(0, away+100)
+	for _, name := range []string{second, third} {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewCrashableMem())
+	}
+	r.Outlast()
+
+	r.StartHost(second)
+	r.Until("it has taken results from history", func() bool { return r.Metric(second, "weft_host_adopted_total") > 0 })
+	disk := r.CopyDisk(second)
+	r.Stop(second)
+	r.SetFS(second, disk)
+	// Each takes its own way, so that their digests show a difference.
+	for _, name := range []string{second, first} {
+		r.StartHost(name)
+		r.Ready(name)
+		r.Stop(name)
+	}
+	for _, name := range replicas {
+		r.StartHost(name)
+	}
+	r.Run(100)
+	r.Check()
+}
+
+// The lost group's copy of the counter gets out of date, since that goes elsewhere. Only history tells its new hosts of all that.
+func TestNewHostsEndTheCancelledMoveOfALostGroup(t *testing.T) {
+	const lost = entry.Group(2)
+	hosts := []string{"host-2-0", "host-2-1", "host-2-2"}
+	r := hosttest.NewWithHistory(t, 2, 1, shortRetention)
+	one := entry.Range{First: r.Counters[0].Address, Last: r.Counters[0].Address}
+	ask := func(request *protocol.MoveRequest) {
+		if err := mover.Request(t.Context(), r.Operator, request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.Move(0, lost)
+	r.Move(0, 0)
+	r.Pruned(lost, 0)
+	for _, name := range hosts {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewMem())
+	}
+	ask(&protocol.MoveRequest{Range: one, To: lost})
+	r.Run(50)
+	ask(&protocol.MoveRequest{Range: one, Cancel: true})
+	r.Move(0, 1)
+	r.Outlast()
+	for _, name := range hosts {
+		r.StartHost(name)
+	}
+	r.Until("no move is left", func() bool {
+		moves, err := r.Operator.Moves(t.Context())
+		return err == nil && len(moves) == 0
+	})
+	head, err := r.Operator.Latest(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range r.Operator.Hosts(lost) {
+		var kept *protocol.ScanReply
+		r.Until(m.Name+" is scanned", func() bool {
+			kept, _ = protocol.Scan.Call(t.Context(), m.Peer, &protocol.ScanRequest{At: head.Position})
+			return kept != nil
+		})
+		if len(kept.Keys) > 0 {
+			t.Errorf("%s still has %v", m.Name, kept.Keys)
+		}
+	}
+	r.Move(0, lost)
+	r.Run(100)
+	r.Check()
+}
+
+// Relays prune what two of three history nodes have. The third is the first to be asked.
+func TestAStrandedHostPassesOverAHistoryNodeThatIsBehind(t *testing.T) {
+	const behind = "history-0"
+	r := hosttest.NewWithHistories(t, 2, 3, shortRetention)
+	r.Run(100)
+	r.Stop(behind)
+	r.Pruned(0, r.Last()+100)
+	r.Start(behind, func(ctx context.Context, env *node.Env) error {
+		for _, m := range env.Network.Members() {
+			m.Peer.Close()
+		}
+		return history.Run(ctx, env)
+	})
+	r.Until("it answers", func() bool {
+		_, err := protocol.Replay.Call(t.Context(), r.Env(first).Network.Member(behind).Peer, &protocol.ReplayRequest{After: entry.Forever})
+		return err == nil
+	})
+	for _, name := range replicas {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewMem())
+	}
+	for _, name := range replicas {
+		r.StartHost(name)
+	}
+	for _, name := range replicas {
+		expectReturn(t, r, name)
+	}
+	r.Run(100)
+	r.Check()
+}
+
+// expectReturn waits until a host is ready, and fails as soon as it says that it is down.
+func expectReturn(t *testing.T, r *hosttest.Rig, name string) {
+	t.Helper()
+	var why string
+	r.Until(name+" is ready or down", func() bool {
+		why = r.Env(name).NotReady()
+		return why == "" || strings.HasPrefix(why, "down")
+	})
+	if why != "" {
+		t.Fatalf("%s: %s", name, why)
+	}
+}
+
+// The state that a host takes from history must show how far the log has been, before any relay has told it.
+func TestHistoryProvesHowFarItsResultsReach(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, shortRetention)
+	r.Run(100)
+	var page *protocol.OutcomesReply
+	r.Until("history has results", func() bool {
+		page, _ = protocol.Replay.Call(t.Context(), r.Env(first).Network.History()[0].Peer, new(protocol.ReplayRequest))
+		return page != nil && len(page.Results) > 0
+	})
+	if page.Reached.Log == 0 || page.Reached.Position < page.Through {
+		t.Errorf("results up to position %d come with the proof %+v", page.Through, page.Reached)
+	}
+}
+
+// One host has kept its disk, as the promises ask. But relays have forgotten it, and there is no history.
+func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
+	known.Bug(t, 33)
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Stop(first)
+	r.Pruned(0, r.Last()+100)
+	for _, name := range []string{second, third} {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewMem())
+	}
+	r.Outlast()
+	r.StartHost(first)
+	expectReturn(t, r, first)
+}
