@@ -10,8 +10,10 @@ All of them ended at once, under the hub's lock. To take one off the index searc
 ## Fix
 A subscription knows its place in each list, and the last of the list takes that place. So to end one takes the time that it was charged when it began, however many others there are.
 
+That left a wait of 4 s, in which the hub queued millions of events for subscriptions that were about to end. So one page of a group's events now gives one client 2²⁰ matches at most, and ends those of its subscriptions that want more. The wait was then 0.7 s, on a very busy machine.
+
 ## Tests
-`TestToTakeASubscriptionOffTheIndexMovesOneOtherAtMost`, in `internal/gateway/subscriptions`. `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents`, in `lab/audit/security`, first showed the bug.
+`TestToTakeASubscriptionOffTheIndexMovesOneOtherAtMost` and `TestOnePageGivesOneClientOnlySoManyMatches`, in `internal/gateway/subscriptions`. `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents`, in `lab/audit/security`, first showed the bug.
 
 ## Cost
-Twelve more bytes for each key, within the 128 that it was charged already. No format or message changed.
+Twelve more bytes for each key, within the 128 that it was charged already. A client with over a million matches in one page is closed, where memory allowed it about four million. No format or message changed.

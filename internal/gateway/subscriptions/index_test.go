@@ -1,9 +1,12 @@
 package subscriptions
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -36,4 +39,33 @@ func TestToTakeASubscriptionOffTheIndexMovesOneOtherAtMost(t *testing.T) {
 	if len(x.byKey) > 0 {
 		t.Errorf("%d keys are left", len(x.byKey))
 	}
+}
+
+func TestOnePageGivesOneClientOnlySoManyMatches(t *testing.T) {
+	const subscriptions = 1024
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLog()
+		hub := l.newHub(1<<30, 1<<30)
+		subscribe := func(client string) *Subscription {
+			s, err := hub.Logs(client, l.head(), Query{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(s.Close)
+			return s
+		}
+		other, greedy := subscribe("other"), subscribe("greedy")
+		for range subscriptions - 1 {
+			subscribe("greedy")
+		}
+		logs := make([]entry.Log, pageMatches/subscriptions+1)
+		l.emit(logs...)
+		time.Sleep(time.Second)
+		if _, err := greedy.Take(1, func() {}); !errors.Is(err, ErrBehind) {
+			t.Errorf("the greedy client got %v", err)
+		}
+		if events, err := other.Take(len(logs), func() {}); len(events) != len(logs) {
+			t.Errorf("the other got %d of %d events, and %v", len(events), len(logs), err)
+		}
+	})
 }

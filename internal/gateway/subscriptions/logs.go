@@ -27,6 +27,9 @@ const (
 	// inexactBytes is charged for a subscription that the index can't match exactly. It takes no such memory,
 	// but costs a few lookups for each event that it turns down, and this leaves all clients together only some dozens of them.
 	inexactBytes = 4 << 20
+	// pageMatches bounds what one page of a group's events may give to one client's subscriptions together. Everybody waits
+	// while a page is matched, and memory alone would allow some seconds of that.
+	pageMatches = 1 << 20
 )
 
 // A logFollower fetches the events of the watched groups, and hands them to subscriptions.
@@ -267,14 +270,15 @@ func (f *logFollower) match(g entry.Group, events []protocol.Event, through entr
 	f.hub.followed.Add(float64(len(events)))
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
+	given := map[string]int{}
 	for i := range events {
-		f.hold(&events[i])
+		f.hold(&events[i], given)
 	}
 	f.fetches[g].through = through
 }
 
-// hold gives an event to the subscriptions that want it, but not yet to their readers.
-func (f *logFollower) hold(e *protocol.Event) {
+// hold gives an event to the subscriptions that want it, but not yet to their readers. given counts the page's matches by client.
+func (f *logFollower) hold(e *protocol.Event, given map[string]int) {
 	f.matches = f.index.appendCandidates(f.matches[:0], &e.Log)
 	f.matches = slices.DeleteFunc(f.matches, func(s *logSubscription) bool { return !s.wants(e) })
 	if len(f.matches) == 0 {
@@ -282,7 +286,7 @@ func (f *logFollower) hold(e *protocol.Event) {
 	}
 	held := heldEvent{e.Record.Position, e.Index, newMessage(f.hub.config.EncodeEvent(e), len(f.matches))}
 	for _, s := range f.matches {
-		if !s.reserve(held.message) {
+		if given[s.client]++; given[s.client] > pageMatches || !s.reserve(held.message) {
 			s.end(ErrBehind)
 			continue
 		}
