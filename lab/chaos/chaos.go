@@ -65,6 +65,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 			return nil, fmt.Errorf("no fault %q: choose from %v", name, FaultNames())
 		}
 	}
+	config.Retention = retentionOf(config)
 	dir, err := filepath.Abs(config.Dir)
 	if err = errors.Join(err, os.MkdirAll(filepath.Dir(dir), 0o755), os.Mkdir(dir, 0o755)); err != nil {
 		return nil, err
@@ -113,6 +114,10 @@ func (s *stage) perform(r *rand.Rand, config Config) (*Result, error) {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
 			s.sleep(between(own, 100, 500))
 			s.round(own, config.Faults)
+		}
+		if name, own := lastFault(config); name != "" && s.ctx.Err() == nil {
+			s.awaitReady()
+			lastingFaults[name](s, own)
 		}
 		if name, own := lastProcedure(config); name != "" && s.ctx.Err() == nil {
 			s.awaitReady()

@@ -100,6 +100,16 @@ func TestARecordAlone(t *testing.T) {
 		}
 		panic("the record has no " + method + " with " + text)
 	}
+	failUnderAFault := func(r *checker.Record, strikesItsGateway bool) {
+		read := *last(r, "eth_getBalance", "")
+		read.Start, read.End, read.Result, read.Error = checker.Now(), checker.Now(), nil, "timed out"
+		read.Params = []json.RawMessage{read.Params[0], []byte(`"latest"`)}
+		excused := &checker.Outage{Group: checker.NoGroup, Judged: read.End}
+		if strikesItsGateway {
+			excused.Gateways = []int{read.Gateway}
+		}
+		r.Calls, r.Faults = append(r.Calls, &read), append(r.Faults, checker.Fault{Start: read.Start, End: read.End.Add(time.Second), Outage: excused})
+	}
 	for _, lie := range []struct {
 		name   string
 		breaks []checker.Promise
@@ -140,6 +150,8 @@ func TestARecordAlone(t *testing.T) {
 			again.Result, again.Code, again.Error = nil, 5, "nonce too low"
 			r.Calls = append(r.Calls, &again)
 		}},
+		{"a read fails while a disk hangs", []checker.Promise{checker.P5}, func(r *checker.Record) { failUnderAFault(r, false) }},
+		{"a read fails while its own gateway's disk hangs", nil, func(r *checker.Record) { failUnderAFault(r, true) }},
 		{"nothing runs after healing", []checker.Promise{checker.P5}, func(r *checker.Record) { r.Healed = checker.Now() }},
 		{"there are receipts without a quorum", []checker.Promise{checker.P7}, func(r *checker.Record) {
 			r.Faults = append(r.Faults, checker.Fault{End: checker.Now(), Stall: true})

@@ -45,7 +45,7 @@ var troubles = map[string]func(*stage, *rand.Rand){
 
 // FaultNames lists what Config.Faults may hold.
 func FaultNames() []string {
-	return slices.Concat(slices.Sorted(maps.Keys(mishaps)), slices.Sorted(maps.Keys(troubles)), slices.Sorted(maps.Keys(scripts)), slices.Sorted(maps.Keys(procedures)))
+	return slices.Concat(slices.Sorted(maps.Keys(mishaps)), slices.Sorted(maps.Keys(troubles)), slices.Sorted(maps.Keys(scripts)), slices.Sorted(maps.Keys(procedures)), slices.Sorted(maps.Keys(lastingFaults)))
 }
 
 func allowed[T any](all map[string]T, wanted []string) []string {
@@ -58,6 +58,10 @@ func (s *stage) round(r *rand.Rand, wanted []string) {
 	mishapNames, troubleNames, scriptNames := allowed(mishaps, wanted), allowed(troubles, wanted), allowed(scripts, wanted)
 	if names := allowed(procedures, wanted); wanted != nil && len(names) > 0 && r.IntN(len(wanted)) < len(names) {
 		procedures[pick(r, names)](s, r)
+		return
+	}
+	if names := allowed(lastingFaults, wanted); wanted != nil && len(names) > 0 && r.IntN(len(wanted)-len(allowed(procedures, wanted))) < len(names) {
+		lastingFaults[pick(r, names)](s, r)
 		return
 	}
 	if len(scriptNames) > 0 && (r.IntN(5) < 2 || len(mishapNames)+len(troubleNames) == 0) {
@@ -164,9 +168,11 @@ func (s *stage) partition(r *rand.Rand) {
 	s.separate(r, side, slices.DeleteFunc(s.except(side...), func(string) bool { return r.IntN(4) == 0 }))
 }
 
+var cutWays = []string{"not heard by", "deaf to", "cut off from", "cut off from"}
+
 func (s *stage) separate(r *rand.Rand, a, b []string) {
 	way := r.IntN(4)
-	defer s.note(&checker.Fault{}, "%v %s %v", a, []string{"not heard by", "deaf to", "cut off from", "cut off from"}[way], b)()
+	defer s.note(&checker.Fault{}, "%v %s %v", a, cutWays[way], b)()
 	if way != 1 {
 		defer s.board.cut(a, b)()
 	}

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,7 +48,7 @@ const (
 
 // Outage describes one that somebody else has caused.
 func Outage(group int, from, to checker.Time) checker.Fault {
-	return checker.Fault{What: "the group was down", Start: from, End: to, Outage: &checker.Outage{Group: group, Judged: to.Add(-outageGrace)}}
+	return checker.Fault{What: fmt.Sprintf("group %d was down", group), Start: from, End: to, Outage: &checker.Outage{Group: group, Judged: to.Add(-outageGrace)}}
 }
 
 func (s *stage) everything(r *rand.Rand) {
@@ -84,19 +85,29 @@ func (s *stage) outage(r *rand.Rand) {
 
 // takeDown calls down once the group is.
 func (s *stage) takeDown(r *rand.Rand, g int, down func()) {
+	how, mend := s.strikeGroup(r, g)
+	defer mend()
+	s.judgeOutage(g, how, down)
+}
+
+func (s *stage) strikeGroup(r *rand.Rand, g int) (how string, mend func()) {
 	hosts, how := s.group(g), pick(r, []string{"paused", "killed", "cut off", "cut off from the log"})
 	switch how {
 	case "paused":
 		s.do(launch.Pause, hosts...)
-		defer s.do(launch.Resume, hosts...)
+		return how, func() { s.do(launch.Resume, hosts...) }
 	case "killed":
 		s.do(launch.Kill, hosts...)
-		defer s.do(launch.Start, hosts...)
+		return how, func() { s.do(launch.Start, hosts...) }
 	case "cut off":
-		defer s.board.part(hosts, s.except(hosts...))()
+		return how, s.board.part(hosts, s.except(hosts...))
 	default: // it still answers everybody else
-		defer s.board.part(hosts, s.relays())()
+		return how, s.board.part(hosts, s.relays())
 	}
+}
+
+// judgeOutage lets time pass while a group is down, for the checker to demand the others' progress.
+func (s *stage) judgeOutage(g int, how string, down func()) {
 	f := &checker.Fault{Outage: &checker.Outage{Group: g}}
 	defer s.note(f, "group %d is %s", g, how)()
 	down()

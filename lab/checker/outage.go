@@ -31,6 +31,8 @@ func judged(f Fault, start Time) bool {
 	return f.Outage != nil && f.Start <= start && start <= f.Outage.Judged
 }
 
+func (o *Outage) strikes(call *Call) bool { return slices.Contains(o.Gateways, call.Gateway) }
+
 // foresee runs the transactions that an outage held up on the state at its end. One
 // that would have touched the group then was right to wait, wherever it went later.
 func (c *checker) foresee(f Fault, block verify.Block) {
@@ -53,9 +55,12 @@ func (c *checker) checkOutages() {
 				continue
 			}
 			late, group := t.confirmed() > f.End, f.Outage.Group
+			if t.confirmed() > f.Start && slices.ContainsFunc(t.sends, f.Outage.strikes) {
+				delayed[t.msg.From] = true
+			}
 			if judged(f, t.first) && !delayed[t.msg.From] && !t.touched.has(group) && !t.foreseen.has(group) && t.awaited() {
 				c.Untouched++
-				c.expect(P5, !late, "%v does not touch group %d, but waited while %s, from %v to %v", t, group, f.What, f.Start, f.End)
+				c.expect(P5, !late, "%v needs nothing that is down, but waited while %s, from %v to %v", t, f.What, f.Start, f.End)
 			}
 			delayed[t.msg.From] = delayed[t.msg.From] || late
 		}
@@ -68,8 +73,8 @@ func (t *tx) awaited() bool { return t.receipts[0].Method == "eth_sendRawTransac
 // checkAnswered demands an answer to a read that needed no group that was down.
 func (c *checker) checkAnswered(call *Call, needs groups) {
 	for _, f := range c.Faults {
-		if judged(f, call.Start) && !needs.has(f.Outage.Group) {
-			c.expect(P5, call.Error == "" && call.End < f.End, "%v does not touch group %d, but got no answer while %s: %s", call, f.Outage.Group, f.What, call.Error)
+		if judged(f, call.Start) && !needs.has(f.Outage.Group) && !f.Outage.strikes(call) {
+			c.expect(P5, call.Error == "" && call.End < f.End, "%v needs nothing that is down, but got no answer while %s: %s", call, f.What, call.Error)
 		}
 	}
 }

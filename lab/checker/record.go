@@ -92,9 +92,14 @@ type Fault struct {
 	Outage *Outage `json:"outage,omitempty"`
 }
 
-// An Outage is a fault in which one group was down, and nothing else was wrong.
+// NoGroup is the Group of an Outage that has left every group a host.
+const NoGroup = -1
+
+// An Outage is a fault that the network must bear: at most one group was down, and nothing else was wrong.
 type Outage struct {
 	Group int `json:"group"`
+	// Gateways were struck themselves, so their clients may wait.
+	Gateways []int `json:"gateways,omitempty"`
 	// Judged ends the time in which calls that don't touch the group began early enough to finish without it.
 	Judged Time `json:"judged"`
 }

@@ -165,5 +165,5 @@ func (t *tx) isCycle() bool {
 // groups is a set of them.
 type groups struct{ bits big.Int }
 
-func (g *groups) has(group int) bool { return g.bits.Bit(group) == 1 }
+func (g *groups) has(group int) bool { return group != NoGroup && g.bits.Bit(group) == 1 }
 func (g *groups) several() bool      { return g.bits.BitLen() > int(g.bits.TrailingZeroBits())+1 }
