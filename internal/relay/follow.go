@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -86,7 +85,7 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		return false
 	case p.shown.Seq > 0, p.After < m.before:
 	case len(list) > 0:
-		p.answer = &protocol.FollowReply{Entries: firstPage(list, logstore.EntrySize), Watermark: last}
+		p.answer = &protocol.FollowReply{Entries: firstPage(list, (*entry.Entry).Size), Watermark: last}
 		if n := len(p.answer.Entries); n < len(list) {
 			p.answer.Watermark = list[n].Position - 1
 		}

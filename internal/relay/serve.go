@@ -119,7 +119,7 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 		if err != nil {
 			return nil, err
 		}
-		if size += logstore.EntrySize(e); size > limits.ListBytes {
+		if size += e.Size(); size > limits.ListBytes {
 			return nil, rpc.Errorf(rpc.Invalid, "%d entries are too many for one reply", len(request.Positions))
 		}
 		switch reply.Entries = append(reply.Entries, e); {

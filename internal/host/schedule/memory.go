@@ -23,7 +23,7 @@ type memory struct {
 }
 
 // entryBytes allows for the caller's decoded copy of the transaction.
-func entryBytes(e *entry.Entry) int { return 2*len(e.Raw) + 128*len(e.Claims) }
+func entryBytes(e *entry.Entry) int { return e.Size() + len(e.Raw) }
 
 func outcomeBytes(o *entry.Outcome) int {
 	size := len(o.Output) + 128*len(o.Changes)

@@ -110,6 +110,15 @@ type Entry struct {
 	Moves []Move // almost always none
 }
 
+// Size estimates the entry's bytes in memory, which is more than on the wire. Pages and queues are cut by it, so it must count every list.
+func (e *Entry) Size() int {
+	size := 256 + len(e.Raw) + 128*len(e.Claims) + 4*len(e.Groups)
+	for i := range e.Moves {
+		size += 128 + 128*len(e.Moves[i].Keys) // a host makes a Change of each
+	}
+	return size
+}
+
 // Involves reports whether g is a participant.
 func (p *Place) Involves(g Group) bool { return slices.Contains(p.Groups, g) }
 

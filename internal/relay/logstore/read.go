@@ -14,9 +14,6 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// EntrySize estimates an entry's bytes in memory, which is more than on the wire.
-func EntrySize(e *entry.Entry) int { return 256 + len(e.Raw) + 128*len(e.Claims) }
-
 // BatchSize estimates a batch's bytes in memory.
 func BatchSize(b *entry.Batch) int {
 	size := 128
@@ -24,7 +21,7 @@ func BatchSize(b *entry.Batch) int {
 		size += 96 + len(b.Settled[i].Inputs) + len(b.Settled[i].Outputs)
 	}
 	for _, e := range b.Entries {
-		size += EntrySize(e)
+		size += e.Size()
 	}
 	for _, c := range b.Code {
 		size += len(c)
@@ -101,7 +98,7 @@ func (v *View) Follow(g entry.Group, after entry.Position) (page []*entry.Entry,
 		if err != nil {
 			return nil, 0, err
 		}
-		page, size = append(page, e), size+EntrySize(e)
+		page, size = append(page, e), size+e.Size()
 	}
 	return page, max(after, v.Head.Position), v.failure
 }
@@ -166,10 +163,10 @@ func (v *View) Find(hash common.Hash) []*entry.Entry {
 		}
 		for k := range v.ascend(in.table(hashes).bytes(hash[:hashBytes]), prefixBytes+hashBytes) {
 			if e := v.entry(in.table(entries).position(k.lastPosition())); e.Hash == hash {
-				attempts, size = append(attempts, e), size+EntrySize(e)
+				attempts, size = append(attempts, e), size+e.Size()
 			}
 			for size > limits.ListBytes {
-				size -= EntrySize(attempts[0])
+				size -= attempts[0].Size()
 				attempts = slices.Delete(attempts, 0, 1)
 			}
 		}
