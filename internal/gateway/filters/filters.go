@@ -120,24 +120,26 @@ func (r *Registry) restoreFrom(ctx context.Context, other *peers.Member) (done b
 		}
 		for _, f := range page.Filters {
 			if slices.ContainsFunc(r.keepersOf(f.ID), isSelf) {
-				r.own.apply(&protocol.KeepFilterRequest{ID: f.ID, Install: &f})
+				r.own.apply(&protocol.KeepFilterRequest{ID: f.ID, Install: &f, Granted: true})
 			}
 			after = f.ID
 		}
 	}
 }
 
-// Install gives a new filter to its keepers, which bound the room that it takes, and then its cursor to the log.
+// Install gives a new filter to its keepers, and then its cursor to the log. Every keeper that answers must have room.
 func (r *Registry) Install(ctx context.Context, f *protocol.InstalledFilter) error {
 	keepers := r.keepersOf(f.ID)
 	replies := r.ask(keepers, &protocol.KeepFilterRequest{ID: f.ID, Install: f})
-	if !slices.ContainsFunc(replies, isFound) {
-		if slices.ContainsFunc(replies, func(reply *protocol.KeepFilterReply) bool { return reply != nil }) {
-			return ErrNoRoom
-		}
-		return ErrUnreachable
+	var err error
+	switch {
+	case slices.ContainsFunc(replies, func(reply *protocol.KeepFilterReply) bool { return reply != nil && !reply.Found }):
+		err = ErrNoRoom
+	case !slices.ContainsFunc(replies, isFound):
+		err = ErrUnreachable
+	default:
+		_, err = r.change(ctx, protocol.CursorChange{ID: f.ID, Open: true, Given: f.Cursor})
 	}
-	_, err := r.change(ctx, protocol.CursorChange{ID: f.ID, Open: true, Given: f.Cursor})
 	if err != nil {
 		r.tell(keepers, &protocol.KeepFilterRequest{ID: f.ID, Remove: true})
 	}
@@ -184,7 +186,7 @@ func (r *Registry) Find(ctx context.Context, id string) (*protocol.InstalledFilt
 			lacking = append(lacking, keepers[i])
 		}
 	}
-	r.ask(lacking, &protocol.KeepFilterRequest{ID: id, Install: f})
+	r.ask(lacking, &protocol.KeepFilterRequest{ID: id, Install: f, Granted: true})
 	if cursor.Now >= cursor.UsedAt+touchBlocks {
 		_, err = r.change(ctx, protocol.CursorChange{ID: id, Given: f.Cursor})
 	}

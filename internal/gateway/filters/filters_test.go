@@ -3,6 +3,7 @@ package filters
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +124,58 @@ func TestAFilterIsGoneOnlyIfNobodyCanHaveIt(t *testing.T) {
 	}
 	if _, err := b.Find(t.Context(), "f"); !errors.Is(err, ErrNotFound) {
 		t.Errorf("a keeper that missed the removal gave %v", err)
+	}
+}
+
+// together returns a network in which gateway-1 serves the others, and a registry for gateway-0.
+func together(t *testing.T) (c *nodetest.Cluster, a, b *Registry) {
+	t.Parallel()
+	c = nodetest.New(t, cluster.Shape{Gateways: 2})
+	c.Start("sequencer-0", sequencer.Run)
+	a, b = New("gateway-0", c.Dial("gateway-0"), 8), New("gateway-1", c.Dial("gateway-1"), 8)
+	c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
+		b.Serve(env.Server)
+		<-ctx.Done()
+		return nil
+	})
+	for a.ask(a.network.Others(a.keepersOf("")), &protocol.KeepFilterRequest{})[0] == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return c, a, b
+}
+
+// The copies come back in the order of their IDs, in which the first client is over its share.
+func TestAKeeperTakesBackEveryFilterThatWasGranted(t *testing.T) {
+	c, a, b := together(t)
+	ids := []string{"z0", "z1", "z2", "z3", "z4", "a0", "a1"}
+	for _, id := range ids {
+		if err := b.Install(t.Context(), &protocol.InstalledFilter{ID: id, Client: id[:1]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.Restore(t.Context())
+	if copies := len(a.own.pageAfter("")); copies != len(ids) {
+		t.Errorf("a gateway that starts takes %d of %d copies", copies, len(ids))
+	}
+	if err := a.Install(t.Context(), &protocol.InstalledFilter{ID: "z5", Client: "z"}); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("a new filter beyond the client's share got %v", err)
+	}
+
+	lacking := New("gateway-0", c.Dial("gateway-0"), 8)
+	for _, id := range slices.Backward(ids) {
+		if _, err := lacking.Find(t.Context(), id); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if copies := len(lacking.own.pageAfter("")); copies != len(ids) {
+		t.Errorf("polls give a keeper %d of %d copies", copies, len(ids))
+	}
+}
+
+func TestAFilterNeedsRoomAtEveryKeeperThatAnswers(t *testing.T) {
+	c, _, _ := together(t)
+	full := New("gateway-0", c.Dial("gateway-0"), 0)
+	if err := full.Install(t.Context(), &protocol.InstalledFilter{ID: "f"}); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 const (
@@ -20,10 +20,13 @@ const (
 
 // A table holds the copies that one gateway keeps.
 type table struct {
-	room *share.Pool
+	// limit is shared between clients, but bounds only new filters. Whether a client has room depends on the order in
+	// which copies come, so one that has been granted is always kept. Each of those had room at some gateway, which bounds them too.
+	limit int
 
 	mu      sync.Mutex
 	byID    map[string]*record
+	counts  map[string]int // by client
 	sweptAt time.Time
 }
 
@@ -33,15 +36,16 @@ type record struct {
 }
 
 func newTable(limit int) *table {
-	return &table{room: share.NewPool(limit), byID: map[string]*record{}}
+	return &table{limit: limit, byID: map[string]*record{}, counts: map[string]int{}}
 }
 
 // apply answers protocol.KeepFilter.
 func (t *table) apply(request *protocol.KeepFilterRequest) *protocol.KeepFilterReply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if request.Install != nil && t.byID[request.ID] == nil && t.takeRoom(request.Install.Client) {
+	if request.Install != nil && t.byID[request.ID] == nil && (t.makeRoom(request.Install.Client) || request.Granted) {
 		t.byID[request.ID] = &record{filter: *request.Install}
+		t.counts[request.Install.Client]++
 	}
 	kept := t.byID[request.ID]
 	if kept == nil {
@@ -62,9 +66,13 @@ func (t *table) apply(request *protocol.KeepFilterRequest) *protocol.KeepFilterR
 	return reply
 }
 
-// takeRoom deletes unused filters if it has to.
-func (t *table) takeRoom(client string) bool {
-	if t.room.Take(client, 1) {
+func (t *table) hasRoom(client string) bool {
+	return fair.HasRoom(t.counts[client], t.limit-len(t.byID))
+}
+
+// makeRoom deletes unused filters if it has to, and reports whether the client may have one more.
+func (t *table) makeRoom(client string) bool {
+	if t.hasRoom(client) {
 		return true
 	}
 	if time.Since(t.sweptAt) < sweepInterval {
@@ -76,11 +84,14 @@ func (t *table) takeRoom(client string) bool {
 			t.remove(id)
 		}
 	}
-	return t.room.Take(client, 1)
+	return t.hasRoom(client)
 }
 
 func (t *table) remove(id string) {
-	t.room.Return(t.byID[id].filter.Client, 1)
+	client := t.byID[id].filter.Client
+	if t.counts[client]--; t.counts[client] == 0 {
+		delete(t.counts, client)
+	}
 	delete(t.byID, id)
 }
 

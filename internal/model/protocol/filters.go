@@ -75,12 +75,14 @@ type RangeEnd struct {
 	Value uint64
 }
 
-// A KeepFilterRequest that has only an ID reads the filter. Otherwise it has one more field.
+// A KeepFilterRequest that has only an ID reads the filter. Otherwise it has one more field, besides Granted.
 type KeepFilterRequest struct {
 	ID        string
 	Install   *InstalledFilter
 	AdvanceTo uint64
 	Remove    bool
+	// Granted says that the client has the filter that is to be installed already. Its copy is kept even if there is no room.
+	Granted bool
 }
 
 // A KeepFilterReply describes the gateway's copy as it was before the request, or after it if that was to install.

@@ -4621,9 +4621,9 @@ func (z *KeepFilterReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeepFilterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "Install"
 	o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x74, 0x61, 0x6c, 0x6c)
@@ -4642,6 +4642,9 @@ func (z *KeepFilterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Remove"
 	o = append(o, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendBool(o, z.Remove)
+	// string "Granted"
+	o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Granted)
 	return
 }
 
@@ -4698,6 +4701,12 @@ func (z *KeepFilterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Remove")
 				return
 			}
+		case "Granted":
+			z.Granted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Granted")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4718,7 +4727,7 @@ func (z *KeepFilterRequest) Msgsize() (s int) {
 	} else {
 		s += z.Install.Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 7 + msgp.BoolSize
+	s += 10 + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 
