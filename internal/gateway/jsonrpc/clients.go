@@ -106,11 +106,3 @@ func (c *clients) identify(r *http.Request) (*client, error) {
 	}
 	return known, nil
 }
-
-// statusOf is the HTTP status for an error of identify.
-func statusOf(err error) int {
-	if errors.Is(err, identity.ErrKeysNotLoaded) {
-		return http.StatusServiceUnavailable
-	}
-	return http.StatusUnauthorized
-}

@@ -42,6 +42,15 @@ func (e *Error) ErrorCode() int { return e.Code }
 // ErrorData implements rpc.DataError.
 func (e *Error) ErrorData() any { return e.Data }
 
+// passing gives a code to a failure that may pass, and that may befall a poll of a filter. If it had the default code,
+// viem would take its filter to be gone, install a new one, and miss the events in between.
+func passing(err error) error {
+	if _, coded := errors.AsType[*Error](err); coded {
+		return err
+	}
+	return Errorf(Internal, "%v", err)
+}
+
 const nullID = "null"
 
 // appendReply starts a reply, up to the value of its last member.

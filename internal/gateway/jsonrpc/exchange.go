@@ -261,8 +261,8 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	if !e.from.Allow() {
 		return nil, e.exceeded("rate")
 	}
-	if err := ctx.Err(); err != nil { // the client has left
-		return nil, err
+	if err := ctx.Err(); err != nil { // the client has left, or the gateway is stopping
+		return nil, passing(err)
 	}
 	if !e.reads.Take(e.name, 1) {
 		return nil, e.exceeded("reads in flight")

@@ -173,7 +173,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		s.limited.WithLabelValues("key").Inc()
-		respond(w, statusOf(err), appendFailure(nil, nullID, err))
+		if errors.Is(err, identity.ErrKeysNotLoaded) {
+			respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))
+		} else { // that too may pass, at a gateway that has yet to hear of a new key
+			respond(w, http.StatusUnauthorized, appendFailure(nil, nullID, Errorf(InvalidRequest, "%v", err)))
+		}
 	case websocket.IsWebSocketUpgrade(r):
 		s.serveSocket(w, r, from)
 	case r.Method == http.MethodPost:
@@ -207,7 +211,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 			status = http.StatusServiceUnavailable
 		}
 		w.Header().Set("Connection", "close")
-		respond(w, status, appendFailure(nil, nullID, err))
+		respond(w, status, appendFailure(nil, nullID, passing(err)))
 		return
 	}
 	setDeadline(w, time.Time{})
