@@ -28,6 +28,11 @@ func (c *Chain) Events(ctx context.Context, filter protocol.Filter, first, last 
 	return c.gather(ctx, filter, first, &gathering{last: last, maxBytes: limits.EventBytes, whole: true})
 }
 
+// BlockEvents is Events for one block, which a client can't ask for in parts. So only the room for the context's reply bounds them.
+func (c *Chain) BlockEvents(ctx context.Context, filter protocol.Filter, first, last entry.Position) ([]protocol.Event, error) {
+	return c.gather(ctx, filter, first, &gathering{last: last, unbounded: true})
+}
+
 // EventsAfter returns all the matching events after a position, up to last or, if those
 // are too many or more than maxBytes, to an earlier one. It says which. A reader that goes
 // on from there misses none and sees none twice, whichever hosts answer.
@@ -85,8 +90,9 @@ func (c *Chain) gatherRecent(ctx context.Context, filter protocol.Filter, first 
 
 // A gathering merges the groups' pages. It keeps within its bounds by ending the range earlier.
 type gathering struct {
-	maxBytes int
-	whole    bool // fail instead
+	maxBytes  int
+	whole     bool // fail instead
+	unbounded bool
 
 	mu       sync.Mutex
 	last     entry.Position
@@ -131,7 +137,9 @@ func (g *gathering) forget(from entry.Position) {
 	})
 }
 
-func (g *gathering) full(count int) bool { return count > limits.Events || g.bytes > g.maxBytes }
+func (g *gathering) full(count int) bool {
+	return !g.unbounded && (count > limits.Events || g.bytes > g.maxBytes)
+}
 
 // trim drops the latest transactions' events, but never those of the first.
 func (g *gathering) trim() {

@@ -101,7 +101,7 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, last, err := e.bounds(ctx, head, c.to)
+	lastBegins, last, err := e.bounds(ctx, head, c.to)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,11 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := e.chain.Events(ctx, c.filter, first, last)
+	gather := e.chain.Events
+	if first == lastBegins {
+		gather = e.chain.BlockEvents
+	}
+	found, err := gather(ctx, c.filter, first, last)
 	if errors.Is(err, chain.ErrTooMany) {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v: ask for a shorter range", err)
 	}

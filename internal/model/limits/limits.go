@@ -61,7 +61,7 @@ const (
 
 // The limits of one read.
 const (
-	// Events and EventBytes bound an answer of eth_getLogs. Each is more than one transaction has the gas to emit.
+	// Events and EventBytes bound an answer of eth_getLogs for more than one block. Each is more than one transaction has the gas to emit.
 	Events     = 50_000
 	EventBytes = 24 << 20
 	// SearchTime is about how long a host searches for one page of events. The page then ends, however empty.
