@@ -21,3 +21,8 @@ A question to members that the caller has picked stays with those, since `weft v
 ## Cost
 
 A lookup in a map for each question, which was not measured. A list that is mixed from several groups is still fixed: it is asked only beside the lead's hosts, or with a deadline.
+
+## Review
+
+A tester who had not written the fix read how a question follows its list: with members that are gone but still open, with an empty list, and with two changes in a row. The pool's fetches pass the list as the network gave it out.
+The reproducer was run again, and had changed only by its mark. Nothing was found.

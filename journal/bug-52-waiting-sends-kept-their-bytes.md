@@ -20,3 +20,11 @@ Nothing refers to the text from then on, and a resend drops its own copy of the 
 ## Cost
 
 A few allocations for each send whose request has over 1 KiB; not measured. A gateway can now hold as many large transactions as `waiting` says, which takes more memory than before.
+
+## Review
+
+A tester who had not written the fix tried the same with reads. While a group was paused, one client made calls of 17 KB to it. After 1,600 of them, its transactions that did not touch the group were told that the gateway had no room.
+A read needs its text while it waits, and since [bug 63](bug-63-a-gateways-memory.md) it counts for more.
+
+Now a read that takes over 16 KiB, with its batch, starts only while its client holds no more than a third of the room (`holdDecoded`). The rest is left for sends, and the same run refuses none.
+`TestReadsThatWaitLeaveTheirClientRoomForSends` shows it. The cost is that a client with over 170 MiB of large reads in flight is told to try again, where that was 256.

@@ -43,3 +43,10 @@ The four reproducers on real processes are in `lab/audit/security` and `lab/audi
 
 At first a job whose submission had gone unanswered kept its stake while it asked for the next. A few of them could fill the client's stake, and then wait for one another for ever. Now such a job gives its own back first.
 And a transaction had to fit within the limit as a whole, so a client's small ones could keep its large one waiting.
+
+## Review
+
+A tester who had not written the fix followed every way to a submission, in the pool and in the lane, repeated runs and runs on guesses included. Each passes the quota or the offer's bound until the job is saved.
+Honest bursts on a network from `weft init`, with and without a key, found [bug 87](bug-87-a-stake-taken-out-of-turn.md). The remainder had no test, and now has one.
+
+The changes to existing tests took marks off, gave the scripted gateway a meter, and let a spring settle before the submissions are released. None is less strict.

@@ -35,3 +35,23 @@ The six reproducers are in `lab/audit/reads` and `lab/audit/security`.
 ## Cost
 
 One more pass over each read's text, and two over a batch's. A client that is short of memory has large runs made twice. Fewer large batches and calls fit in a client's share at once. None of this was measured.
+
+## Review
+
+A tester who had not written the fix attacked a network from `weft init` on four busy cores. The reproducers allow 3,000 MiB.
+
+| One client sends | The gateway's peak |
+|---|---|
+| Estimates and calls that revert with up to 760 KB of control characters, which JSON makes six times as long | 1.7 GB |
+| Method names, or ids, of 4 MB | 1.7 and 1.9 GB |
+| Filters with 100,000 addresses | 0.8 GB |
+| 3,500 transactions behind nonce gaps, each with an access list of 5,600 addresses | **4.1 GB.** Now 1.6 |
+| 99,000 waits, in batches, for one transaction whose receipt has 120 KB. The limit on calls was raised for this | **6 GB,** where the test killed it. Now 1.1 |
+
+- **Access lists.** The pool counted a transaction's encoding, but kept it decoded, and twice: 200 that counted as 24 MiB kept 175. Now it counts what the list can become (`Tx.Bytes`), and decodes it only at its client's turn for a core.
+  `TestAWaitingTransactionIsCountedAsItIsDecoded`, in `txpool`. The cost is that such a transaction takes up to five times as much of `waiting`.
+- **Waits.** One step's answers were a list of callbacks, which kept every batch's replies until the last was given. Now each is dropped as it is given, and a batch lets go of its replies.
+  `TestASendsCallbackKeepsNoAnswerOnceItsBatchHasEnded`, in `jsonrpc`.
+- Peaks varied from run to run by gigabytes. That was [bug 97](bug-97-a-stale-collector-percentage.md).
+
+The changes to existing tests only took marks off, or added to the tests.

@@ -19,3 +19,10 @@ A request knows its place in its job's list, and is swapped with the last. That 
 ## Cost
 
 Eight bytes for each request. The requests for one transaction are no longer answered in their order of arrival.
+
+## Review
+
+A tester who had not written the fix read each pass over a job's requests, and found none that repeats. 99,000 waits for one large receipt did not hold up the loop, but filled the memory: see [bug 63](bug-63-a-gateways-memory.md#review).
+
+They were also encoded one after another on the goroutine that gave other clients' answers of that step, and sent its questions to other nodes. Now a client with many answers has a goroutine of its own (`submit/callers.go`),
+which `TestOneClientsManyAnswersHoldUpNoOthers` shows. A bystander's longest wait in that attack is 0.2 s.

@@ -20,3 +20,8 @@ In doubt, a transaction that was in the log before the job arrived is free. A la
 ## Cost
 
 A deployer whose own attempt was placed but never confirmed to its gateway, as when a lane dies with it, needs the operator to become the sponsor. A submission that is repeated while its attempt is unsettled is still recognised by its tag.
+
+## Review
+
+A tester who had not written the fix read each place that names a job the author. The log's answer to a copy is a duplicate, and the lane returns another gateway's copy of a job that it has, so neither counts.
+What is left is documented: of two clients that send the same new bytes, the one whose attempt the log takes is the deployer. The reproducer was run again, and had changed only by its mark. Nothing was found.

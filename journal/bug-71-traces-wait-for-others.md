@@ -19,3 +19,7 @@ The reproducer in `lab/audit/reads`.
 ## Cost
 
 Encoding a trace now counts towards its client's half core, so one client gets large traces more slowly. That was not measured.
+
+## Review
+
+A tester who had not written the fix checked by reading that no trace holds a shared turn while it waits, and that the turns for large outputs end with their calls. The reproducer was run again, and had changed only by its mark. Nothing was found.

@@ -21,3 +21,8 @@ A gateway refuses them with go-ethereum's words, unless the cluster file has `li
 ## Cost
 
 A factory that is deployed by a presigned transaction, and is not in the genesis, needs the operator's leave. The cluster file has a new setting.
+
+## Review
+
+A tester who had not written the fix sent a network from `weft init` an unprotected transaction by both methods, in batches over a WebSocket: as it was, with a type byte of 0, with a byte added, and wrapped in a string.
+Each was refused, and so was one signed for the dev network's ID. The reproducer had changed only by its mark. Nothing was found.

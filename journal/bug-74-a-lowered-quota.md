@@ -19,3 +19,8 @@ A debt is converted when the quota is lowered, so that it takes as long to pay o
 ## Cost
 
 Protocol, and the format of Raft's records: `TeamUsage.GasPerSecond`. A gateway's first report after the change may be converted as a whole, so a team can get one burst of the lower quota for free.
+
+## Review
+
+A tester who had not written the fix had a team fill its quota of 400M gas a second on real processes, with transactions of 1.4M and 14M, and lowered it to 2M. The team's next transaction ran at once, and so did one every 2 s after that.
+The reproducer had changed only by its mark. Nothing was found.

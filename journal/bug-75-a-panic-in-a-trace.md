@@ -19,3 +19,7 @@ Those goroutines recover too (`ethapi/survive.go`), and the call fails with "met
 ## Cost
 
 None.
+
+## Review
+
+A tester who had not written the fix listed every goroutine that a gateway starts. No other runs the EVM for a read, and a run that panics gives its core back. Predictions of transactions do not recover, as the hosts' runs of them don't. Nothing was found.

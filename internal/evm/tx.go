@@ -27,7 +27,15 @@ type Tx struct {
 	Message
 	Hash common.Hash
 	Raw  []byte
+
+	listBytes int // of its access list's encoding
 }
+
+// Bytes bounds the memory that a transaction takes once it is decoded, besides its own fields.
+func (tx *Tx) Bytes() int { return len(tx.Raw) + listGrowth*tx.listBytes }
+
+// An access list grows by listGrowth at most as it is decoded. One of its elements takes leastTupleBytes before that.
+const listGrowth, leastTupleBytes = 4, 23
 
 var anyHead = &types.Header{Number: new(big.Int), Difficulty: new(big.Int), GasLimit: entry.BlockGasLimit}
 
@@ -73,7 +81,12 @@ func Check(raw []byte, chainID uint64) (*Tx, error) {
 
 // Decode reads a transaction that has passed Check, without the cost of its
 // signature. Hash is left unset, and Data points into raw.
-func Decode(raw []byte, sender common.Address) (*Tx, error) {
+func Decode(raw []byte, sender common.Address) (*Tx, error) { return decode(raw, sender, true) }
+
+// Skim is Decode for bytes that have yet to be checked. It leaves out the access list, which can take milliseconds.
+func Skim(raw []byte) (*Tx, error) { return decode(raw, common.Address{}, false) }
+
+func decode(raw []byte, sender common.Address, withList bool) (*Tx, error) {
 	txType, body := byte(types.LegacyTxType), raw
 	if len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType) {
 		txType, body = raw[0], raw[1:]
@@ -99,7 +112,7 @@ func Decode(raw []byte, sender common.Address) (*Tx, error) {
 	tx.Value.SetBytes(f.bytes(32))
 	tx.Data = f.bytes(MaxTxBytes)
 	if txType != types.LegacyTxType {
-		tx.AccessList = f.accessList()
+		tx.AccessList, tx.listBytes = f.accessList(withList)
 	}
 	if f.err != nil {
 		return nil, fmt.Errorf("malformed transaction: %w", f.err)
@@ -144,15 +157,16 @@ func (f *fields) bytes(limit int) (b []byte) {
 	return b[:len(b):len(b)]
 }
 
-func (f *fields) accessList() types.AccessList {
+func (f *fields) accessList(decodes bool) (list types.AccessList, bytes int) {
 	if f.err != nil {
-		return nil
+		return nil, 0
 	}
 	var content, rest []byte
-	if content, rest, f.err = rlp.SplitList(f.rest); len(content) == 0 {
-		return nil
+	if content, rest, f.err = rlp.SplitList(f.rest); len(content) == 0 || !decodes {
+		return nil, len(content)
 	}
-	var list types.AccessList
+	tuples, _ := rlp.CountValues(content) // if that fails, so does the decoding
+	list = make(types.AccessList, 0, min(tuples, len(content)/leastTupleBytes))
 	f.err = rlp.DecodeBytes(f.rest[:len(f.rest)-len(rest)], &list)
-	return list
+	return list, len(content)
 }

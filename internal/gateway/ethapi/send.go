@@ -3,7 +3,6 @@ package ethapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -149,7 +148,8 @@ func unknown(result txpool.Result, cause error) error {
 	if result.Saved {
 		state = "is saved but has no receipt yet: ask for it, or send the same bytes again"
 	}
-	return &jsonrpc.Error{Code: codeUnknown, Message: fmt.Sprintf("%s: transaction %s %s", why, result.Tx.Hash, state), Data: result.Tx.Hash}
+	hash := result.Tx.Hash.Hex()
+	return &jsonrpc.Error{Code: codeUnknown, Message: why + ": transaction " + hash + " " + state, Data: hash}
 }
 
 func rawTransaction(params []gjson.Result, most int) ([]byte, error) {

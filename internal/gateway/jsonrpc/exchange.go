@@ -57,7 +57,9 @@ func (e *exchange) of(request []byte) *exchange {
 func (e *exchange) parse() gjson.Result {
 	request := e.request
 	e.request = nil
-	return parse(request)
+	parsed := parse(request)
+	recycle(request) // that was a copy
+	return parsed
 }
 
 // A call is one well-formed element of a request.
@@ -175,6 +177,7 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 			reply = append(append(reply, ','), answer...)
 		}
 	}
+	clear(answers) // whoever answered a send may keep its callback for a while
 	if len(reply) == 0 {
 		return nil
 	}

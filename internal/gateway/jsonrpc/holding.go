@@ -44,14 +44,17 @@ func (h *holding) use(keeps int) (done func()) {
 
 // lend counts a send as a user until it hands its transaction over, or ends. A small request has nothing to give back.
 func (h *holding) lend(ctx context.Context, c *call) (_ context.Context, done func()) {
-	h.mu.Lock()
-	isSmall := h.bytes <= waitBytes
-	h.mu.Unlock()
-	if isSmall {
+	if h.size() <= waitBytes {
 		return ctx, func() {}
 	}
 	done = h.use(waitBytes + len(c.id))
 	return share.WithHandOver(ctx, done), done
+}
+
+func (h *holding) size() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.bytes
 }
 
 func (h *holding) release() {

@@ -5,9 +5,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
@@ -68,4 +70,51 @@ func TestASendThatHasBeenHandedOverNeitherCountsNorKeepsItsRequest(t *testing.T)
 			})
 		}
 	}
+}
+
+func TestReadsThatWaitLeaveTheirClientRoomForSends(t *testing.T) {
+	large := `{"jsonrpc":"2.0","id":1,"method":"stalled_wait","unused":"` + strings.Repeat("a", 34_000) + `"}`
+	short := `{"jsonrpc":"2.0","id":1,"method":"stalled_wait"}`
+	for name, body := range map[string]string{"large calls": large, "batches": "[" + strings.Repeat(short+",", 599) + short + "]"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, stall := newServer(t, cluster.Limits{HeldBytes: 16 << 20}, map[string]Send{
+					"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) { done(raw("1"), nil) },
+				}), make(stalled)
+				if err := s.api.Reads.RegisterName("stalled", stall); err != nil {
+					t.Fatal(err)
+				}
+				var posts sync.WaitGroup
+				for range 100 {
+					posts.Go(func() { post(s, "/", body) })
+					synctest.Wait()
+				}
+				if _, reply := post(s, "/", request(1, "send", "")); gjson.Get(reply, "result").Raw != "1" {
+					t.Errorf("a send gets %s", reply)
+				}
+				close(stall)
+				posts.Wait()
+			})
+		})
+	}
+}
+
+// Whoever answers sends may keep their callbacks until it has answered many more.
+func TestASendsCallbackKeepsNoAnswerOnceItsBatchHasEnded(t *testing.T) {
+	const batches, each = 40, 1 << 20
+	var callbacks []func(Result, error)
+	s := newServer(t, cluster.Limits{}, map[string]Send{
+		"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+			callbacks = append(callbacks, done)
+			done(func(b []byte) []byte { return append(b, strings.Repeat("1", each)...) }, nil)
+		},
+	})
+	before := liveBytes()
+	for range batches {
+		post(s, "/", "["+request(1, "send", "")+"]")
+	}
+	if kept := liveBytes() - before; kept > batches*each/2 {
+		t.Errorf("%d MiB are kept", kept>>20)
+	}
+	runtime.KeepAlive(callbacks)
 }

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -266,13 +267,13 @@ var (
 func (s *Server) hold(client string, body io.Reader) (request []byte, err error) {
 	for err == nil {
 		if len(request) == cap(request) {
-			size := min(max(2*cap(request), 1024), s.limits.RequestBytes+1)
+			size := min(max(2*cap(request), leastRequestBytes), s.limits.RequestBytes+1)
 			if !s.heldBytes.Take(client, size-cap(request)) {
 				s.limited.WithLabelValues("memory").Inc()
 				err = errNoRoom
 				break
 			}
-			request = append(make([]byte, 0, size), request...)
+			request = grow(request, size)
 		}
 		var n int
 		n, err = body.Read(request[len(request):cap(request)])
@@ -290,6 +291,25 @@ func (s *Server) hold(client string, body io.Reader) (request []byte, err error)
 	}
 	s.heldBytes.Return(client, cap(request))
 	return nil, err
+}
+
+// Most requests fit in leastRequestBytes, and share those buffers.
+const leastRequestBytes = 1 << 10
+
+var requests = sync.Pool{New: func() any { return new([leastRequestBytes]byte) }}
+
+func grow(request []byte, size int) []byte {
+	if size == leastRequestBytes {
+		return requests.Get().(*[leastRequestBytes]byte)[:0]
+	}
+	defer recycle(request)
+	return append(make([]byte, 0, size), request...)
+}
+
+func recycle(request []byte) {
+	if cap(request) == leastRequestBytes {
+		requests.Put((*[leastRequestBytes]byte)(request[:leastRequestBytes]))
+	}
 }
 
 // weightOf returns what hold has taken for a request.

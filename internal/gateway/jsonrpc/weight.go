@@ -35,9 +35,11 @@ func (e *exchange) holdDecoded(c *call) (int, error) {
 	}
 	weight := textCopies*len(c.raw) + valueBytes*values
 	if weight <= smallCallBytes {
-		return 0, nil
+		weight = 0
 	}
-	if !e.heldBytes.Take(e.name, weight) {
+	// A read may wait for a group that is down, and keeps its request meanwhile. That must leave its client room for sends (P5).
+	own := e.held.size()
+	if own+weight > smallCallBytes && !e.heldBytes.HasSpare(e.name, own) || weight > 0 && !e.heldBytes.Take(e.name, weight) {
 		e.limited.WithLabelValues("memory").Inc()
 		return 0, errNoRoom
 	}

@@ -52,6 +52,9 @@ func TestWhatRequestsKeepWhileTheyWaitIsWithinTheLimit(t *testing.T) {
 				for range cap(replies) {
 					posts.Go(func() {
 						_, reply := post(s, "/", body)
+						if elements := gjson.Parse(reply); elements.IsArray() { // the last is a call, and may be turned away by itself
+							reply = elements.Get("@reverse.0").Raw
+						}
 						replies <- strings.Clone(reply[:min(len(reply), 200)])
 					})
 					synctest.Wait()

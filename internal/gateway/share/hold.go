@@ -55,6 +55,13 @@ func (p *Pool) takeSpare(client string, n int) bool {
 	return true
 }
 
+// HasSpare reports whether a client holds at most half as much as is free, or else no more than own.
+func (p *Pool) HasSpare(client string, own int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.held[client] <= max(p.free/2, own)
+}
+
 type handOverKey struct{}
 
 // WithHandOver returns the context for a call whose request is counted until HandOver calls done.

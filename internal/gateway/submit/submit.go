@@ -43,12 +43,15 @@ type Pipeline struct {
 	pool   *txpool.Pool // only the world's loop may use it
 	stats  *stats
 	intake intake
+
+	callers map[<-chan struct{}]*caller // only the loop may use it
+	answers answers
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
 	c := cache.New(rand.Uint64(), runner.Codes())
-	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c)}
+	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}}
 	p.stats, p.intake.loop = newStats(p), p.world.Loop
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
@@ -110,7 +113,7 @@ func (g guide) Load(client string, address common.Address) {
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
 // as txpool.Request describes, and done must not block. Unless the error is a txpool.Invalid, the result has the transaction's hash.
 func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error)) {
-	tx, err := evm.Decode(raw, common.Address{})
+	tx, err := evm.Skim(raw)
 	checked := err != nil || len(raw) > evm.MaxTxBytes
 	if checked { // which finds the words that clients expect
 		if tx, err = evm.Check(raw, p.env.Cluster.ChainID); err != nil {
@@ -123,21 +126,11 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 		return
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-	r := &txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Patience: patience}
-	arrived, w := time.Now(), p.world
-	var stop func() bool
-	r.Done = func(result txpool.Result, err error) {
-		w.Later(func() {
-			stop()
-			if err == nil {
-				p.stats.answered(time.Since(arrived))
-			}
-			done(result, err)
-		})
-	}
-	p.intake.add(r.Client, func() {
-		stop = context.AfterFunc(ctx, func() { p.intake.add(r.Client, func() { p.pool.Abandon(r, ctx.Err()) }) })
-		p.pool.Receive(r)
+	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Patience: patience}, arrived: time.Now(), done: done}
+	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
+	p.intake.add(c.Client, func() {
+		p.join(ctx, c)
+		p.pool.Receive(&c.Request)
 		share.HandOver(ctx) // the pool counts its transactions itself
 	})
 }

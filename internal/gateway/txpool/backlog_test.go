@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -159,4 +160,59 @@ func TestOneClientsHoldsDoNotCloseAnothersWindow(t *testing.T) {
 	}
 	_, longest := stop()
 	atMost(n, "a mint's wait", longest, 4*promptly)
+}
+
+// The client has given up, and its transaction ends before it sends the same bytes again. By then the cores have a long queue.
+func TestAResendOfWhatHasJustEndedCostsNothing(t *testing.T) {
+	n := start(t, setup{})
+	g, tx := n.gateways[0], n.newAccount().into(0, 0)
+	first := g.take(tx)
+	g.Abandon(&first.request, context.DeadlineExceeded)
+	n.pass(3 * time.Second)
+	for _, about := range []topic{coreWork, nonces, outcomes, others} {
+		g.holdAnswers[about] = true
+	}
+	if position := g.take(tx).runs(0); position != first.attempts()[0].Position {
+		t.Errorf("its receipt has position %d", position)
+	}
+
+	g.holdAnswers = [topics]bool{}
+	n.pass(10 * time.Second)
+	late := g.take(tx)
+	if late.answered {
+		t.Error("its result is kept for good")
+	}
+	late.runs(promptly)
+}
+
+// Each client gives up after 100 ms, and its resend takes 50 ms to arrive. So a third of the outcomes find no request.
+func TestResendsAddNoWorkToABacklog(t *testing.T) {
+	const burst = 2000
+	n := start(t, setup{})
+	n.perGas = 100 * time.Nanosecond
+	g, checks, receipts := n.gateways[0], 0, 0
+	g.onTask = func(task *txpool.Task) {
+		if _, checked := task.Gas(); checked {
+			checks++
+		}
+	}
+	var send func(tx *evm.Tx)
+	send = func(tx *evm.Tx) {
+		s := g.take(tx)
+		n.send(100*ms, nil, func() {
+			if g.Abandon(&s.request, context.DeadlineExceeded); s.err == nil {
+				receipts++
+			} else {
+				n.send(50*ms, nil, func() { send(tx) })
+			}
+		})
+	}
+	for range burst {
+		send(n.newAccount().into(0, 0))
+	}
+	n.until("all have receipts", 10*time.Second, func() bool { return receipts == burst })
+	if g.Counts().Unknown < burst {
+		t.Fatal("there was no backlog")
+	}
+	atMost(n, "signature checks", checks, burst)
 }

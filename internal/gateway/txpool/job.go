@@ -60,6 +60,8 @@ type job struct {
 	tag      uint64 // of its protocol.TransactionKey
 	requests []*Request
 	serial   uint64 // its place in the order of arrival
+	// mayMissClient means that a request for it has been given up or repeated. See lateResults.
+	mayMissClient bool
 
 	state state
 	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored
@@ -294,7 +296,10 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	}
 	j.settle(j.owedFor(place, outcome))
 	if p.age(j) > backlogAge {
-		j.client.lateUntil = p.clock.Now() + gapPatience
+		j.client.lateUntil, j.mayMissClient = p.clock.Now()+gapPatience, true
+	}
+	if j.mayMissClient {
+		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
 	}
 	p.noteAttempt(j)
 	p.end(j, nil)

@@ -116,6 +116,7 @@ type Pool struct {
 	witnesses []entry.Witness
 
 	deadlines deadlines
+	late      lateResults
 	room      room
 	cores     cores
 	senders   senders
@@ -152,6 +153,7 @@ func (p *Pool) Flush() time.Duration {
 		p.tickedAt = now
 		p.expireRequests()
 		p.shedExcess()
+		p.late.expire(now)
 		p.retryParked()
 		p.probeWaitingSenders()
 		p.watchLane()

@@ -48,7 +48,12 @@ func (i Invalid) Unwrap() error { return i.Err }
 // Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
 func (p *Pool) Receive(r *Request) {
 	j := p.find(r.Tx.Hash)
-	if j == nil {
+	if j != nil {
+		j.mayMissClient = true
+	} else if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
+		p.answer(r, late.Result, nil)
+		return
+	} else {
 		if j = p.newJob(r.Tx, r.Client); j == nil {
 			p.answer(r, Result{Tx: r.Tx}, errFull)
 			return
@@ -72,6 +77,7 @@ func (p *Pool) Abandon(r *Request, err error) {
 	if j == nil {
 		return
 	}
+	j.mayMissClient = true
 	last := len(j.requests) - 1
 	j.requests[r.place], j.requests[last].place = j.requests[last], r.place
 	j.requests[last], j.requests = nil, j.requests[:last]

@@ -86,7 +86,7 @@ func (p *Pool) makeRoom(j *job, name string) bool {
 	if !r.all.admits(c.footprint.all) {
 		return false
 	}
-	j.client, r.clients[name], j.footprint.all = c, c, jobBytes+len(j.tx.Raw)
+	j.client, r.clients[name], j.footprint.all = c, c, jobBytes+j.tx.Bytes()
 	c.footprint.all, r.all.total = c.footprint.all+j.footprint.all, r.all.total+j.footprint.all
 	r.young.Push(arrival{j, p.clock.Now()})
 	return true

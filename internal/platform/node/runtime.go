@@ -53,9 +53,7 @@ func paceCollector(role cluster.Role) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var garbage, allocated float64
 	last, goal := time.Now(), memoryGoalBytes[role]
-	if os.Getenv("GOMEMLIMIT") != "" {
-		goal = 0
-	}
+	hasLimit := os.Getenv("GOMEMLIMIT") != ""
 	afterEachCollection(func() {
 		metrics.Read(samples)
 		total, live := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
@@ -67,8 +65,14 @@ func paceCollector(role cluster.Role) {
 		live = max(live, leastHeapBytes)
 		least := max(live/2, min(live, mostGarbageBytes[role]))
 		debug.SetGCPercent(int(100 * max(garbage, least) / live))
-		if goal > 0 { // it gives way to what is live, so that the node never does nothing but collect
+		switch {
+		case hasLimit:
+		case goal > 0: // it gives way to what is live, so that the node never does nothing but collect
 			debug.SetMemoryLimit(int64(max(goal, 1.25*live)))
+		default:
+			// This is more than the percentage allows. But after the next collection that applies to whatever is live
+			// then, until this function is called again, and on busy cores that can take seconds.
+			debug.SetMemoryLimit(int64(2*live + 2*mostGarbageBytes[role]))
 		}
 	})
 }
