@@ -29,20 +29,31 @@ many round trips. That cannot be avoided: the key's writers wait for that long, 
 
 The review below added three things to this.
 
+### A search that never ended
+
+A job could aim only 30 s ahead, and found one link of a list with each run. So one with 500 links of 90 ms that followed the block never ended, and held up its sender's later nonces.
+The tester of this fix found three more ways to that, and mended all four.
+
+| Why it never ended | Now |
+|---|---|
+| Each link cost a run | From its second reservation on, a job's runs alternate with a *scout* (`lane/serial/scout.go`): a run that is suspended at each missing witness, for sixteen run times in all. A link costs a round trip. And a job can aim an hour ahead |
+| A leader that stalls begins no block, so the number that the job had aimed at came later, and all its keys changed | The aim follows that number (`keepAim`). The job wakes shortly before, and is run again if the block's ancestry has changed |
+| The lane returned the job, as it does for code that the log lacks or a group that is slow for a moment, and its reservations began again at the shortest | Their length goes back to the gateway, and comes with the next offer (`Outlasted`) |
+| A heavy job with fewer than two voids stayed at its gateway, which aims 30 s ahead at most | One that misses even that goes to the lane. If it is not saved, it is refused there |
+
 ## What is left
 
-Each has a test in `gateway/txpool/long_search_test.go` that is expected to fail.
-
-- **A search that follows a busy key stops that key's writers for as long as it takes,** and anybody can write one for any contract that has a getter.
-  With 500 links of 90 ms, other clients waited for up to 10 s in the first two minutes, and 19 s in the first five. The stops go on doubling, to a minute or two, but come ever more seldom.
-  To bound them would leave such a saved transaction without an end. Only an attempt that could be ordered without its witnesses would avoid both (`TestNoSearchStopsABusyKeysWritersForLong`).
-- **A job can't aim more than 30 s ahead.** One whose keys follow the block, and take longer than that to find, never ends, and holds up its sender's later nonces.
-  Aiming further would only move the limit, and lengthen the stops above (`TestASearchThatFollowsTheBlockForOverHalfAMinuteEnds`).
+**A search that follows a busy key stops that key's writers for a round trip for each link,** and anybody can write one for any contract that has a getter. Gas pays for about 8,000 links.
+With 500 links and trips of 1 ms, other clients now wait for 2.2 s at most, where it was 19 s and growing. With trips of 80 ms it is 19 s in the first five minutes. The stops double until the search ends, but come ever more seldom.
+To bound them would leave such a saved transaction without an end. Only an attempt that could be ordered without its witnesses would avoid both, and with that a group that is down would hold up entries in the log, against P5.
+`TestNoSearchStopsABusyKeysWritersForLong`, in `gateway/txpool/long_search_test.go`, shows it, and is expected to fail.
 
 ## Tests
 
 - `gateway/txpool/reservation_test.go`: heavy writers, with keys that also follow the block, with an exact attempt, and with four clients; first transactions as the writers;
   a search that needs several reservations; and the share of one client's holds. All fail without the fix.
+- `gateway/txpool/long_search_test.go`: a search of 500 links that follows the block, with near and distant hosts; one beside a leader that keeps stalling; and one that is too long for its gateway.
+  Each fails without its row of the table above. The search with near hosts ends after 32 s, and that with distant ones after 14 minutes.
 - `lab/sim`: `TestSavedTransactionEndsWhileHeavyCallsMoveItsKeys`. It fails without the fix.
 - The reviewers' `TestAuditAHoldForOneTransactionDoesNotStopOtherHotContracts` and `TestAuditASavedTransactionRunsThoughHeavyOnesKeepMovingItsKeys`, and on real
   processes `TestAuditOneSavedTransactionDoesNotFreezeTheLane` and `TestAuditOneHeavyTransactionDoesNotStopTheLane`.
@@ -51,7 +62,7 @@ On the scripted network the long call now ends after about 4 s, and another clie
 
 ## Cost
 
-- **Protocol:** `SubmitRequest` has a new field, `Reserved`, which changes Raft's records, and the updates have a new kind. The golden files were recorded again.
+- **Protocol:** `SubmitRequest` has a new field, `Reserved`, which changes Raft's records, and the updates have a new kind. `Offered` and `Returned` have a new field. The golden files were recorded again.
 - **Speed:** a client whose transactions all need holds gets half of the lane at most. While there is a reservation, the writers of its keys wait, and heavy ones run in the lane. Throughput was not measured.
 - **Availability:** a transaction that is not saved, and whose keys take longer than a hold to find while they move, is refused with "try again later". Before, its holds grew without bound.
 
@@ -72,3 +83,6 @@ The half share is for each client, so many clients together can take the whole l
 | One gateway is cut off from the lane, and uses its own | That lane went on writing the reserved keys, and the search did not end in a minute | A lane heeds another's reservation, for two thirds of a second after each news of it |
 
 The unmarked tests of `long_search_test.go` show these. **Cost:** a search that does follow a busy key ends later: after 41 s and not 37 s with 60 links, and after 131 s and not 70 s if it follows the block too.
+
+A tester sent a search of 600 accounts, with runs of about 0.3 s, to real processes on a busy machine. It followed the block's number and a counter that was written 50 times a second.
+Without scouts it had no receipt after 100 s and six reservations. With them it ended after 84 s, in its third, and no writer waited for over 2.2 s. Nobody but their author has tried to break the scouts.

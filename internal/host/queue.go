@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // A light run leaves at most about 1 MB, and a heavy one 5 MB. So these bound how far outcomes overshoot their limit.
@@ -46,6 +47,25 @@ func (e *engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
 		e.storeNow.raise()
 	}
 	return e.heavyRuns.take(e.lightRuns.take(buffer[:0], lightAtOnce, through), heavyAtOnce, through)
+}
+
+// progress lets gateways tell a group that lags from one that is down.
+func (e *engine) progress() *protocol.ProgressReply {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	taken := e.graph.Watermark()
+	if e.current() && taken >= entry.Position(e.follower.last.Load()) {
+		taken = entry.Forever
+	}
+	return &protocol.ProgressReply{Light: e.lightRuns.begun(taken), Heavy: e.heavyRuns.begun(taken)}
+}
+
+// begun returns the position before the first task that waits, or else the one up to which tasks have been taken in.
+func (q *runQueue) begun(taken entry.Position) entry.Position {
+	if len(q.waiting) > 0 {
+		return q.waiting[0].Entry.Position - 1
+	}
+	return taken
 }
 
 // finish is called with the lock held.

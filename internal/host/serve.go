@@ -22,6 +22,14 @@ func (h *host) serve() {
 	handle(h, protocol.Scan, (*engine).scan)
 	handle(h, protocol.Slots, (*engine).slots)
 	handle(h, protocol.Digest, (*engine).digest)
+	// Inline, since a goroutine would queue behind the very runs that it is to tell of.
+	protocol.Progress.HandleInline(h.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.ProgressReply, error)) {
+		if e := h.engine.Load(); e != nil {
+			reply(e.progress(), nil)
+		} else {
+			reply(nil, h.notReady())
+		}
+	})
 	protocol.Await.HandleInline(h.env.Server, func(_ context.Context, request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
 		if e := h.engine.Load(); e != nil {
 			e.await(request, reply)

@@ -74,6 +74,7 @@ func (l *Lane) export() {
 	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })
 	counter("steps_aside", "Waits outside the chain, for witnesses or code.", func(c counts) uint64 { return c.StepsAside })
 	counter("holds", "Times that the lane served one transaction alone.", func(c counts) uint64 { return c.Holds })
+	counter("scouts", "Runs that waited for each witness, to find the keys of a long list.", func(c counts) uint64 { return c.Scouts })
 	counter("reservations", "Times that it kept the keys of one saved transaction still.", func(c counts) uint64 { return c.Reservations })
 	counter("turned_down", "Attempts that got no position.", func(c counts) uint64 { return c.TurnedDown })
 	counter("late", "Predictions that missed their block.", func(c counts) uint64 { return c.Late })

@@ -72,6 +72,7 @@ func (g *gateway) addMarks() {
 	marks["pool retries a void attempt"] += int(c.Voids)
 	marks["pool offers a transaction"] += int(c.Offers)
 	marks["pool adopts an orphan"] += int(c.Adopted)
+	marks["pool brakes for a group that lags"] += int(c.Brakes)
 	marks["pool loads a page"] += int(c.Pages)
 	marks["pool times out"] += int(c.TimeOuts + c.Reoffered)
 	g.w.addFinisherMarks(c.Finisher)
@@ -152,7 +153,7 @@ func (g *gateway) inspect() {
 		g.arrivals = g.arrivals[1:]
 	}
 	s, waiting := g.pool.Status(), 0
-	for _, state := range [...]string{"core", "nonce", "group", "credit", "retry"} {
+	for _, state := range [...]string{"core", "nonce", "group", "hosts", "credit", "retry"} {
 		waiting += s.InState[state]
 	}
 	// A transaction that is in the log can't be shed, and a small one counts for less than one of Waiting.

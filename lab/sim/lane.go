@@ -113,6 +113,7 @@ func (l *lane) addMarks() {
 	marks["lane runs an attempt again"] += int(c.Reruns)
 	marks["lane sets a transaction aside"] += int(c.StepsAside)
 	marks["lane holds for a transaction"] += int(c.Holds)
+	marks["lane sends a scout"] += int(c.Scouts)
 	marks["lane reserves a transaction's keys"] += int(c.Reservations)
 	marks["lane has an attempt turned down"] += int(c.TurnedDown)
 	marks["lane misses a block"] += int(c.Late)

@@ -233,6 +233,19 @@ func (o gatewayWorld) Balance(address common.Address, done func(entry.Witness, e
 	}, done)
 }
 
+func (o gatewayWorld) Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error)) {
+	fallible(o.remote, func() (*protocol.ProgressReply, error) {
+		var best entry.Position
+		for _, h := range o.w.groups[group] {
+			reached, _ := call(o.node, h.node, patience, func(reply func(entry.Position, status)) { reply(h.progress(), answered) })
+			if best = max(best, reached); best >= max(enough, 1) {
+				break
+			}
+		}
+		return &protocol.ProgressReply{Light: best, Heavy: best}, nil
+	}, done)
+}
+
 func (o remote) Outcome(at *entry.Place, done func(*entry.Outcome, error)) {
 	place := *at
 	fallible(o, func() (*entry.Outcome, error) { return protocol.ReceiptPart.Of(o.outcome(&place)), nil }, done)

@@ -14,6 +14,17 @@ import (
 
 func (h *host) current() bool { return h.w.now < h.currentUntil }
 
+// progress goes by the entries that have been run, since a simulated host has no queue of them.
+func (h *host) progress() entry.Position {
+	if h.graph == nil {
+		return 0
+	}
+	if _, executed := h.graph.Prefix(); executed < h.graph.Watermark() || !h.current() {
+		return executed
+	}
+	return entry.Forever
+}
+
 func askOutcome(from *node, g entry.Group, request *protocol.AwaitRequest) (*entry.Outcome, bool) {
 	return askGroup(from, g, func(h *host, reply func(*entry.Outcome, status)) { h.await(request, reply) })
 }

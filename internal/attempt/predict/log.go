@@ -27,8 +27,9 @@ const (
 
 	leastFor = time.Second
 
-	// maxAhead bounds the blocks that a run aims past the last one heard of.
-	maxAhead = 600
+	// MostAhead bounds how far a run aims past the last block that was heard of. It is
+	// enough for as many keys as a transaction has gas for, one after another, with round trips of 0.3 s.
+	MostAhead = time.Hour
 )
 
 // A Log is what a node knows of the log's end, from the sequencers' replies.
@@ -154,7 +155,7 @@ func (l *Log) IsCongested(since time.Duration) bool {
 // so the clock never makes one void. Runs therefore aim a little ahead. An early attempt waits, and a late one is predicted again.
 func (l *Log) EnvAt(sentAt time.Duration) evm.Env {
 	heard := l.wall / entry.BlockInterval
-	ahead := int(min(max((sentAt+l.offset)/entry.BlockInterval-heard, 0), maxAhead))
+	ahead := int(min(max((sentAt+l.offset)/entry.BlockInterval-heard, 0), MostAhead/entry.BlockInterval))
 	for n := len(l.envs); n <= ahead; n++ {
 		last := l.envs[n-1]
 		seconds := max(last.Time, uint64((heard+time.Duration(n))*entry.BlockInterval/time.Second))

@@ -134,6 +134,9 @@ func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy b
 // Reuse gives the runner the accesses of a run that is of no more use, as memory for its next.
 func (r *Runner) Reuse(accesses []evm.Access) { r.machine.Recycle(&evm.Result{Accesses: accesses}) }
 
+// Abort is for a Source, and ends the run at its next access.
+func (r *Runner) Abort() { r.guesses = 0 }
+
 // Guess returns a value for the key that is being read, and the site to train with its real value.
 func (r *Runner) Guess(k *entry.Key, known *cache.Known) (common.Hash, cache.Site) {
 	r.guesses--

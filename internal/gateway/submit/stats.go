@@ -148,6 +148,7 @@ func (s *stats) export(f promauto.Factory) {
 	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
 	counter("offers", "Transactions sent to the lane.", nil, func(c *counts) uint64 { return c.Offers })
 	counter("returned", "Transactions that the lane has sent back.", nil, func(c *counts) uint64 { return c.Returned })
+	counter("brakes", "Times that a group fell behind, so that the rate of its transactions was limited.", nil, func(c *counts) uint64 { return c.Brakes })
 	counter("adopted", "Orphans taken over.", nil, func(c *counts) uint64 { return c.Adopted })
 	counter("bulk_pages", "Pages of a contract's state that were fetched in bulk.", nil, func(c *counts) uint64 { return c.Pages })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_busy_seconds_total", Help: "Time for which the pool's loop has worked."}, func() float64 {

@@ -51,7 +51,7 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 	switch {
 	case j.state.isWaiting() && (j.credit != nil || j.prepared != nil):
 		return "holds credit or a run while it waits"
-	case (j.state == queued || j.state == awaitingCredit || j.state == awaitingGroup) != (j.queue != nil):
+	case (j.state == queued || j.state == awaitingCredit || j.state == awaitingGroup || j.state == awaitingHosts) != (j.queue != nil):
 		return "is in the wrong queue, or in none"
 	case j.state == awaitingWrite && !listening[j]:
 		return "listens to no write"

@@ -19,6 +19,7 @@ const (
 	// In these it holds nothing but its bytes, and so do its sender's later nonces.
 	awaitingNonce  state = iota // its sender's earlier transactions
 	awaitingGroup               // a group that is suspected to be down
+	awaitingHosts               // its turn with a group that lags
 	awaitingCredit              // its flow's turn with the lane
 	resting                     // a moment, after something has failed
 
@@ -36,7 +37,7 @@ const (
 	ended
 )
 
-var stateNames = [ended]string{"nonce", "group", "credit", "retry", "core", "core", "witnesses", "write", "block", "check", "lane", "log", "outcome"}
+var stateNames = [ended]string{"nonce", "group", "hosts", "credit", "retry", "core", "core", "witnesses", "write", "block", "check", "lane", "log", "outcome"}
 
 func (s state) isWaiting() bool { return s <= resting }
 
@@ -94,7 +95,10 @@ type nature struct {
 	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group      entry.Group   // the last that it waited for
 	needsGroup bool          // and that is not in doubt
+	lagging    entry.Group   // the last whose brake it waited for
+	passed     []*brake      // those that have let it go
 	setbacks   int           // voids, and runs in the lane that went over the budget
+	outlasted  uint8         // see protocol.Returned
 	reserved   bool          // its last run writes a key that the lane has reserved
 	exact      bool          // the sequencers take only an exact attempt
 	insists    bool          // see protocol.Offered
@@ -301,6 +305,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	if j.mayMissClient {
 		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
 	}
+	p.watchGroups(place.Groups)
 	p.noteAttempt(j)
 	p.end(j, nil)
 }

@@ -69,6 +69,7 @@ func (p *Pool) offer(j *job) {
 		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.reads)),
 		Client: j.client.name, Flow: j.credit.id, Replaces: j.replaces,
 		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified, Admitted: j.admitted,
+		Outlasted: j.nature.outlasted,
 	}
 	for i := range o.Keys {
 		o.Keys[i] = p.claim(run, i)
@@ -288,6 +289,7 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 
 func (p *Pool) returned(j *job, r *protocol.Returned) {
 	p.counts.Returned++
+	j.nature.outlasted = max(j.nature.outlasted, r.Outlasted)
 	if r.Ambiguous {
 		j.noteUnanswered()
 	}

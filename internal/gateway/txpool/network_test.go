@@ -59,11 +59,15 @@ type network struct {
 	relaySeq  uint64        // unless it is 0, relays have the log only this far
 	hostsTake time.Duration // for an outcome, give or take a half, however many they are asked for
 	logTakes  time.Duration
-	perGas    time.Duration   // what a run takes
-	slowFor   *common.Address // hosts give no outcome of an entry that claims a key of it
+	stalled   bool                  // the leader does nothing, so no block begins
+	farBy     [groups]time.Duration // how much longer than usual each takes to give a witness
+	perGas    time.Duration         // what a run takes
+	slowFor   *common.Address       // hosts give no outcome of an entry that claims a key of it
 
 	hostsNeed   time.Duration // for each entry, one after the other. Their witnesses lag accordingly
 	hostsFreeAt time.Duration
+	// vouchAhead has hosts that lag give witnesses up to a key's first writer that they have yet to run, as real ones do.
+	vouchAhead bool
 }
 
 type logged struct {
@@ -144,7 +148,7 @@ func (n *network) send(delay time.Duration, held func() bool, deliver func()) {
 
 func (n *network) step() {
 	n.now += hop
-	if n.now%entry.BlockInterval == 0 {
+	if n.now%entry.BlockInterval == 0 && !n.stalled {
 		n.apply()
 	}
 	for _, g := range n.gateways {
@@ -259,6 +263,21 @@ func (n *network) attempts(hash common.Hash, seq uint64) (found []logged) {
 func (n *network) watermark() entry.Position {
 	done, _ := slices.BinarySearchFunc(n.log, n.now+1, func(e logged, at time.Duration) int { return cmp.Compare(e.doneAt, at) })
 	return entry.Position(done)
+}
+
+// witnessedAt returns the position as of which the hosts would give a key's witness.
+func (n *network) witnessedAt(k entry.Key) entry.Position {
+	ran, at := n.watermark(), entry.Position(len(n.log))
+	if !n.vouchAhead {
+		return ran
+	}
+	for _, w := range slices.Backward(n.versions[k]) {
+		if w.AsOf <= ran {
+			break
+		}
+		at = w.AsOf - 1
+	}
+	return at
 }
 
 // heat makes a key hot for ten seconds, and waits until the gateways have heard that.

@@ -135,14 +135,16 @@ func (l *loop) Hung(entry.Group) {}
 func (l *loop) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
 	n := l.n
 	n.story.fetched(l.name, group, wants)
-	after := slices.MaxFunc(wants, func(a, b protocol.Want) int { return cmp.Compare(a.After, b.After) }).After
-	l.ask(others, func() bool { return n.down[group] || n.watermark() < after }, func() func() {
+	isBehind := func(want protocol.Want) bool { return n.witnessedAt(want.Key) < want.After }
+	due := n.now + n.farBy[group]
+	l.ask(others, func() bool { return n.now < due || n.down[group] || slices.ContainsFunc(wants, isBehind) }, func() func() {
 		reply := &protocol.WitnessReply{Watermark: n.watermark()}
 		for _, want := range wants {
 			if l.GroupOf(want.Key.Address) != group {
 				return func() { done(nil, errors.New("the key has moved")) }
 			}
-			reply.Witnesses = append(reply.Witnesses, entry.Witness{Value: n.valueAt(want.Key, reply.Watermark), AsOf: reply.Watermark})
+			at := n.witnessedAt(want.Key)
+			reply.Witnesses = append(reply.Witnesses, entry.Witness{Value: n.valueAt(want.Key, at), AsOf: at})
 		}
 		return func() { done(reply, nil) }
 	})
@@ -177,7 +179,7 @@ func (l *loop) Slots(group entry.Group, request *protocol.SlotsRequest, done fun
 func (l *loop) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
 	encoded, _ := request.MarshalMsg(nil) // the sequencer stamps its own copy
 	due := l.n.now + l.n.logTakes
-	l.ask(submissions, func() bool { return l.n.now < due }, func() func() {
+	l.ask(submissions, func() bool { return l.n.now < due || l.n.stalled }, func() func() {
 		request := new(protocol.SubmitRequest)
 		if _, err := request.UnmarshalMsg(encoded); err != nil {
 			l.n.Fatal(err)
@@ -342,6 +344,20 @@ func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Plac
 			place = &e.Place
 		}
 		return func() { done(place, nil) }
+	})
+}
+
+func (g *gateway) Progress(group entry.Group, _ entry.Position, done func(*protocol.ProgressReply, error)) {
+	n := g.n
+	g.ask(others, nil, func() func() {
+		reached := n.watermark()
+		if int(reached) == len(n.log) {
+			reached = entry.Forever
+		}
+		if n.down[group] {
+			return func() { done(nil, errors.New("no host answers")) }
+		}
+		return func() { done(&protocol.ProgressReply{Light: reached, Heavy: reached}, nil) }
 	})
 }
 

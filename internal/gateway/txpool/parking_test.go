@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // The nonce that changes the route comes later, and through another gateway. So many are parked that they are run again only every 5 s.
@@ -72,9 +71,8 @@ func TestCallsThatNeedNoWitnessWaitForHostsThatLag(t *testing.T) {
 	}
 }
 
-// An account's first transaction writes to that account's group, which must hold up nothing (P5). So nothing holds these back while that group lags.
+// An account's first transaction writes to that account's group, which must hold up nothing (P5). So no witness holds these back while that group lags.
 func TestFirstTransactionsCannotLeaveTheirSendersGroupBehind(t *testing.T) {
-	known.Bug(t, 68)
 	to := addressIn(0, "contract")
 	n := start(t, setup{contracts: map[common.Address]cluster.Account{to: {Code: program.New().Op(vm.STOP).Bytes()}}})
 	n.gateways[0].take(n.newAccount().call(0, to, nil)).runs(promptly)

@@ -5,7 +5,7 @@
 // credit (credit.go). It takes no locks, and builds on no attempt.
 //
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
-// core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go).
+// core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (brakes.go).
 //
 // No outcome is decided here: see package finish. The one promise that rests on this package is that a refused submission
 // never executes, and refuse, in refusal.go, keeps it. The rest decides only how long things take.
@@ -51,6 +51,8 @@ type World interface {
 	Find(hash common.Hash, seq uint64, done func(*entry.Place, error))
 	// FindRecent is Find in only as much of the log as the relays have, so it needs no history, and nil proves nothing.
 	FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error))
+	// Progress tries each of a group's hosts once, until one has got as far as enough. It returns the furthest that any has.
+	Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error))
 	// Balance reads an account's balance at the end of the log.
 	Balance(address common.Address, done func(entry.Witness, error))
 }
@@ -91,6 +93,7 @@ type Counts struct {
 	TimeOuts   uint64 // waits for an update that were given up
 	Reoffered  uint64 // for want of a report
 	Adopted    uint64
+	Brakes     uint64 // times that a group lagged, so that its work was limited
 	Pages      uint64 // of a contract's state, fetched in bulk
 	Finisher   finish.Counts
 }
@@ -123,6 +126,7 @@ type Pool struct {
 	probes    probes
 	writes    writes
 	parked    parked
+	brakes    brakes
 	flows     map[flowKey]*flow
 	lane      laneLink
 }
@@ -155,6 +159,7 @@ func (p *Pool) Flush() time.Duration {
 		p.shedExcess()
 		p.late.expire(now)
 		p.retryParked()
+		p.adjustBrakes()
 		p.probeWaitingSenders()
 		p.watchLane()
 		p.checkOnParticipants()

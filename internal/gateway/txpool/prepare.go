@@ -26,6 +26,8 @@ const (
 	blockMargin = 2 * time.Millisecond
 	// An aim allows for no more than mostQueued of waiting for a core. Otherwise a job would still wait for its block long after an overload.
 	mostQueued = time.Second
+	// A job that misses its block although it has aimed mostLead ahead goes to the lane, which ends it or has it refused.
+	mostLead = 30 * time.Second
 	// After so many missed blocks a job may become urgent.
 	missesToUrge = 2
 	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
@@ -73,7 +75,7 @@ func (p *Pool) missedBlock(j *job) {
 		if !s.isUrgent {
 			took -= max(s.queuedFor-mostQueued, 0)
 		}
-		s.lead = min(2*took, time.Minute/2)
+		s.lead = min(2*took, mostLead)
 	}
 	s.aim, s.misses, s.isUrgent = 0, s.misses+1, false
 	s.certain, s.reached = 0, 0
@@ -317,6 +319,9 @@ func (p *Pool) submitInTime(j *job) {
 		p.setState(j, awaitingBlock)
 		p.clock.After(p.log.UntilNextBlock(), p.waker(j))
 	case timing == predict.Late || p.log.Timing(run, aim, now+blockMargin) == predict.Late:
+		if j.search.lead == mostLead {
+			j.nature.hot, j.nature.setbacks = true, max(j.nature.setbacks, setbacksToLane)
+		}
 		p.missedBlock(j)
 		p.awaitCore(j)
 	default:
@@ -324,7 +329,7 @@ func (p *Pool) submitInTime(j *job) {
 	}
 }
 
-// admit sends a job on its way, unless it is not saved, and its run shows that it must be refused.
+// admit sends a job on its way, unless it is not saved, and its run shows that it must be refused or has to wait.
 func (p *Pool) admit(j *job, send func(*job)) {
 	result := j.prepared.run.Result
 	switch {
@@ -334,6 +339,9 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		return
 	case errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
 		p.checkFunds(j)
+		return
+	}
+	if p.awaitHosts(j) {
 		return
 	}
 	if refusal := p.askQuota(j); refusal == protocol.Postponed {

@@ -204,6 +204,8 @@ func (p *Pool) reasonForWait(j *job) string {
 			return fmt.Sprintf("group %d is working off a backlog and too many transactions wait for it", j.nature.group)
 		}
 		return fmt.Sprintf("group %d is not answering in time and too many transactions wait for it", j.nature.group)
+	case awaitingHosts:
+		return fmt.Sprintf("group %d is overloaded", j.nature.lagging)
 	case awaitingNonce:
 		if first := j.sender.first(); first.state == awaitingGroup {
 			return p.reasonForWait(first)

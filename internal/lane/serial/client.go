@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -89,7 +90,7 @@ func (c *client) leave(now time.Duration) { c.jobs, c.leftAt = c.jobs-1, now }
 
 func (all *clients) sweep(now time.Duration) {
 	for n := min(all.kept.Len(), 1+all.kept.Len()/int(clientLife/sweepEvery/2)); n > 0; n-- {
-		if c := all.kept.Pop(); c.jobs > 0 || now-c.leftAt < clientLife {
+		if c := all.kept.Pop(); c.jobs > 0 || now-c.leftAt < clientLife || now < c.reservesAt {
 			all.kept.Push(c)
 		} else {
 			delete(all.byName, c.name)
@@ -219,16 +220,25 @@ func (l *Lane) awaitsChain() bool {
 func (l *Lane) aimHeld(j *job) {
 	now := l.clock.Now()
 	soonest := l.chain.aimAt(now)
+	l.keepAim(j)
 	if j.aim >= max(soonest, now+j.runTime()) {
 		return
 	}
 	least := max(2*j.cost, j.runTime()*5/4) + l.log.RoundTrip
 	if l.reserved.job == j {
-		j.ahead = max(min((l.reserved.until-now)/2, mostAhead), least)
+		j.ahead = max(min((l.reserved.until-now)/2, predict.MostAhead), least)
 	} else {
 		j.ahead = max(min(j.ahead*3/2, l.longestHold()/2), least)
 	}
-	j.aim = soonest + j.ahead
+	j.aim, j.block = soonest+j.ahead, 0
+}
+
+// keepAim has a job go on aiming at the number of the block that its runs have read. A leader
+// that stalls begins no block meanwhile, so the number comes later than it was expected.
+func (l *Lane) keepAim(j *job) {
+	if l.reserved.job == j && j.aim != 0 && j.block != 0 {
+		j.aim += time.Duration(int64(j.block-l.log.EnvAt(j.aim).Block)) * entry.BlockInterval
+	}
 }
 
 // keep notes a held job's run, so that it need not be repeated after a wait. It returns the copy that lasts.
@@ -237,6 +247,9 @@ func (j *job) keep(p prediction) prediction {
 	run.Result = new(*run.Result)
 	run.Result.Accesses = slices.Clone(run.Result.Accesses)
 	j.kept = prediction{Run: &run, cells: slices.Clone(p.cells[:len(run.Result.Accesses)])}
+	if run.Result.ReadNumber {
+		j.block = run.Env.Block
+	}
 	return j.kept
 }
 
@@ -245,6 +258,9 @@ func (l *Lane) keptRun(j *job) prediction {
 	p := j.kept
 	j.kept, j.blockAt = prediction{}, 0
 	if p.Run == nil || l.hold.job != j || l.log.Timing(p.Run, j.aim, l.clock.Now()) == predict.Late {
+		return prediction{}
+	}
+	if l.keepAim(j); l.reserved.job == j && l.log.Timing(p.Run, j.aim, max(j.aim, l.clock.Now())) != predict.InTime { // its block has another ancestry now
 		return prediction{}
 	}
 	for i, c := range p.cells { // they may have been dropped
@@ -264,7 +280,7 @@ func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
 	if l.reserved.job == j {
 		l.endHold(j)
 		j.stage = deferred
-		if l.reserved.isOpen {
+		if l.reserved.isOpen || now < l.closesAt(j) { // to renew its witnesses, and its run if need be
 			j.blockAt = min(at, l.closesAt(j))
 		}
 	}

@@ -77,11 +77,11 @@ type job struct {
 
 	// While it goes alone, its runs have an aim of their own. It stays out of the chain until that is the chain's too.
 	aim, ahead time.Duration // and how far ahead that was when it was chosen
+	block      uint64        // the number that they have read there, or 0
 	kept       prediction    // its last run, which may yet stand
 	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
 
-	outlasted uint8 // its reservations that were too short
-	furthest  int   // the most keys that it has had witnesses of in them, before its first guess
+	furthest int // the most keys that it has had witnesses of in its reservations, before its first guess
 	// followsWrites means that it has got no further in a reservation that was open.
 	followsWrites bool
 
@@ -166,7 +166,7 @@ func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 func (l *Lane) giveBack(j *job, reason protocol.Reason, code []protocol.CodeRef) {
 	l.Counts.Returned++
 	report := l.reportTo(j.gateway, 0)
-	report.Returned = append(report.Returned, protocol.Returned{Ticket: j.Ticket, Reason: reason, Replaces: j.Replaces, Ambiguous: j.ambiguous, Code: code})
+	report.Returned = append(report.Returned, protocol.Returned{Ticket: j.Ticket, Reason: reason, Replaces: j.Replaces, Ambiguous: j.ambiguous, Code: code, Outlasted: j.Outlasted})
 	l.forget(j)
 }
 

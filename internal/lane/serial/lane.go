@@ -8,7 +8,7 @@
 // that was turned down, the lane walks the chain from its start, and runs again whatever has other inputs. See repair.go.
 //
 // No job stops the others for long. One that must go alone gets short holds (client.go), and if it is saved and those
-// are not enough, a reservation, which stops only the writers of its keys (reserve.go).
+// are not enough, a reservation, which stops only the writers of its keys (reserve.go). It then finds those in a round trip each (scout.go).
 //
 // Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
 //
@@ -75,6 +75,7 @@ type Counts struct {
 	StepsAside       uint64 // waits outside the chain, for witnesses or code
 	Holds            uint64 // times that the lane served one transaction alone
 	Reservations     uint64 // times that it kept the keys of one transaction still
+	Scouts           uint64 // runs that waited for each witness
 	TurnedDown       uint64
 	Late             uint64 // predictions that missed their block
 	Voids            uint64
@@ -165,6 +166,10 @@ func (l *Lane) work() bool {
 			break
 		}
 		l.absorb(j)
+		if l.takesScout(j) {
+			spent += max(l.sendScout(j), time.Microsecond)
+			continue
+		}
 		spent += max(l.predict(j, l.keptRun(j)), time.Microsecond)
 	}
 	return spent > 0

@@ -28,8 +28,8 @@ const (
 	longReservation  = 2 * time.Second
 	// An open reservation closes once so many runs in a row have got no further.
 	stallsToClose = 3
-	// mostAhead bounds how far ahead the job's runs aim, since a predict.Log can't see much further.
-	mostAhead = 30 * time.Second
+	// Beyond steadyReservation, they grow only as fast as their job gets further in them.
+	steadyReservation = time.Minute
 	// The gateways are told of the keys again after announceEvery.
 	announceEvery = cache.ReservedFor / 3
 	// Another lane, such as that of a gateway which can't reach this one, keeps them still for heededFor
@@ -45,7 +45,8 @@ type reservations struct {
 	job          *job // nil if there is none
 	since, until time.Duration
 	cells        []*cell
-	furthest     int // see job.furthest
+	furthest     int    // see job.furthest
+	scoutGas     uint64 // of the job's last run, if a scout is to follow that
 	announcedAt  time.Duration
 	writers      []*job        // wait for its end
 	stoppedAt    time.Duration // when the first of them that is another client's came, or 0
@@ -65,15 +66,15 @@ func (l *Lane) beginReservation() {
 	r, now := &l.reserved, l.clock.Now()
 	for r.waiting.Ready() {
 		j := r.waiting.Pop()
-		length := l.shortestReservation(j) << j.outlasted
-		isLong := j.outlasted > 0 && length > longReservation
+		length := l.shortestReservation(j) << j.Outlasted
+		isLong := j.Outlasted > 0 && length > longReservation
 		if wait := j.client.reservesAt - now; isLong && wait > 0 {
 			l.clock.After(min(wait, time.Second), func() { l.admit(j) }) // it may have run elsewhere by then
 			continue
 		}
 		l.Counts.Reservations++
 		r.job, r.since, r.until, r.furthest, j.aim = j, now, now+length, 0, 0
-		r.isOpen, r.aim, r.stoppedAt = isLong && !j.followsWrites, 0, 0
+		r.isOpen, r.aim, r.stalls, r.stoppedAt, r.scoutGas = isLong && !j.followsWrites, 0, 0, 0, 0
 		l.admit(j)
 		return
 	}
@@ -96,11 +97,10 @@ func (l *Lane) sweepReservation() {
 		l.beginReservation()
 	case j == nil:
 	case now >= r.until:
-		// Beyond the furthest aim, more time is of use only to a job that gets further with it.
-		if r.until-r.since < 2*mostAhead || r.furthest > j.furthest*5/4 {
-			j.outlasted++
+		if length := r.until - r.since; length < steadyReservation || r.furthest > j.furthest*5/4 && length < 2*predict.MostAhead {
+			j.Outlasted++
 		}
-		j.furthest = max(j.furthest, r.furthest)
+		j.furthest = max(j.furthest*7/8, r.furthest) // the network may have become slower for good
 		l.endReservation(j)
 		if j.stage == deferred { // for its block
 			l.admit(j)
@@ -127,6 +127,9 @@ func (l *Lane) reserve(p prediction) {
 	found := slices.IndexFunc(p.cells, func(c *cell) bool { return !c.witnessed })
 	r.furthest = max(r.furthest, found)
 	r.isOpen = r.isOpen && l.staysOpen(p, found)
+	if found >= 0 && r.job.Outlasted > 0 && (!r.isOpen || r.stalls == 0) {
+		r.scoutGas = p.Gas
+	}
 	var added []*cell
 	for _, c := range p.cells {
 		if !c.reserved && !r.isOpen {

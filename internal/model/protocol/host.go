@@ -32,6 +32,8 @@ var (
 	// Slots returns a page of one contract's storage at once. Its values are recent, but of no one position, so they
 	// are only good as guesses. A host has little time for this, and beyond that says rpc.NotReady.
 	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, lane, operator)
+	// Progress says at once how far a host has got with running its entries, also while it is behind the log.
+	Progress = rpc.Define[None, ProgressReply](74, "Progress", gateway, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
@@ -52,6 +54,12 @@ type WitnessReply struct {
 	Witnesses []entry.Witness
 	// Watermark is how far the host has the log. A witness that stops short of it has an unfinished writer next.
 	Watermark entry.Position
+}
+
+// A ProgressReply has the positions up to which a host has begun the light and the heavy entries, but for those
+// that lack an input. It has entry.Forever if the host has all of the log, and no such entry waits for a core.
+type ProgressReply struct {
+	Light, Heavy entry.Position
 }
 
 // A ReadRequest names keys of one group and a saved position.

@@ -37,12 +37,13 @@ type Offered struct {
 	AgeMicros int64  // since it came to the gateway
 	Term      uint64 // of the Lane, as its gateway knew it. Once that has passed, the gateway offers it anew
 
-	Next     uint64         // the sender's first nonce without an attempt, as far as the gateway knows
-	Replaces entry.Position // its void attempt, if any
-	Insists  bool           // its nonce seemed to be taken, but the leader has said that it is free
-	Exact    bool           // the sequencer takes only an exact attempt
-	Heavy    bool           // its run needs more than the usual budget of gas
-	Verifies bool           // its run checks signatures or proofs
+	Next      uint64         // the sender's first nonce without an attempt, as far as the gateway knows
+	Replaces  entry.Position // its void attempt, if any
+	Insists   bool           // its nonce seemed to be taken, but the leader has said that it is free
+	Exact     bool           // the sequencer takes only an exact attempt
+	Heavy     bool           // its run needs more than the usual budget of gas
+	Verifies  bool           // its run checks signatures or proofs
+	Outlasted uint8          // see Returned
 
 	// Admitted, unless it is nil, is the most that its quota lets its first attempt add.
 	Admitted *Addition
@@ -114,6 +115,9 @@ type Returned struct {
 	Code      []CodeRef      // for CodeMissing
 	Needs     Addition       // for NotAdmitted
 	Absent    common.Address // for GroupAbsent: one of that group's
+	// Outlasted counts its reservations that were too short. It comes back with the next offer, or a
+	// transaction that is returned now and then would never get a long one.
+	Outlasted uint8
 }
 
 // A CodeRef names a contract's code.

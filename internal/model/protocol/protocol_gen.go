@@ -7292,8 +7292,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -7313,6 +7313,7 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Exact)
 	o = msgp.AppendBool(o, z.Heavy)
 	o = msgp.AppendBool(o, z.Verifies)
+	o = msgp.AppendUint8(o, z.Outlasted)
 	if z.Admitted == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -7332,8 +7333,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7415,6 +7416,11 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Verifies")
 		return
 	}
+	z.Outlasted, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outlasted")
+		return
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -7452,7 +7458,7 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {
@@ -8152,6 +8158,75 @@ func (z *PendingAttempt) Msgsize() (s int) {
 		s += z.Entry.Msgsize()
 	}
 	s += 8 + z.Verdict.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ProgressReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Light"
+	o = append(o, 0x82, 0xa5, 0x4c, 0x69, 0x67, 0x68, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Light))
+	// string "Heavy"
+	o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x76, 0x79)
+	o = msgp.AppendUint64(o, uint64(z.Heavy))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProgressReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Light":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light")
+					return
+				}
+				z.Light = entry.Position(zb0002)
+			}
+		case "Heavy":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy")
+					return
+				}
+				z.Heavy = entry.Position(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ProgressReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 
@@ -9960,8 +10035,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendUint8(o, uint8(z.Reason))
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
@@ -9979,6 +10054,7 @@ func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Needs.StateBytes)
 	o = msgp.AppendBool(o, z.Needs.Deploys)
 	o = msgp.AppendBytes(o, (z.Absent)[:])
+	o = msgp.AppendUint8(o, z.Outlasted)
 	return
 }
 
@@ -9990,8 +10066,8 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -10065,6 +10141,11 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Absent")
 		return
 	}
+	z.Outlasted, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outlasted")
+		return
+	}
 	o = bts
 	return
 }
@@ -10075,7 +10156,7 @@ func (z *Returned) Msgsize() (s int) {
 	for za0001 := range z.Code {
 		s += z.Code[za0001].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
+	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint8Size
 	return
 }
 

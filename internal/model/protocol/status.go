@@ -53,7 +53,7 @@ type HealthReply struct {
 	Waits        []Bucket // of all its receipts so far, shortest first
 	InFlight     int
 	// States counts the transactions in flight by what they wait for: "core", "witnesses", "write",
-	// "block", "nonce", "group", "credit", "lane", "log", "outcome", "check" or "retry".
+	// "block", "nonce", "group", "hosts", "credit", "lane", "log", "outcome", "check" or "retry".
 	States  map[string]int
 	Backlog int          // transactions that have waited for over a second
 	Waiting []GroupCount // transactions that a group holds up

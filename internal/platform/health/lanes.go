@@ -37,6 +37,7 @@ var waitsInWords = map[string]string{
 	"block":     "the next block",
 	"nonce":     "an earlier nonce",
 	"group":     "a group that is down or behind",
+	"hosts":     "a group that lags",
 	"credit":    "credit from a lane",
 	"lane":      "a lane's answer",
 	"log":       "a position in the log",

@@ -1,0 +1,74 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// quiet is a contract that writes a slot of the caller's, so none of its keys is ever busy.
+var quiet = addressIn(0, "quiet")
+
+// startFlood has each gateway sent calls of quiet, together so many times as fast as the hosts run them.
+func startFlood(t *testing.T, gateways int, times time.Duration) *network {
+	code := program.New().Push(1).Op(vm.CALLER, vm.SSTORE)
+	n := start(t, setup{gateways: gateways, contracts: map[common.Address]cluster.Account{quiet: {Code: code.Bytes()}}})
+	n.hostsNeed, n.vouchAhead = 12*ms, true
+	for _, g := range n.gateways {
+		n.repeat(n.hostsNeed*time.Duration(gateways)/times, func() { g.takeFrom("flood", n.newAccount().call(0, quiet, nil)) })
+	}
+	return n
+}
+
+func TestAFloodOnQuietKeysIsHeldToTheHostsPace(t *testing.T) {
+	for _, gateways := range []int{1, 3} {
+		t.Run("", func(t *testing.T) {
+			n := startFlood(t, gateways, 3)
+			var worst time.Duration
+			n.repeat(10*ms, func() { worst = max(worst, n.hostsFreeAt-n.now) })
+			n.pass(10 * time.Second)
+			atMost(n, "the hosts' lag at first", worst, 6*time.Second)
+
+			worst = 0
+			before, stop := len(n.log), n.stream(100*ms, quiet, nil)
+			n.pass(15 * time.Second)
+			atMost(n, "the hosts' lag from then on", worst, 1500*ms)
+			atMost(n, "the time that the hosts were idle", 15*time.Second-time.Duration(len(n.log)-before)*n.hostsNeed, 5*time.Second)
+			median, longest := stop()
+			atMost(n, "another client's usual wait", median, promptly)
+			atMost(n, "another client's longest wait", longest, time.Second)
+		})
+	}
+}
+
+// P5: to be sent by one of a group's accounts is not to touch it.
+func TestAGroupThatGoesDownWhileItLagsHoldsUpNoFirstTransaction(t *testing.T) {
+	n := startFlood(t, 1, 2)
+	g := n.gateways[0]
+	n.until("many wait for the hosts", 10*time.Second, func() bool { return g.Status().InState["hosts"] > 500 })
+	n.down[1], n.hostsNeed = true, 0
+	n.hostsFreeAt = n.now
+	for i := range n.log {
+		n.log[i].doneAt = min(n.log[i].doneAt, n.now)
+	}
+	n.pass(3 * time.Second)
+	atMost(n, "jobs that wait for the hosts", g.Status().InState["hosts"], 0)
+	atMost(n, "the longest wait", longestOf(n.burst("other", 20, quiet, nil)), promptly)
+}
+
+// The hosts stand still for ten seconds, and then work through what has been ordered meanwhile.
+func TestAGroupThatIsCatchingUpHoldsUpNoFirstTransaction(t *testing.T) {
+	to := addressIn(0, "contract")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{to: {Code: program.New().Op(vm.STOP).Bytes()}}})
+	n.gateways[0].take(n.newAccount().call(0, to, nil)).runs(promptly)
+	n.hostsNeed, n.hostsFreeAt, n.vouchAhead = 2*ms, n.now+10*time.Second, true
+	stop := n.stream(5*ms, to, nil)
+	n.until("the hosts have caught up", 20*time.Second, func() bool { return n.hostsFreeAt < n.now })
+	_, longest := stop()
+	atMost(n, "the longest wait", longest, promptly)
+}
