@@ -26,3 +26,7 @@ because `rpc.Server.Serve` returned while another goroutine was still closing th
 
 ## Cost
 One comparison for each write and record; not measured. No format or message changed.
+
+## Review
+A tester who had not written the fix read every use of `put`, the hole check against snapshots and overwritten ends, and the applier's check against restored snapshots and empty records. No way round them, and no false refusal, was found.
+Neither check fired in the runs of chaos and of the slow tests that were made for [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md), which kill sequencers, cut their power and fill their disks.

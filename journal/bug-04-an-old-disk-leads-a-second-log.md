@@ -35,3 +35,8 @@ It now takes the list only during its survey, or once it has compared the proof 
 ## What no fix can reach
 A lone sequencer with an old disk and its first file, which hears from nobody who knows better, is in exactly the state of a network that never grew. Until it
 does hear, it answers the gateways that have gone back with it.
+
+## Review
+A tester who had not written the fix found that it stopped a healthy network. A sequencer was added and never started, and the only voter restarted. That waited for the new one for ever, and without a leader it could not be removed.
+Now a restart of the process does not wait, and after one of the machine `weft node give-up` ends the wait: see [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md), and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart`.
+`weft-lab chaos` draws a disk from before a change of nodes, as `before-change`.

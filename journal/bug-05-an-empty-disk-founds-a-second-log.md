@@ -29,3 +29,9 @@ At first a dev network got its tokens only if it had no cluster file yet. The ch
 Now it gets them if it has neither certificates nor a node's folder (`TestOnlyANetworkThatHasNeverRunMayFoundALog`).
 
 A command to found the log was rejected, as every script that starts a network would have needed one more step.
+
+## Review
+A tester who had not written the fix found that the documented way to run in a container mounts `/etc/weft` read-only, so no new network could have started there. That was found by reading, and `docs/release.md` now mounts the tokens' folder too.
+By reading, a kill between noting the token and deleting it, or before the log has its name, loses nothing. A kill just after founding did: [bug 94](bug-94-a-founder-dies-before-its-first-write.md).
+
+The two changed tests are as strict as before. Each only adds the steps that a second log now takes, and keeps every check of how the old log's nodes refuse it.

@@ -36,7 +36,12 @@ None of this was measured.
 - Two new methods and two new files. Sequencers and relays may ask history for a block.
 
 ## What is left
-- The log goes on while nobody who knows better can be heard, and stops when one returns. A host that was only paused can answer a read from its own
-  branch in the moment between its return and that stop.
-- A proof from beyond the retention passes if history is down, or has dropped that block.
-- A log that goes back by under a second, and is past the proof within that same second, is taken for a fork: only the witness stops.
+The log goes on while nobody who knows better can be heard: that is [bug 96](bug-96-a-log-goes-on-unheard.md).
+
+## Review
+A tester who had not written the fix tried what it had left, and what might stop a healthy network.
+- A proof beyond the retention passed while history was down, and a log that went back with its clock was taken for a fork: [bug 79](bug-79-a-lost-branch-passed-unseen.md).
+- Gateways said that they were ready while the log had stopped: [bug 80](bug-80-a-gateway-is-ready-without-a-log.md).
+- A founder that was killed at once stopped a new network: [bug 94](bug-94-a-founder-dies-before-its-first-write.md).
+- No false alarm came from a host and a gateway that returned after the retention without history. By reading, none can come from a slow applier, a deposed leader or a proof of a recovered log's old name.
+- The planted bug of P7 must take out the proofs, or they would stop the log before the checker saw anything. It still lets a sequencer vote unheard, and the checker is unchanged.

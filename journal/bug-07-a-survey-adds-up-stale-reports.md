@@ -26,3 +26,10 @@ A sequencer's start takes one more round trip; not measured. `Survey` has one mo
 
 ## Attempts that failed
 Two rounds alone, without comparing lives, were rejected on paper: a delayed acknowledgement can let the same story happen within the second round.
+
+## Review
+A tester who had not written the fix read the argument again, with late, repeated and reordered answers and a change of voters between rounds, and found no hole.
+Random faults with restarts, old disks and moves between machines found none either: see [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md).
+
+The changed tests are as strict as before. The helper `survey` still lets nothing happen but the survey, and with one round the tests would have passed without reaching their state.
+`TestForgottenRecordIsWaitedFor` waits for the very moment that it meant, and `TestLostProposalDoesNotHoldTheFloor` checks more.

@@ -15,3 +15,7 @@ Every message between sequencers says whether its sender hangs. A leader that do
 
 ## Cost
 Three more bytes in each message between sequencers, and a reading of the clock for each task; not measured. A leader that stalls for over 3 s now costs an election, even if the others had kept the log going.
+
+## Review
+A tester who had not written the fix looked for other ways in which a leader can't work and keeps the lead. One was a snapshot whose write hangs: [bug 81](bug-81-a-leader-that-can-save-no-snapshot.md).
+Another tester found [bug 82](bug-82-a-leader-that-no-gateway-reaches.md). By reading, a sequencer that hangs can't win the lead back, since its vote waits for its disk.

@@ -15,3 +15,7 @@ The same cause had an opposite effect: a leader with room went on while a majori
 
 ## Cost
 One election. The sequencer without room goes on as a follower, and exits if its disk fills up, as a follower always did.
+
+## Review
+A tester who had not written the fix found a second reason to refuse, for which a leader did not hand over: [bug 81](bug-81-a-leader-that-can-save-no-snapshot.md).
+By reading, the lead can't go back and forth, as it goes only to a sequencer with room. With one of three dead and another short of room the log refuses, which is meant: no quorum has room.

@@ -17,3 +17,6 @@ A move waits while the log is full. No rule or format changed.
 
 ## Attempts that failed
 The reviewer who found it tried to refuse the pages in the rules. They were sent again, and filled the Raft log.
+
+## Review
+A tester who had not written the fix read it, and found that a move did not wait for a leader whose memory was full. It now does: [bug 81](bug-81-a-leader-that-can-save-no-snapshot.md).

@@ -14,3 +14,6 @@ It gets them if it has never run, which is if it has neither certificates nor an
 
 ## Cost
 None.
+
+## Review
+A tester who had not written the fix read it for a kill at each step. The tokens are written before the certificates, so a first start that is cut short can be repeated, and a network whose nodes were all wiped still has its certificates and gets none.

@@ -20,7 +20,7 @@ func nodeCommand() *cobra.Command {
 		Long: "Change a live network's nodes through the log, and bring the cluster file up to date.\n" +
 			"On a dev network, addresses are chosen and processes started and stopped as well.",
 	}
-	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand(), nodeClearCommand())
+	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand(), nodeClearCommand(), nodeGiveUpCommand())
 	return cmd
 }
 
@@ -115,6 +115,22 @@ func nodeClearCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	return editing(cmd, func(e *membership.Editor, args []string) error { return e.Clear(cmd.Context(), args[0]) })
+}
+
+func nodeGiveUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "give-up SEQUENCER...",
+		Short: "Let the sequencers go on without one that is gone for good, after a loss of power",
+		Long: "Let the sequencers that say \"waiting to hear from\" go on without those, which are gone for good.\n" +
+			"A majority of all must be left, and must be running.\n\n" + membership.GiveUpAssumes,
+		Args: cobra.MinimumNArgs(1),
+	}
+	var target checkedNetwork
+	target.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		return membership.GiveUp(cmd.Context(), cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)), names, cmd.OutOrStdout())
+	}
+	return cmd
 }
 
 func nodeReplaceCommand() *cobra.Command {

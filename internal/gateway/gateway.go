@@ -50,6 +50,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	metering.Go(func() { meter.Run(ctx, env) })
+	go env.Network.Hail(ctx)
 	go readyOnceLed(ctx, env, meter, installed)
 	server := jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics)
 	env.BeforeStop(func(ctx context.Context) { server.Drain(ctx, env.Cluster.DrainNotice()) })

@@ -2,11 +2,16 @@ package sequencer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -16,6 +21,8 @@ const (
 	// fitnessLasts is how long a peer's word on its fitness holds. It comes with every message.
 	fitnessLasts  = time.Second
 	handOverEvery = time.Second
+	// outreachedFor is how long another must have been reached by more gateways, which come and go, before it gets the lead.
+	outreachedFor = time.Second
 )
 
 // A fitness is what a sequencer knows of how well it and the others can work.
@@ -25,10 +32,14 @@ const (
 type fitness struct {
 	full atomic.Pointer[string] // why this node, if it leads, takes nothing new
 
+	mu       sync.Mutex
+	hailedAt map[string]time.Time // by each gateway that hears this node
+
 	// These are the loop's.
 	own      protocol.Fitness
 	peers    map[uint64]heardFitness
 	handedAt time.Time
+	bestAt   time.Time // when no possible heir was last reached by more gateways
 }
 
 type heardFitness struct {
@@ -47,6 +58,26 @@ func (s *sequencer) hangs() string {
 		}
 	}
 	return ""
+}
+
+func (s *sequencer) serveHails() {
+	f := &s.fitness
+	f.hailedAt = map[string]time.Time{}
+	protocol.Hail.HandleInline(s.env.Server, func(ctx context.Context, hail *protocol.HailRequest, reply func(*protocol.None, error)) {
+		if hail.Answered {
+			f.mu.Lock()
+			f.hailedAt[rpc.CallerName(ctx)] = time.Now()
+			f.mu.Unlock()
+		}
+		reply(&protocol.None{}, nil)
+	})
+}
+
+func (f *fitness) gateways() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.hailedAt, func(_ string, at time.Time) bool { return time.Since(at) > peers.HailLasts })
+	return len(f.hailedAt)
 }
 
 // full says why the log must not grow by new transactions or moves, or nothing.
@@ -68,10 +99,11 @@ func (s *sequencer) ownLack() string {
 // judgeFitness runs at each tick.
 func (s *sequencer) judgeFitness() {
 	f := &s.fitness
-	f.own = protocol.Fitness{Hangs: s.hangs() != "", Full: s.ownLack() != ""}
+	f.own = protocol.Fitness{Hangs: s.hangs() != "", Full: s.ownLack() != "", Gateways: f.gateways()}
 	var full *string
 	defer func() { f.full.Store(full) }()
 	if s.lead == nil {
+		f.bestAt = time.Now()
 		return
 	}
 	heard := func(id uint64) (protocol.Fitness, bool) {
@@ -94,14 +126,34 @@ func (s *sequencer) judgeFitness() {
 	if !quorumHasRoom && !f.own.Full && cramped != nil {
 		full = new(fmt.Sprintf("no quorum of sequencers has room without %v", cramped))
 	}
-	if (f.own.Hangs || f.own.Full && quorumHasRoom) && time.Since(f.handedAt) > handOverEvery {
-		fitter := func(heir consensus.Follower) bool {
-			fit, ok := heard(heir.ID)
-			return ok && !fit.Hangs && (f.own.Hangs || !fit.Full)
+	fit := func(heir consensus.Follower) bool {
+		theirs, ok := heard(heir.ID)
+		return ok && !theirs.Hangs && (f.own.Hangs || !theirs.Full)
+	}
+	// Of those that could take over at once, only the ones that most gateways reach should.
+	reach := func(heir consensus.Follower) int {
+		if !heir.Voter || !heir.Live || !fit(heir) || heir.Match+promoteWithin < s.status.Commit {
+			return 0
 		}
-		if s.raft.ResignFor(fitter) {
-			s.env.Log.Warn("this sequencer hands over the lead", "why", cmp.Or(s.hangs(), s.ownLack()))
-			f.handedAt = time.Now()
-		}
+		return f.peers[heir.ID].Gateways
+	}
+	best := 0
+	for _, heir := range s.raft.Followers() {
+		best = max(best, reach(heir))
+	}
+	if best <= f.own.Gateways {
+		f.bestAt = time.Now()
+	}
+	var why string
+	switch {
+	case time.Since(f.handedAt) < handOverEvery:
+	case f.own.Hangs || f.own.Full && quorumHasRoom:
+		why = cmp.Or(s.hangs(), s.ownLack())
+	case time.Since(f.bestAt) > outreachedFor:
+		why = fmt.Sprintf("%d gateways reach it, and %d another", f.own.Gateways, best)
+	}
+	if why != "" && s.raft.ResignFor(func(heir consensus.Follower) bool { return fit(heir) && reach(heir) == best }) {
+		s.env.Log.Warn("this sequencer hands over the lead", "why", why)
+		f.handedAt = time.Now()
 	}
 }

@@ -96,3 +96,26 @@ func TestTheLogIsFullOnlyIfNoQuorumHasRoom(t *testing.T) {
 	disks[leader].cramped.Store(false)
 	g.eventually("transactions are taken again", func() bool { return !refused() })
 }
+
+// One gateway reaches all sequencers. The other's link to the leader is down, or works only one way.
+func TestTheLeadGoesWhereMostGatewaysReach(t *testing.T) {
+	for _, link := range []string{"down", "one way"} {
+		t.Run(link, func(t *testing.T) {
+			g := newGroup(t, cluster.Shape{Sequencers: 3, Gateways: 2}, Run)
+			go g.gateway.Hail(t.Context())
+			cutOff, _ := g.roles()
+			other := g.Dial("gateway-1")
+			g.eventually("another leads", func() bool {
+				for _, m := range other.WithRole(cluster.Sequencer) {
+					if m.Name != cutOff || link == "one way" {
+						_, _ = protocol.Hail.Call(t.Context(), m.Peer, &protocol.HailRequest{Answered: m.Name != cutOff})
+					}
+				}
+				_, err := g.gateway.Latest(t.Context())
+				return err == nil && g.gateway.Leader().Name != cutOff
+			})
+			g.submit(1)
+			g.checkAll()
+		})
+	}
+}

@@ -81,6 +81,7 @@ func (s *sequencer) serveOperator() {
 	turn := make(chan struct{}, 1)
 	protocol.ChangeNodes.Handle(s.env.Server, inTurn(turn, s.changeNodes))
 	protocol.Upgrade.Handle(s.env.Server, inTurn(turn, s.upgrade))
+	protocol.GiveUp.Handle(s.env.Server, s.giveUp)
 	s.serveQuarantines(turn)
 }
 

@@ -60,15 +60,17 @@ type sequencer struct {
 	fitness  fitness
 
 	// The rest belongs to the loop.
-	raft       *consensus.Node
-	clock      *clock.Clock
-	status     consensus.Status
-	lead       *leadership // nil unless this node leads
-	readToken  uint64      // the last given to Raft, in any term
-	transport  transport
-	standstill standstill
-	relayedSeq uint64 // the end of the relay's log at the start
-	lost       string // why this leader must not go on
+	raft        *consensus.Node
+	clock       *clock.Clock
+	status      consensus.Status
+	lead        *leadership // nil unless this node leads
+	readToken   uint64      // the last given to Raft, in any term
+	transport   transport
+	standstill  standstill
+	memo        *node.Memo
+	memoFailure error
+	relayedSeq  uint64 // the end of the relay's log at the start
+	lost        string // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.
@@ -93,8 +95,10 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	s.ctx = ctx
 	s.beginStandstill()
+	s.memo = env.OpenMemo()
+	defer s.memo.Close()
 	s.raft, err = consensus.New(consensus.Config{
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, MayBegin: s.mayBegin,
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
 	}, stored)
 	if err != nil {
@@ -117,6 +121,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveExports()
 	s.servePeers()
 	s.serveProofs()
+	s.serveHails()
 	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, embedded.Wait} {
@@ -186,7 +191,7 @@ func (s *sequencer) tick() {
 
 // flush passes on the work that Raft has for the others.
 func (s *sequencer) flush() {
-	out := s.raft.Output()
+	out := s.output()
 	if len(out.Writes) > 0 {
 		put(s.ctx, s.writes, out.Writes)
 	}

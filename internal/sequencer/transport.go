@@ -107,7 +107,7 @@ func (s *sequencer) resign() {
 	s.raft.Resign()
 	ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
 	defer cancel()
-	for _, m := range s.raft.Output().Messages {
+	for _, m := range s.output().Messages {
 		if peer := s.member(m.To); peer != nil {
 			_, _ = protocol.Raft.Call(ctx, peer.Peer, s.encode(m)) // if it fails they elect someone anyway
 		}

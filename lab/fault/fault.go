@@ -38,7 +38,7 @@ type Condition struct {
 	DiskFull   bool
 	// While WritesHang, no change of the disk returns, and no sync. While ReadsHang, no read of a file does.
 	WritesHang, ReadsHang bool
-	// PowerOff ends the process, and leaves on the disk what was synced and KeepPercent of the rest.
+	// PowerOff ends the process, clears its machine's memory, and leaves on the disk what was synced and KeepPercent of the rest.
 	PowerOff    bool
 	KeepPercent int
 }
@@ -52,7 +52,7 @@ func Attach(c *node.Config) error {
 	if c.Cluster.ChainID != cluster.DevChainID {
 		return fmt.Errorf("%s: only a dev network takes faults", Variable)
 	}
-	m, err := Connect(switchboard, c.Self.Name, c.Dir)
+	m, err := connect(switchboard, c.Self.Name, c.Dir, c.Memo)
 	if err != nil {
 		return fmt.Errorf("%s: %w", Variable, err)
 	}
@@ -63,17 +63,22 @@ func Attach(c *node.Config) error {
 // A Machine is what a node under test has in place of the real one.
 type Machine struct {
 	switchboard, name string
+	memo              string // the node's file in the machine's memory, if it has one
 	disk              *disk
 	clockError        atomic.Int64
 }
 
 // Connect returns the machine of the node that has this name and folder.
 func Connect(switchboard, name, dir string) (*Machine, error) {
+	return connect(switchboard, name, dir, "")
+}
+
+func connect(switchboard, name, dir, memo string) (*Machine, error) {
 	d, err := newDisk(dir)
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{switchboard: switchboard, name: name, disk: d}
+	m := &Machine{switchboard: switchboard, name: name, memo: memo, disk: d}
 	conn, err := m.Dial(context.Background(), Control)
 	if err != nil {
 		return nil, err
@@ -102,6 +107,7 @@ func (m *Machine) obey(conditions *json.Decoder) error {
 		if err := m.disk.powerOff(c.KeepPercent); err != nil {
 			panic(err)
 		}
+		_ = os.Remove(m.memo) // only sequencers have one
 		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	}
 	return nil

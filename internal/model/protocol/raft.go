@@ -12,6 +12,22 @@ var (
 	RaftSnapshot = rpc.Define[RaftSnapshotRequest, RaftSnapshotReply](11, "RaftSnapshot", sequencer)
 )
 
+// GiveUp has a sequencer that has started stop waiting for others, which the operator says are gone for good.
+var GiveUp = rpc.Define[GiveUpRequest, None](12, "GiveUp", operator)
+
+// Hail tells a sequencer that a gateway reaches it. The lead goes to one that most gateways reach.
+var Hail = rpc.Define[HailRequest, None](13, "Hail", gateway)
+
+// A HailRequest says whether the link works both ways.
+type HailRequest struct {
+	Answered bool // the sequencer has answered a Hail lately
+}
+
+// A GiveUpRequest names sequencers.
+type GiveUpRequest struct {
+	Names []string
+}
+
 // A RaftRequest holds one of Raft, Survey and Report.
 type RaftRequest struct {
 	From    uint64
@@ -22,10 +38,12 @@ type RaftRequest struct {
 	Report  *Report
 }
 
-// A Fitness says what keeps a sequencer from its work. The zero value is a healthy one's.
+// A Fitness says how well a sequencer could lead.
 type Fitness struct {
 	Hangs bool // a write, or the applying of a record, has taken seconds
 	Full  bool // it has too little room for new transactions
+	// Gateways is how many have lately both reached it and heard its answer.
+	Gateways int
 }
 
 // A LogEnd names the last record of a Raft log.
@@ -38,9 +56,11 @@ type LogEnd struct {
 type Survey struct {
 	Life  uint64 // drawn anew at each start
 	Round uint64 // the next begins once every voter has answered
+	// Lineage is set if the sender's disk has all that its earlier lives on this machine promised. It names those lives.
+	Lineage uint64
 }
 
-// A Report answers a Survey.
+// A Report answers a Survey. With a Life of 0 it only announces the sender's Lineage.
 type Report struct {
 	Life     uint64 // the survey's
 	Round    uint64 // likewise
@@ -52,6 +72,11 @@ type Report struct {
 	Surveyed bool   // the sender has finished its own survey
 	Floor    LogEnd // what that found
 	Members  Membership
+	Lineage  uint64 // the sender's, once its disk has caught up
+	Vouches  bool   // the sender knows of no life of the asker that came after those of the survey's Lineage
+	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
+	// A Lineage is believed only with the Echo of the receiver's latest Challenge, since a message can outlast its sender.
+	Challenge, Echo uint64
 }
 
 // A Membership is Raft's configuration.

@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/known"
 )
 
 const lostRecords = "lost saved transactions"
@@ -270,6 +271,22 @@ func TestALogThatGoesBackWithItsClockIsNotTakenForAFork(t *testing.T) {
 	l.outgrow(seen)
 	l.start(host)
 	l.mustBeStopped()
+}
+
+// No rule could pass this and let the log go on without a node that is down: see the journal.
+func TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard(t *testing.T) {
+	known.Bug(t, 96)
+	l := newLineage(t, cluster.Shape{})
+	l.start(l.sequencers...)
+	l.save()
+	old := l.stop(l.sequencers...)
+	l.start("sequencer-0", "host-0-0")
+	l.show("host-0-0")
+	l.stop("host-0-0")
+	l.putBack(old)
+	if head, err := l.try(10 * time.Second); err == nil {
+		t.Errorf("position %d was given out a second time", head.Position)
+	}
 }
 
 func TestAGatewayAndALaneAreNotReadyWhileTheLogIsStopped(t *testing.T) {

@@ -37,6 +37,7 @@ type Env struct {
 	Log     *slog.Logger
 	Metrics promauto.Factory // names start with weft_
 
+	memoPath   string
 	clockError func() time.Duration
 	roster     rosterKeeper
 	trouble    atomic.Pointer[error] // overrides state

@@ -58,7 +58,8 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	paceCollector(self.Role)
 	go shrinkWhenQuiet(ctx)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
-	return Config{Self: self, Cluster: file, Certs: certs.Beside(clusterFile), FS: vfs.Default, Dir: dir, Log: log, Hurry: interrupted}, nil
+	keys := certs.Beside(clusterFile)
+	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Dir: dir, Log: log, Memo: MemoPath(keys, name), Hurry: interrupted}, nil
 }
 
 // A Config is what Serve makes an Env from.
@@ -69,6 +70,8 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string
 	Log     *slog.Logger
+	// Memo, if set, is the MemoPath. Without it, each start is like one after a loss of power.
+	Memo string
 	// ClockError, if set, is added to the wall clock.
 	ClockError func() time.Duration
 	// Hurry cuts the task of Env.BeforeStop short when it ends. If it is nil, there is no such task.
@@ -112,7 +115,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry), registry: registry,

@@ -2,7 +2,7 @@
 //
 // A Node has no goroutine, clock or socket, and draws only from the source that
 // it is given, so the same inputs replay exactly. The caller feeds it (Tick,
-// Step, Propose, Read, Saved), then takes its Output and, in any order:
+// Step, Propose, Read, Saved), then takes its Output, keeps the Memo, and then, in any order:
 //
 //   - sends the Messages, which may be lost, repeated or reordered;
 //   - makes the Writes durable, in order, and calls Saved with each;
@@ -36,6 +36,8 @@ type Config struct {
 	Seeds []uint64
 	// Committed is the highest Status.Owed of earlier lives.
 	Committed uint64
+	// Memo is the last that Output gave on this machine, or nil. An earlier one must never be given.
+	Memo *Memo
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
 
@@ -89,6 +91,7 @@ const (
 
 // Output is the caller's work.
 type Output struct {
+	Memo      *Memo // if it has changed
 	Messages  []Message
 	Writes    []*Write
 	Committed []Record
@@ -111,6 +114,8 @@ type Node struct {
 	ticks    int
 	election election
 	recovery recovery
+
+	continuity continuity
 }
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.
@@ -140,6 +145,7 @@ func New(config Config, stored Stored) (*Node, error) {
 		return nil, err
 	}
 	n.collect()
+	n.recall(config.Memo, stored)
 	n.beginRecovery()
 	return n, nil
 }
@@ -151,6 +157,9 @@ func (n *Node) Tick() {
 	n.tickRecovery()
 	if n.recovery.surveyed {
 		n.tickElection()
+	}
+	if n.ticks%announceTicks == 0 {
+		n.announce()
 	}
 }
 
@@ -184,6 +193,7 @@ func (n *Node) Saved(w *Write) {
 	if w == n.barrier {
 		n.barrier = nil
 	}
+	n.noteSaved(w)
 	for _, m := range w.then {
 		if m.GetTo() == n.ID {
 			_ = n.raft.Step(m) // it refuses only the replies of a node that was removed
@@ -235,10 +245,12 @@ func (r Record) Metadata() *pb.SnapshotMetadata {
 // Output returns the work that has gathered since the last call.
 func (n *Node) Output() Output {
 	n.collect()
+	memo := n.newMemo()
 	out := n.out
+	out.Memo = memo
 	if n.barrier != nil {
 		n.out = Output{Committed: out.Committed, Reads: out.Reads}
-		return Output{Messages: out.Messages, Writes: out.Writes}
+		return Output{Memo: memo, Messages: out.Messages, Writes: out.Writes}
 	}
 	n.out, n.released = Output{}, n.handed
 	return out

@@ -31,6 +31,7 @@ const (
 //     survey, and among them the leader of the highest term, which could still
 //     count an old acknowledgement. A silent candidate could still count an old
 //     vote, at most one term on (see admit), so it adopts that next term.
+//   - Or it proves that it has forgotten nothing, which a quorum must vouch for (see Memo). It adopts their highest term, and has no floor.
 //
 // The voters that it knows may be a minority by now, which has gone back together. So unless a running
 // leader vouches for them, it must also hear each sequencer that may have become a voter since (see newcomers).
@@ -44,6 +45,8 @@ type recovery struct {
 	ticks   int
 	reports map[uint64]*protocol.Report
 	lives   map[uint64]uint64 // each peer's, as of its last survey
+
+	givenUp map[uint64]bool // see GiveUp
 
 	round    uint64
 	roundAt  int               // the tick at which it began
@@ -74,7 +77,7 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 }
 
 func (n *Node) beginRecovery() {
-	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}}
+	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
 	n.tickRecovery()
 }
 
@@ -96,7 +99,7 @@ func (n *Node) ask() {
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		if peer != n.ID {
-			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round}})
+			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round, Lineage: n.continuity.Lineage}})
 		}
 	}
 }
@@ -109,19 +112,32 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 			n.forgetProgress(f)
 		}
 	}
-	last, s := n.last(), n.raft.BasicStatus()
-	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: &protocol.Report{
-		Life: survey.Life, Round: survey.Round, OwnLife: r.life,
-		Term: s.GetTerm(), Leads: s.Lead == n.ID, Last: last, Commit: max(s.GetCommit(), r.commit),
-		Surveyed: r.surveyed, Floor: r.floor, Members: *n.members,
-	}})
+	vouches := n.vouch(peer, survey)
+	report := n.report(peer)
+	report.Life, report.Round, report.Vouches = survey.Life, survey.Round, vouches
+	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: report})
+}
+
+func (n *Node) report(peer uint64) *protocol.Report {
+	r, last, s := &n.recovery, n.last(), n.raft.BasicStatus()
+	report := &protocol.Report{
+		OwnLife: r.life, Term: s.GetTerm(), Leads: s.Lead == n.ID, Last: last, Commit: max(s.GetCommit(), r.commit),
+		Surveyed: r.surveyed, Floor: r.floor, Members: *n.members, Forgot: n.continuity.Forgot,
+		Challenge: n.continuity.challenges[peer].number, Echo: n.continuity.echoes[peer],
+	}
+	if n.continuity.settled {
+		report.Lineage = n.continuity.Lineage
+	}
+	return report
 }
 
 func (n *Node) hear(peer uint64, report *protocol.Report) {
 	r := &n.recovery
+	n.continuity.hearLineage(peer, report)
 	if last := r.reports[peer]; r.done || report.Life != r.life || last != nil && report.Round < last.Round {
 		return
 	}
+	delete(r.givenUp, peer)
 	if r.reports[peer] = report; !r.surveyed {
 		r.commit = max(r.commit, report.Commit) // it stays true, even if the peer forgets
 	}
@@ -173,7 +189,7 @@ func (n *Node) unheard() []uint64 {
 		return nil
 	}
 	members := n.newestMembers()
-	return append(slices.DeleteFunc(slices.Clone(members.Voters), func(id uint64) bool {
+	return append(slices.DeleteFunc(slices.Clone(n.awaited(members.Voters)), func(id uint64) bool {
 		return id == n.ID || !r.awaits(id) || r.reports[id] != nil && r.ticks-r.roundAt <= patienceTicks
 	}), n.newcomers(members)...)
 }
@@ -183,14 +199,18 @@ func (n *Node) newcomers(members *protocol.Membership) []uint64 {
 	unnamed := slices.DeleteFunc(slices.Clone(n.Seeds), func(id uint64) bool {
 		return n.known[id] || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id)
 	})
-	return slices.DeleteFunc(append(unnamed, members.Learners...), func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil })
+	if !n.vouchedFor(members.Voters) { // or else it would know if one had been given a vote
+		unnamed = append(unnamed, members.Learners...)
+	}
+	return slices.DeleteFunc(unnamed, func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil || n.recovery.givenUp[id] })
 }
 
-// mayBegin reports whether a node that has heard all the voters may end its survey, though no leader vouches for them.
+// mayBegin reports whether a node that has heard enough of the voters may end its survey, though no leader vouches for them.
 func (n *Node) mayBegin(members *protocol.Membership) bool {
 	founding := members.Index == 0
 	allowed := n.MayBegin == nil || n.MayBegin(founding)
-	return allowed && len(n.newcomers(members)) == 0 && (!founding || n.recovery.commit == 0)
+	// The first record is empty, and the same whoever makes it. So a founder that died before it had saved that has lost nothing.
+	return allowed && len(n.newcomers(members)) == 0 && (!founding || n.recovery.commit <= 1)
 }
 
 func (n *Node) owed() uint64 {
@@ -230,15 +250,21 @@ func (n *Node) tally(voters []uint64) tally {
 // conclude ends the survey, or the recovery, if the reports allow it.
 func (n *Node) conclude() {
 	r, members := &n.recovery, n.newestMembers()
-	t, voter := n.tally(members.Voters), slices.Contains(members.Voters, n.ID)
-	all := n.endRound(members.Voters)
+	awaited := n.awaited(members.Voters)
+	t, voter := n.tally(awaited), slices.Contains(members.Voters, n.ID)
+	all := n.endRound(awaited)
+	intact := r.ticks > patienceTicks && members.Index > 0 && n.vouchedFor(members.Voters)
 	led := t.leaderTerm > 0 && t.leaderTerm == t.term
 	enough := led && t.surveyed > (len(members.Voters)-1)/2
 	switch {
+	case r.surveyed && intact: // whoever held the floor may be gone
+		r.floor = protocol.LogEnd{}
 	case r.surveyed:
 		if all && behind(t.best, r.floor) {
 			r.floor = t.best
 		}
+	case intact && (led || n.mayBegin(members)):
+		n.join(t.term, protocol.LogEnd{}, led)
 	case all && !enough && !n.mayBegin(members):
 	case all && members.Index == 0:
 		if voter {

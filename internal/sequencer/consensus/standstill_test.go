@@ -71,3 +71,21 @@ func TestNoVoteForALogThatEndsBeforeTheCommit(t *testing.T) {
 		t.Error("it got the vote")
 	}
 }
+
+func TestAFounderMayDieBeforeItHasSavedAnything(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	founder, others := w.machines[0], w.machines[1:]
+	survey(founder, others...)
+	founder.Output() // its write is lost
+	for _, m := range others {
+		survey(m, founder)
+	}
+	if owed := others[0].Status().Owed; owed != 1 {
+		t.Fatalf("the others have heard of record %d", owed)
+	}
+	w.start(founder)
+	for _, m := range others {
+		m.Node, _ = New(Config{ID: m.id, Seeds: w.seeds, Committed: 1, Rand: m.Rand, Log: m.Log}, m.disk)
+	}
+	w.progress(w.machines...)
+}

@@ -32,6 +32,7 @@ type world struct {
 	reads  []uint64 // for each token, end when it was asked
 	trace  uint32
 	counts map[string]int
+	memos  bool // the machines keep them; otherwise each start follows a loss of power
 }
 
 type machine struct {
@@ -41,6 +42,7 @@ type machine struct {
 	unsaved []*Write
 	state   *pb.HardState // perhaps not yet on the disk
 	applied Record
+	memo    *Memo
 }
 
 func newWorld(t *testing.T, seed uint64, size int) *world {
@@ -62,7 +64,7 @@ func (w *world) add() *machine {
 }
 
 func (w *world) start(m *machine) {
-	node, err := New(Config{ID: m.id, Seeds: w.seeds, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
+	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -149,6 +151,9 @@ func (w *world) serve(m *machine) {
 		m.unsaved = m.unsaved[1:]
 	}
 	out := m.Output()
+	if w.memos {
+		m.memo = cmp.Or(out.Memo, m.memo)
+	}
 	w.flight, m.unsaved = append(w.flight, out.Messages...), append(m.unsaved, out.Writes...)
 	for _, r := range out.Committed {
 		known, ok := w.log[r.Index]

@@ -9,19 +9,17 @@ import (
 
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 // README.md: with "a minority of the sequencers" lost, "the network carries on". In each case here a majority
-// runs, and no disk has forgotten anything. docs/nodes.md admits the limit, under "When sequencers wait".
+// runs, and no disk has forgotten anything.
 func TestAuditAMajorityWithIntactDisksCarriesOn(t *testing.T) {
-	known.Bug(t, 49)
 	for _, c := range []struct{ sequencers, dead, restarted int }{
 		{3, 1, 0}, // the control
 		{3, 1, 1},
 		{5, 1, 2},
 		{5, 2, 1},
-		{5, 1, 4}, // as after a loss of power, from which one machine does not return
+		{5, 1, 4}, // only their processes: for a loss of power, see TestGivingUpASequencerAfterALossOfPower
 	} {
 		t.Run(fmt.Sprintf("of %d, %d dead, %d restarted", c.sequencers, c.dead, c.restarted), func(t *testing.T) {
 			shape := logSmall

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+)
+
+// A Memo is a small value that outlasts a node's process, but not its machine's power. No copy of a disk includes it.
+// It may be lost at any time, and a nil one keeps nothing. But Load never gives a value that Save has replaced.
+type Memo struct {
+	file      *os.File
+	dir, boot string
+}
+
+type memoContent struct {
+	Dir   string // the node's folder. Once that is gone, any node may delete the memo
+	Boot  string
+	Value any
+}
+
+// OpenMemo returns the node's memo, or nil if the machine has no place for one.
+func (e *Env) OpenMemo() *Memo {
+	if e.memoPath == "" {
+		return nil
+	}
+	m, err := openMemo(e.memoPath, e.Dir)
+	if err != nil {
+		e.Log.Warn("this node can keep nothing in its machine's memory, so it will treat each restart as a loss of power", "err", err)
+	}
+	return m
+}
+
+func (m *Memo) read(content *memoContent) bool {
+	data, _ := io.ReadAll(io.NewSectionReader(m.file, 0, math.MaxInt32)) // the checksum decides
+	line, rest, _ := bytes.Cut(data, []byte("\n"))
+	return bytes.HasPrefix(rest, checksum(line)) && json.Unmarshal(line, content) == nil
+}
+
+// Load reports whether there was a value.
+func (m *Memo) Load(value any) bool {
+	content := memoContent{Value: value}
+	return m != nil && m.read(&content) && content.Boot == m.boot
+}
+
+// Save replaces the value, or else drops it. It waits for no disk. If it fails, the old value may be left.
+func (m *Memo) Save(value any) error {
+	if m == nil {
+		return nil
+	}
+	line, err := json.Marshal(memoContent{m.dir, m.boot, value})
+	if err == nil {
+		_, err = m.file.WriteAt(fmt.Appendf(nil, "%s\n%s", line, checksum(line)), 0)
+	}
+	if err != nil && m.file.Truncate(0) != nil {
+		return errors.Join(errors.New("can't keep or drop the memo in this machine's memory"), err)
+	}
+	return nil
+}
+
+// Close leaves the memo for the next process.
+func (m *Memo) Close() {
+	if m != nil {
+		m.file.Close() // nothing is buffered
+	}
+}

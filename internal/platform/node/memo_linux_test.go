@@ -1,0 +1,55 @@
+package node
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot(t *testing.T) {
+	path, nodes := memoPrefix+rand.Text(), t.TempDir()
+	defer os.Remove(path)
+	open := func() *Memo {
+		m, err := openMemo(path, filepath.Join(nodes, "a"))
+		if err != nil {
+			t.Skipf("this machine has no place for a memo: %v", err)
+		}
+		return m
+	}
+	m := open()
+	for _, value := range []string{"a long first value", "short"} {
+		if err := m.Save(value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := openMemo(path, nodes); err == nil {
+		t.Error("two nodes have one memo")
+	}
+	m.Close()
+
+	m = open()
+	var got string
+	if !m.Load(&got) || got != "short" {
+		t.Errorf("it has %q", got)
+	}
+	if m.boot = "another"; m.Load(&got) {
+		t.Error("it has outlasted a boot")
+	}
+	m.Close()
+
+	if err := os.Chmod(path, 0o666); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openMemo(path, nodes); err == nil {
+		t.Error("a file that anybody may write is taken")
+	}
+
+	if os.Chmod(path, 0o600) != nil || os.Remove(nodes) != nil {
+		t.Fatal("can't remove the network")
+	}
+	sweepMemos("")
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the memo of a network that is gone is left")
+	}
+}

@@ -1,0 +1,191 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// announceTicks is how often a node tells the others its lineage.
+const announceTicks = 100
+
+// A Memo lets a node prove, after a restart of its process, that it has forgotten nothing. Then it needs to hear only a quorum.
+//
+// The caller keeps it where no copy of the disk reaches, and where it ends with the machine's power. It is brought up to date
+// before anything leaves the node. So it covers every promise that was made on this machine, and a disk that has End has kept them all.
+//
+// But the node may have run on another machine since, and have come back to the disk that it left here. So the lives on one machine
+// share a Lineage, and a quorum must vouch for that. A life elsewhere has made promises only if it was surveyed or vouched
+// for. Either takes so many peers that one of them is in this quorum, and each of them has stopped vouching for any other lineage.
+type Memo struct {
+	// Lineage is set once the disk has all that earlier lives promised.
+	Lineage uint64
+	// Forgot says that the disk has been found empty or old, and has not caught up since.
+	Forgot bool
+	Term   uint64          // the highest that the node has been in, durably or not
+	End    protocol.LogEnd // of the log that is durable
+	// Peers has the lineage of each peer that has announced one, and has not surveyed this node under another since.
+	Peers map[uint64]uint64
+}
+
+// A continuity is what a node knows of its own earlier lives, and of its peers'.
+type continuity struct {
+	Memo
+	kept    Memo // as Output last gave it
+	settled bool // this life has recovered, durably
+
+	challenges map[uint64]challenge // for each peer that was not vouched for
+	echoes     map[uint64]uint64    // each peer's last challenge to this node
+}
+
+// A challenge is a number that a peer can know only if it was running after a survey of one of its lives.
+type challenge struct{ life, number uint64 }
+
+// recall takes the memo of the last life, if the disk bears it out.
+func (n *Node) recall(memo *Memo, stored Stored) {
+	c := &n.continuity
+	c.challenges, c.echoes, c.Forgot = map[uint64]challenge{}, map[uint64]uint64{}, stored.Snapshot == nil
+	switch {
+	case memo == nil:
+	case !n.has(memo.End):
+		c.Forgot = true
+	case memo.Lineage == 0:
+		c.Forgot = c.Forgot || memo.Forgot
+	default:
+		c.Lineage, c.Peers = memo.Lineage, memo.Peers
+		n.adoptTerm(memo.Term) // it may have led or voted in that one
+	}
+	c.End = n.last()
+}
+
+// has reports whether the log has a record, and so all before it, or a snapshot from beyond it.
+func (n *Node) has(end protocol.LogEnd) bool {
+	first, _ := n.memory.FirstIndex()
+	term, err := n.memory.Term(end.Index)
+	return end.Index+1 < first || err == nil && term == end.Term
+}
+
+func (n *Node) noteSaved(w *Write) {
+	if len(w.Entries) > 0 {
+		last := w.Entries[len(w.Entries)-1]
+		n.continuity.End = protocol.LogEnd{Term: last.GetTerm(), Index: last.GetIndex()}
+	} else if meta := w.Snapshot.GetMetadata(); meta.GetIndex() > 0 {
+		n.continuity.End = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
+	}
+}
+
+// newMemo returns the memo if it has changed.
+func (n *Node) newMemo() *Memo {
+	c, r := &n.continuity, &n.recovery
+	if !c.settled && r.done && !behind(c.End, r.floor) && c.End.Index >= r.commit {
+		if c.settled, c.Forgot = true, false; c.Lineage == 0 {
+			c.Lineage = r.life | 1
+		}
+		n.announce()
+	}
+	c.Term = n.raft.BasicStatus().GetTerm()
+	if k := &c.kept; k.Lineage == c.Lineage && k.Forgot == c.Forgot && k.Term == c.Term && k.End == c.End && maps.Equal(k.Peers, c.Peers) {
+		return nil
+	}
+	c.kept = c.Memo
+	return new(c.Memo)
+}
+
+// announce sends the other members a report that answers no survey.
+func (n *Node) announce() {
+	for _, peer := range slices.Concat(n.members.Voters, n.members.Learners) {
+		if peer != n.ID && n.continuity.settled {
+			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: n.report(peer)})
+		}
+	}
+}
+
+// setLineage notes a peer's, or with 0 that it is not known. Memos that have been given out stay as they are.
+func (c *continuity) setLineage(peer, lineage uint64) {
+	if c.Peers[peer] == lineage {
+		return
+	}
+	peers := map[uint64]uint64{}
+	maps.Copy(peers, c.Peers)
+	if peers[peer] = lineage; lineage == 0 {
+		delete(peers, peer)
+	}
+	c.Peers = peers
+}
+
+// vouch reports whether a peer's survey is of the lineage that this node last knew it by. If not, it vouches for that one no more.
+func (n *Node) vouch(peer uint64, survey *protocol.Survey) bool {
+	c := &n.continuity
+	if survey.Lineage != 0 && c.Peers[peer] == survey.Lineage {
+		return true
+	}
+	c.setLineage(peer, 0)
+	if last := c.challenges[peer]; last.life != survey.Life {
+		c.challenges[peer] = challenge{survey.Life, cmp.Or(last.number, n.recovery.life) + 1}
+	}
+	return false
+}
+
+// hearLineage takes a peer's announcement, unless that may have left before the survey of another life.
+func (c *continuity) hearLineage(peer uint64, report *protocol.Report) {
+	c.echoes[peer] = report.Challenge
+	if wanted := c.challenges[peer].number; report.Lineage != 0 && (wanted == 0 || report.Echo == wanted) {
+		c.setLineage(peer, report.Lineage)
+	}
+}
+
+// vouchedFor reports whether the node has proved that it has forgotten nothing.
+func (n *Node) vouchedFor(voters []uint64) bool {
+	quorum := 0
+	for _, id := range voters {
+		if report := n.recovery.reports[id]; id == n.ID || report != nil && report.Vouches {
+			quorum++
+		}
+	}
+	return n.continuity.Lineage != 0 && quorum > len(voters)/2
+}
+
+// GiveUp ends the wait for some members, on the operator's word: they have stopped for good, and of the other voters
+// a majority of all has forgotten nothing. It lasts for this life, or until they are heard. It fails if that can't be true.
+func (n *Node) GiveUp(ids []uint64) error {
+	r := &n.recovery
+	if r.done {
+		return nil
+	}
+	before := maps.Clone(r.givenUp)
+	for _, id := range ids {
+		r.givenUp[id] = true
+	}
+	voters := n.newestMembers().Voters
+	if left, whole := n.remaining(voters); len(left) < len(voters) && whole <= len(voters)/2 {
+		r.givenUp = before
+		return fmt.Errorf("that leaves %d of %d voting sequencers whose disks are not known to be empty or old, which is no majority", whole, len(voters))
+	}
+	n.conclude()
+	return nil
+}
+
+// remaining returns the voters that have not been given up, and counts those of them that may have forgotten nothing.
+func (n *Node) remaining(voters []uint64) (left []uint64, whole int) {
+	for _, id := range voters {
+		if n.recovery.givenUp[id] {
+			continue
+		}
+		report := n.recovery.reports[id]
+		if left = append(left, id); id == n.ID && !n.continuity.Forgot || id != n.ID && (report == nil || !report.Forgot) {
+			whole++
+		}
+	}
+	return left, whole
+}
+
+// awaited returns the voters that a survey must hear, if it is to have heard all.
+func (n *Node) awaited(voters []uint64) []uint64 {
+	if left, whole := n.remaining(voters); whole > len(voters)/2 {
+		return left
+	}
+	return voters
+}
