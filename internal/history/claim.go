@@ -2,11 +2,13 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -106,6 +108,33 @@ func (h *historian) claim() *protocol.SealedReply {
 		reply.Able = until != nil && time.Now().Before(*until)
 	}
 	return reply
+}
+
+// askRelays learns how much of the log only history has. A relay that is not ready and has pruned nothing may be on a new disk.
+func (h *historian) askRelays() {
+	for _, reply := range health.AskAll(h.env.Network.Relays(), protocol.Health, &protocol.None{}) {
+		if reply.NotReady == "" || reply.OldestBlock > 1 {
+			h.relaysBegin = max(h.relaysBegin, reply.OldestBlock)
+		}
+	}
+}
+
+// lacks says why the store may not be whole, though it shows no gap: one that is empty, or ends too early, has none.
+// An operator who is told that this node is ready may empty the next one's disk.
+func (h *historian) lacks(others map[string]*protocol.SealedReply) string {
+	end := h.catalog.End().LastBlock
+	switch {
+	case h.relaysBegin == 0:
+		return "no relay has said yet how much of the log its store must have"
+	case h.relaysBegin > max(end+1, h.env.Cluster.History.DroppedBeforeBlock):
+		return fmt.Sprintf("its store ends at block %d, but the relays have pruned up to block %d: it waits for a copy of those", end, h.relaysBegin-1)
+	}
+	for name, other := range others {
+		if !h.shared && other.Confirmed && other.EndBlock >= end && other.Unindexed < blocksIn(h.catalog.Unindexed()) {
+			return fmt.Sprintf("it lacks an index of dropped blocks, and waits for a copy from %s", name)
+		}
+	}
+	return ""
 }
 
 func (h *historian) readThrough(ctx context.Context, request *protocol.ReadThroughRequest) (*protocol.ReadThroughReply, error) {

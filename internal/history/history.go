@@ -84,12 +84,14 @@ type historian struct {
 	merges    atomic.Bool
 
 	// The rest belongs to the loop.
-	writer    *running
-	failure   error // the last writer's, until something is sealed again
-	failedAt  time.Time
-	failedEnd uint64
-	relapses  int  // failures that have each come soon after another
-	cutOff    bool // a writer has failed, and no relay has given this node the log since
+	relaysBegin uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
+	lacking     string // what keeps this store from standing in for the others', apart from gaps and damage
+	writer      *running
+	failure     error // the last writer's, until something is sealed again
+	failedAt    time.Time
+	failedEnd   uint64
+	relapses    int  // failures that have each come soon after another
+	cutOff      bool // a writer has failed, and no relay has given this node the log since
 }
 
 // running is a writer in the background.
@@ -155,6 +157,9 @@ func OpenStore(env *node.Env) (objects.Store, error) {
 
 // step brings the catalog up to date, and starts or stops the writer.
 func (h *historian) step(ctx context.Context) error {
+	if h.relaysBegin == 0 || h.lacking != "" || h.standing.mustList(relistInterval(h.env.Cluster)) {
+		h.askRelays() // first, so that the others have sealed whatever those have pruned
+	}
 	others := health.AskAll(h.env.Network.Others(h.env.Network.History()), protocol.Sealed, &protocol.None{})
 	err := h.standing.failure()
 	if err == nil {
@@ -162,6 +167,7 @@ func (h *historian) step(ctx context.Context) error {
 			h.standing.listAgain()
 		}
 	}
+	h.lacking = h.lacks(others)
 	h.metrics.storeUp.Set(one(err == nil))
 	h.noteFailure()
 	able := err == nil && h.couldWrite(ctx)
@@ -390,6 +396,8 @@ func (h *historian) report(err error) {
 			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1))
 	case len(damaged) > 0:
 		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place or, if the relays still have its blocks, delete it", damaged[0].Name()))
+	case h.lacking != "":
+		h.env.SetNotReady(h.lacking)
 	default:
 		h.env.SetReady()
 	}

@@ -41,7 +41,8 @@ type Relay struct {
 	durable    atomic.Uint64
 	flushDue   chan struct{}
 	full       atomic.Pointer[string]
-	unsealedMs atomic.Int64 // as in protocol.HealthReply
+	unsealedMs atomic.Int64  // as in protocol.HealthReply
+	oldest     atomic.Uint64 // oldestBlock, lately: a report of health must not wait for the disk
 
 	// needed is the Seq up to which this node has the log nowhere but in its archive. See Need.
 	needed    atomic.Uint64
@@ -111,6 +112,16 @@ func (r *Relay) PrunedBlock() uint64 {
 		return nil
 	})
 	return pruned
+}
+
+// oldestBlock returns the first block that the archive has not pruned, or 0 while there is no archive.
+func (r *Relay) oldestBlock() (oldest uint64) {
+	_ = r.withArchive(func(a *logstore.Archive) error {
+		pruned, _ := a.Pruned()
+		oldest = pruned + 1
+		return nil
+	})
+	return oldest
 }
 
 // AwaitDurable returns once Durable has reached a Seq, or the context has ended.

@@ -65,6 +65,7 @@ func (m *recent) setSeal(s seal) {
 // watchHistory keeps the seal and the reason for refusing up to date.
 func (r *Relay) watchHistory(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.For(ctx, sealedInterval) {
+		r.oldest.Store(r.oldestBlock())
 		nodes, asked := r.env.Network.History(), time.Now()
 		replies := make(chan map[string]*protocol.SealedReply, 1)
 		go func() { replies <- health.AskAll(nodes, protocol.Sealed, &protocol.None{}) }()

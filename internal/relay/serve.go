@@ -46,7 +46,7 @@ func (r *Relay) serve() {
 	r.env.OnHealth(func(health *protocol.HealthReply) {
 		head := r.recent.end()
 		health.Position, health.Block, health.Full = head.Position, head.Block, r.Full()
-		health.UnsealedMs = r.unsealedMs.Load()
+		health.UnsealedMs, health.OldestBlock = r.unsealedMs.Load(), r.oldest.Load()
 	})
 }
 

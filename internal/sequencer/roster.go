@@ -247,7 +247,7 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 			return fmt.Errorf("%s may hold the last copy of group %d, as no other host of it is caught up %q", n.Name, n.Group, lacking)
 		}
 	case n.Role == cluster.History && !force:
-		// A new node that could not copy the others' segments is ready too, so its store must reach to where the relays begin.
+		// Its store must reach to where the relays begin now, which may be further than when it last asked.
 		keepers := others(net.History())
 		if request.Keeper != "" { // the reading took time, in which it may have failed or been removed
 			if keepers = slices.DeleteFunc(keepers, func(m *peers.Member) bool { return m.Name != request.Keeper }); len(keepers) == 0 {

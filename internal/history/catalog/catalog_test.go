@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -281,6 +282,23 @@ func copyFrom(t *testing.T, c, source *catalog.Catalog) error {
 	peer := rpc.NewPeer("history-0", addr, authority.Config("history-1", cluster.History))
 	defer peer.Close()
 	return c.Copy(t.Context(), peer, func(segment.Ref) {})
+}
+
+func TestACopyGoesOnPastASegmentThatIsDamagedAtItsSource(t *testing.T) {
+	store := newStore(t)
+	source, first := open(t, store), segment.Ref{}
+	for block := uint64(1); block <= 30; block += 10 {
+		first = cmp.Or(first, small.seal(t, source, block, block+9))
+	}
+	flip(t, store, first, 100)
+
+	c := open(t, newStore(t))
+	if err := copyFrom(t, c, source); !errors.Is(err, catalog.ErrSource) {
+		t.Errorf("the copy ended with %v", err)
+	}
+	if gaps := c.Gaps(); c.End().LastBlock != 30 || !slices.Equal(gaps, []catalog.Gap{{First: 1, Last: 10}}) {
+		t.Errorf("the copy ends at block %d, and lacks %v", c.End().LastBlock, gaps)
+	}
 }
 
 func TestACopyFillsGapsAndMendsDamage(t *testing.T) {

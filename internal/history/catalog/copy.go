@@ -112,15 +112,17 @@ func (c *Catalog) mend(ctx context.Context, from *rpc.Peer, bad segment.Ref) err
 }
 
 // copyGap copies the node's segments that overlap a gap or, with indexes, the objects that its searches use there.
+// It passes over one that the node can't give, since the others may be the last copies too.
 func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes bool, progress func(segment.Ref)) error {
+	var passedOver error
 	for reached := gap.First - 1; ; {
 		offered, err := listObjects(ctx, from, reached, indexes)
 		if len(offered) == 0 {
-			return err
+			return cmp.Or(err, passedOver)
 		}
 		for _, ref := range offered {
 			if ref.FirstBlock > gap.Last {
-				return nil
+				return passedOver
 			}
 			progress(ref)
 			if ref.Level == 0 {
@@ -128,10 +130,12 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 			} else {
 				err = c.copyIndex(ctx, from, ref)
 			}
-			if err != nil {
+			if reached = ref.LastBlock; errors.Is(err, ErrSource) && !errors.Is(err, context.DeadlineExceeded) {
+				passedOver = cmp.Or(passedOver, err)
+				break // the next listing shows whether the node is still there
+			} else if err != nil {
 				return err
 			}
-			reached = ref.LastBlock
 		}
 	}
 }

@@ -3477,9 +3477,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 28
+	// map header, size 29
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x1c, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x1d, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -3555,6 +3555,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnsealedMs"
 	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4d, 0x73)
 	o = msgp.AppendInt64(o, z.UnsealedMs)
+	// string "OldestBlock"
+	o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.OldestBlock)
 	// string "Largest"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
@@ -3790,6 +3793,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.UnsealedMs, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UnsealedMs")
+				return
+			}
+		case "OldestBlock":
+			z.OldestBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestBlock")
 				return
 			}
 		case "Largest":
@@ -4074,7 +4083,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0001 := range z.Quarantined {
 		s += z.Quarantined[za0001].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
+	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
 	for za0004 := range z.Objections {
 		s += z.Objections[za0004].Msgsize()
 	}

@@ -13,7 +13,7 @@ import (
 // These calls only describe the network to people. No transaction depends on their answers.
 var (
 	// Health is answered by every node, at once, ready or not.
-	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, gateway, operator)
+	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, gateway, history, operator)
 	// Activity has a relay sum up the last second of its log.
 	Activity = rpc.Define[ActivityRequest, ActivityReply](111, "Activity", gateway, operator)
 	// Timeline asks a gateway where the time went for a transaction that it handled lately.
@@ -41,6 +41,7 @@ type HealthReply struct {
 	Quarantined []Quarantine // likewise
 	Full        string       // why a relay, if its sequencer leads, has new transactions refused
 	UnsealedMs  int64        // how far history trails a relay's log, if that is much more than a segment
+	OldestBlock uint64       // the first that a relay's archive has not pruned; 0 while it has none
 
 	// Hosts only.
 	Largest    []ContractSize // as measured lately, largest first

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -99,6 +100,12 @@ func TestARunningBackupTakesItsLedgerAcrossAGapAtOnce(t *testing.T) {
 	b.Cluster = &file
 	r.Run(100)
 	awaitSealed(t, r, r.Last())
+	r.Until("an index covers the first segment", func() bool { // or else the backup takes that segment as its own index, and has no gap
+		listed, err := protocol.ListSegments.Call(t.Context(), r.Operator.History()[0].Peer, &protocol.SegmentsRequest{Indexes: true})
+		mustSucceed(t, err)
+		first, _ := segment.ParseRef(listed.Segments[0].Name, 0)
+		return first.Level > 0 && first.Last > 1
+	})
 	sealed, err := protocol.Sealed.Call(t.Context(), r.Operator.History()[0].Peer, &protocol.None{})
 	mustSucceed(t, err)
 	file.History.DroppedBeforeBlock = sealed.EndBlock + 1 // so the backup copies none of those
