@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,11 +55,12 @@ func (e *engine) readSlots(request *protocol.SlotsRequest) (*protocol.SlotsReply
 	defer workers.EndSpare()
 	e.mu.Lock()
 	unstored, _ := e.graph.Prefix()
+	unstored = slices.Clone(unstored[max(len(unstored)-maxUnstored, 0):])
 	e.mu.Unlock()
 
 	var newer []protocol.Slot
 	var codeHash common.Hash
-	for _, t := range unstored[max(len(unstored)-maxUnstored, 0):] {
+	for _, t := range unstored {
 		for i := range t.Outcome.Changes {
 			switch c := &t.Outcome.Changes[i]; {
 			case c.Key.Address != request.Address:

@@ -74,6 +74,7 @@ func (g *Graph) Creations() int { return g.creations }
 
 // Prefix returns the finished tasks that are not yet stored and have no
 // unfinished one before them, and the position that they reach.
+// The list is the graph's own, and Stored clears it. So only the caller of Stored may read it without the graph's lock.
 func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	for g.executed < len(g.own) && g.own[g.executed].Outcome != nil {
 		g.memory.prefix += g.own[g.executed].bytes
