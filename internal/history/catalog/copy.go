@@ -148,7 +148,7 @@ func listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes
 		return nil, fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
 	}
 	for _, file := range reply.Segments {
-		if ref, ok := segment.ParseRef(file.Name, file.Bytes); ok {
+		if ref, ok := segment.ParseRef(file.Name, file.Bytes); ok && ref.LastBlock > afterBlock { // so each listing gets further
 			refs = append(refs, ref)
 		}
 	}
