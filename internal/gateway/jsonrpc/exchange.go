@@ -267,10 +267,22 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	if err := ctx.Err(); err != nil { // the client has left, or the gateway is stopping
 		return nil, passing(err)
 	}
-	if !e.reads.Take(e.name, 1) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	isSubscription, makeWay := c.method == "eth_subscribe" || c.method == "eth_unsubscribe", cancel
+	if isSubscription { // its effect would outlast the error
+		makeWay = nil
+	}
+	running := e.reads.begin(e.name, makeWay)
+	if running == nil {
 		return nil, e.exceeded("reads in flight")
 	}
-	defer e.reads.Return(e.name, 1)
+	defer func() {
+		if e.reads.end(running) {
+			e.limited.WithLabelValues("reads in flight").Inc()
+			reply, err = nil, errMadeWay
+		}
+	}()
 	decoded, err := e.holdDecoded(c)
 	if err != nil {
 		return nil, err
@@ -279,9 +291,7 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 		defer e.heldBytes.Return(e.name, decoded)
 	}
 	e.calls.WithLabelValues("read").Inc()
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	if c.method == "eth_subscribe" || c.method == "eth_unsubscribe" {
+	if isSubscription {
 		reply, err = e.subscription(ctx, c, appendReply(b, c.id, "result"))
 		return append(reply, '}'), err
 	}

@@ -66,10 +66,11 @@ type Server struct {
 	clients *clients
 
 	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
-	starting                             chan struct{}
-	batches                              *share.Turns // likewise, for the calls of batches
-	stall                                time.Duration
-	sends, reads, sockets, subscriptions *share.Pool
+	starting                      chan struct{}
+	batches                       *share.Turns // likewise, for the calls of batches
+	stall                         time.Duration
+	sends, sockets, subscriptions *share.Pool
+	reads                         *runningReads
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
 
@@ -105,7 +106,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),
-		reads:          share.NewPool(limits.Reads),
+		reads:          newRunningReads(limits.Reads),
 		subscriptions:  share.NewPool(limits.Subscriptions),
 		heldBytes:      share.NewPool(limits.HeldBytes),
 		heldReplyBytes: share.NewPool(limits.HeldBytes),

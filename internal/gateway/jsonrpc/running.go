@@ -1,0 +1,112 @@
+package jsonrpc
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/gateway/share"
+)
+
+// A read that has run for lingerAge is taken to be waiting, as for a group that is down.
+const lingerAge = 250 * time.Millisecond
+
+var errMadeWay = Errorf(TimedOut, "request timed out early, since too many of this client's reads are waiting")
+
+// runningReads keeps the limit on reads in flight.
+//
+// Reads that wait must not shut out their client's others, and nothing tells in advance which will wait. So if a client has
+// its share, one that lingers makes way for the new one. That is the youngest, so that those which have waited longest still get their answers.
+type runningReads struct {
+	*share.Pool
+
+	mu       sync.Mutex
+	byClient map[string]*clientReads // those with a read that could make way
+}
+
+// clientReads has lists of *runningRead, oldest first. They are moved from young to lingering only when one is needed.
+type clientReads struct{ young, lingering list.List }
+
+type runningRead struct {
+	client string
+	began  time.Time
+	cancel context.CancelFunc
+
+	in    *list.List // nil if it can't make way, or has
+	place *list.Element
+	// ended is set if it has made way. It is closed in place of returning its share, which the newcomer inherits.
+	ended chan struct{}
+}
+
+func newRunningReads(limit int) *runningReads {
+	return &runningReads{Pool: share.NewPool(limit), byClient: map[string]*clientReads{}}
+}
+
+// begin returns nil if there is no room. cancel must make the read end soon, or be nil if it is never to make way.
+func (rs *runningReads) begin(client string, cancel context.CancelFunc) *runningRead {
+	if !rs.Take(client, 1) {
+		other := rs.takeLingering(client)
+		if other == nil {
+			return nil
+		}
+		other.cancel()
+		<-other.ended
+	}
+	r := &runningRead{client: client, cancel: cancel}
+	if cancel == nil {
+		return r
+	}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	c := rs.byClient[client]
+	if c == nil {
+		c = new(clientReads)
+		rs.byClient[client] = c
+	}
+	r.began, r.in, r.place = time.Now(), &c.young, c.young.PushBack(r)
+	return r
+}
+
+func (rs *runningReads) takeLingering(client string) *runningRead {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	c := rs.byClient[client]
+	if c == nil {
+		return nil
+	}
+	for c.young.Len() > 0 && time.Since(c.young.Front().Value.(*runningRead).began) >= lingerAge {
+		r := c.young.Remove(c.young.Front()).(*runningRead)
+		r.in, r.place = &c.lingering, c.lingering.PushBack(r)
+	}
+	if c.lingering.Len() == 0 {
+		return nil
+	}
+	r := c.lingering.Back().Value.(*runningRead)
+	rs.unlist(r)
+	r.ended = make(chan struct{})
+	return r
+}
+
+func (rs *runningReads) unlist(r *runningRead) {
+	r.in.Remove(r.place)
+	r.in = nil
+	if c := rs.byClient[r.client]; c.young.Len()+c.lingering.Len() == 0 {
+		delete(rs.byClient, r.client)
+	}
+}
+
+// end reports whether the read has made way. If so it was cancelled, and its result must not be given.
+func (rs *runningReads) end(r *runningRead) (madeWay bool) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if r.ended != nil {
+		close(r.ended)
+		return true
+	}
+	if r.in != nil {
+		rs.unlist(r)
+	}
+	rs.Return(r.client, 1)
+	return false
+}

@@ -1,0 +1,43 @@
+package jsonrpc
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+func TestReadsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, calls = 100, 500
+		s, stall := newServer(t, cluster.Limits{Reads: limit}, nil), make(stalled)
+		if err := s.api.Reads.RegisterName("stalled", stall); err != nil {
+			t.Fatal(err)
+		}
+		var posts sync.WaitGroup
+		var replies [calls]string
+		for i := range calls {
+			posts.Go(func() { _, replies[i] = post(s, "/", request(1, "stalled_wait", "")) })
+			time.Sleep(10 * time.Millisecond)
+			if _, reply := post(s, "/", request(1, "test_echo", `"a"`)); gjson.Get(reply, "result").Str != "a" {
+				t.Errorf("after %d reads that wait, another gets %s", i+1, reply)
+				break
+			}
+		}
+		if taken := limit - s.reads.Free(); taken > limit/2+1 {
+			t.Errorf("one client has %d reads", taken)
+		}
+		close(stall)
+		posts.Wait()
+		if !gjson.Get(replies[0], "result").Exists() || gjson.Get(replies[calls/2], "error.code").Int() != TimedOut {
+			t.Errorf("the first got %s, and a later one %s", replies[0], replies[calls/2])
+		}
+		if s.reads.Free() != limit {
+			t.Errorf("%d reads are still counted", limit-s.reads.Free())
+		}
+	})
+}
