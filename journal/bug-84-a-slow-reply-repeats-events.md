@@ -13,10 +13,13 @@ The lease was checked once, before the reply was begun, but a write may take 30 
 A reply is of no use without its last bytes. Those are held back until all others have left, and the lease is then checked again. If it no longer holds, the connection is closed.
 A check renews the lease through the log, unless a grant has arrived in the last 20 ms. Over WebSocket a reply now also counts as written if it has left and a *later* message fails, and is not finished for a client that has hung up.
 
+A poll used to give up on another's lease as soon as that had been renewed. The check of the promises saw one fail so with no fault, on a busy machine, and more renewals would have made that likelier.
+It now waits for about 8 s, which is also what a batch that polls one filter twice takes to get its error.
+
 What is left is the moment between that check and the news of the write: [bug 86](bug-86-a-reply-that-is-lost.md).
 
 ## Tests
-- `TestAReplyIsNotFinishedOnceItsPledgeHasLapsed`, in `internal/gateway/jsonrpc`, and `TestAGatewayThatCannotReachTheLogFinishesNoReply`, in `internal/gateway/filters`.
+- `TestAReplyIsNotFinishedOnceItsPledgeHasLapsed`, in `internal/gateway/jsonrpc`, and `TestAGatewayThatCannotReachTheLogFinishesNoReply` and `TestAPollWaitsForOneThatHasRenewedItsLease`, in `internal/gateway/filters`.
 - `TestAReplyThatWasOvertakenIsNeverFinished` and `TestAGatewayThatIsCutOffGivesNoEventsThatItHasHeld`, in `lab/audit/reads`, first showed the bug.
 
 ## Cost

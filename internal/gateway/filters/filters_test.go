@@ -95,6 +95,13 @@ func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {
 	poll(t, b, 30, 20).Settle(true)
 }
 
+func TestAPollWaitsForOneThatHasRenewedItsLease(t *testing.T) {
+	_, a, b := apart(t)
+	slow := poll(t, a, 20, 10)
+	time.AfterFunc(2*renewTime+renewTime/2, func() { slow.Settle(true) })
+	poll(t, b, 30, 20).Settle(true)
+}
+
 func TestAFilterIsGoneOnlyIfNobodyCanHaveIt(t *testing.T) {
 	c, _, b := apart(t)
 	restarted := New("gateway-0", c.Dial("gateway-0"), 8)

@@ -22,6 +22,8 @@ const (
 	renewTime = leaseTime / 5
 	// settleWait is how long the end of a lease holds up its connection. After that it goes on in the background.
 	settleWait = time.Second
+	// busyBlocks is how long a poll waits for another whose lease lives. That may be waiting in a batch for this very poll.
+	busyBlocks = 70
 	// longestPause bounds the time between two looks at another poll's lease.
 	longestPause = 100 * time.Millisecond
 )
@@ -87,7 +89,7 @@ func (r *Registry) awaitLease(ctx context.Context, held *protocol.FilterCursor, 
 			claim.Break = held.Lease
 			return nil
 		}
-		if now.LeasedAt > held.LeasedAt+1 { // it lives, and may be waiting in a batch for this very poll
+		if now.LeasedAt > held.LeasedAt+busyBlocks {
 			return ErrBusy
 		}
 		if !wait.For(ctx, pause) {
