@@ -40,3 +40,29 @@ func TestASenderIsCheckedWithoutItsGroup(t *testing.T) {
 	breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(placement.ByHash(u.address, groups)))
 	u.equal("status", u.call("eth_sendRawTransactionSync", u.next(&to, nil), time.Minute.Milliseconds()).Get("status"), "0x1")
 }
+
+// Libraries ask for the nonce first.
+func TestANewAccountsNonceNeedsNoGroup(t *testing.T) {
+	u, groups := newUser(t), network().File.Groups
+	to := common.Address{2}
+	for placement.ByHash(to, groups) == placement.ByHash(u.address, groups) {
+		to[1]++
+	}
+	breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(placement.ByHash(u.address, groups)))
+	for _, tag := range []string{"latest", "pending"} {
+		u.equal(tag, u.call("eth_getTransactionCount", u.address, tag), "0x0")
+	}
+	u.equal("filled", u.call("eth_fillTransaction", object{"from": u.address, "to": to}).Get("tx.nonce"), "0x0")
+	u.equal("status", u.send(&to, nil).Get("status"), "0x1")
+}
+
+func TestEveryKindOfContractHasItsNonce(t *testing.T) {
+	u := newUser(t)
+	empty, parent := u.create(nil), u.create(common.FromHex("5f5f5ff05f5f5ff5")) // that one creates two more, all without code
+	for address, want := range map[common.Address]string{
+		keyedContract: "0x1", *u.deployToken(): "0x1", *empty: "0x1", *parent: "0x3", crypto.CreateAddress(*parent, 1): "0x1",
+		crypto.CreateAddress(*parent, 2): "0x0",
+	} {
+		u.equal("the nonce", u.call("eth_getTransactionCount", address, "latest"), want)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -140,6 +141,15 @@ func (c *Chain) Sent(ctx context.Context, head Head, address common.Address, at 
 		}
 	}
 	return sent, max(sent, sender.Pending), nil
+}
+
+// IsUnused reports whether no saved attempt has been sent from an address, or may have created a contract there.
+func (c *Chain) IsUnused(ctx context.Context, address common.Address) (bool, error) {
+	reply, err := inTurn(ctx, c.lookups, protocol.Nonces, func(ctx context.Context) (*protocol.NoncesReply, time.Duration, error) {
+		reply, _, err := peers.AskLeader(ctx, c.network, protocol.Nonces, &protocol.NoncesRequest{Senders: []common.Address{address}})
+		return reply, RequestCost, err
+	})
+	return err == nil && reply.Nonces[0].Free == 0, err
 }
 
 // Attempts returns a transaction's attempts, oldest first. All but the last are void.

@@ -58,7 +58,7 @@ func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r 
 	})
 }
 
-// nonce asks an address's group only if it has never sent, and so may be a contract.
+// nonce asks an address's group only if it has never sent, and may be a contract. A new account's first transaction must not wait for that group.
 func (b *backend) nonce(ctx context.Context, head chain.Head, at chain.Point, address common.Address, pending bool) (uint64, error) {
 	sent, next, err := b.chain.Sent(ctx, head, address, at.Position)
 	switch {
@@ -69,6 +69,11 @@ func (b *backend) nonce(ctx context.Context, head chain.Head, at chain.Point, ad
 	}
 	if next > 0 {
 		return sent, nil
+	}
+	if at.Position == head.Position {
+		if unused, err := b.chain.IsUnused(ctx, address); unused || err != nil {
+			return 0, err
+		}
 	}
 	nonce, err := b.runner.At(at.Position).Get(ctx, entry.Key{Address: address, Kind: entry.Nonce})
 	return nonce.Big().Uint64(), err

@@ -127,7 +127,7 @@ func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
 
 	// As in the sequencers' rules, an address at which an attempt may create a contract can never send.
 	for _, c := range e.Claims {
-		if c.Write && c.Kind == entry.Code && l.Nonces[c.Address] == 0 && l.Unfinished[c.Address] == nil {
+		if c.MayCreate() && l.Nonces[c.Address] == 0 && l.Unfinished[c.Address] == nil {
 			l.Nonces[c.Address] = protocol.ContractNonce
 		}
 	}
