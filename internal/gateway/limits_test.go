@@ -119,7 +119,7 @@ func TestOneClientCannotTakeEveryFilter(t *testing.T) {
 func TestAFilterKeepsTheEventsThatItsReplyHasNoRoomFor(t *testing.T) {
 	u := newUser(t)
 	u.reads, _ = rpc.Dial(network().URLs()[1])
-	const filters, events = 4, 10 // together more than one request may get back
+	const filters, events = 10, 4 // together more than one request may get back
 	polls := make([]rpc.BatchElem, filters)
 	for i := range polls {
 		polls[i] = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{u.call("eth_newFilter", object{}).Str}, Result: new([]struct{})}
@@ -132,5 +132,29 @@ func TestAFilterKeepsTheEventsThatItsReplyHasNoRoomFor(t *testing.T) {
 	}
 	for _, poll := range polls {
 		u.equal("a filter's events", len(*poll.Result.(*[]struct{}))+len(u.call(poll.Method, poll.Args...).Array()), events)
+	}
+}
+
+// viem hangs up on a larger reply. One transaction's events are more than that.
+func TestNoPollGivesMoreThanTenMiB(t *testing.T) {
+	u := newUser(t)
+	u.reads, _ = rpc.Dial(network().URLs()[1])
+	filter := u.call("eth_newFilter", object{}).Str
+	var sent, polled []string
+	note := func(events gjson.Result, list *[]string) {
+		for _, e := range events.Array() {
+			*list = append(*list, e.Get("position").Str+e.Get("logIndex").Str)
+		}
+	}
+	for _, count := range []int{3, 30_000, 10_000, 10_000, 3} {
+		note(u.succeed(nil, hostile.Log(count, 0)).Get("logs"), &sent)
+	}
+	for page := u.call("eth_getFilterChanges", filter); page.Raw != "[]"; page = u.call("eth_getFilterChanges", filter) {
+		if note(page, &polled); len(page.Raw) > 10<<20 {
+			t.Fatalf("a poll gave %d bytes", len(page.Raw))
+		}
+	}
+	if !slices.Equal(polled, sent) {
+		t.Errorf("the polls gave %d events, which are not the %d that were emitted", len(polled), len(sent))
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -23,6 +22,9 @@ const (
 	// A poll takes its lease only once its whole reply has room.
 	envelopeBytes = 256
 	hashBytes     = len(`"0x",`) + 2*common.HashLength
+	// pollBytes bounds the Size of a poll's events, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
+	// It would be offered the same events for ever or, behind a proxy that has taken them, miss them.
+	pollBytes = 9 << 19
 	// maxIDBytes is longer than any ID that a gateway gives out.
 	maxIDBytes = 66
 )
@@ -36,7 +38,7 @@ func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return e.install(ctx, c.query(), uint64(head.Position))
+	return e.install(ctx, c.query(), cursorAfter(head.Position))
 }
 
 func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
@@ -141,11 +143,19 @@ func (b *backend) lease(ctx context.Context, f *protocol.InstalledFilter, to uin
 	return lease.From, nil
 }
 
+// The cursor of a filter for logs names an event, since a poll may end within a transaction. None has the gas for 2¹⁶.
+func cursorAt(e *protocol.Event) uint64   { return uint64(e.Record.Position)<<16 | uint64(e.Index) }
+func cursorAfter(p entry.Position) uint64 { return uint64(p+1)<<16 - 1 }
+
+// wholeThrough returns the last position that has no event after a cursor.
+func wholeThrough(cursor uint64) entry.Position { return entry.Position((cursor+1)>>16 - 1) }
+
 // nextEvents moves a filter on once its reply has been written.
 func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
 	c := criteriaOf(f.Logs)
 	// The events' JSON is up to twice their size, and must fit in a reply with room to spare.
-	found, through, err := b.chain.EventsAfter(ctx, c.filter, entry.Position(f.Cursor), head.Position, min(limits.EventBytes, b.limits.ReplyBytes*3/8))
+	room := min(pollBytes, b.limits.ReplyBytes*3/8)
+	found, through, err := b.chain.EventsAfter(ctx, c.filter, wholeThrough(f.Cursor), head.Position, room)
 	if err == nil {
 		err = share.Reserve(ctx, envelopeBytes)
 	}
@@ -155,17 +165,25 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	if err != nil {
 		return nil, err
 	}
-	if found = slices.DeleteFunc(found, func(e protocol.Event) bool { return !c.covers(&e.Record) }); len(found) == 0 {
-		if uint64(through) > f.Cursor {
-			b.filters.Pass(f.ID, uint64(through))
+	to := cursorAfter(through)
+	found = slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= f.Cursor || !c.covers(&e.Record) })
+	if len(found) == 0 {
+		if to > f.Cursor {
+			b.filters.Pass(f.ID, to)
 		}
 		return found, nil
 	}
-	from, err := b.lease(ctx, f, uint64(through))
+	for i := range found { // the first transaction's may be too many
+		if room -= found[i].Log.Size(); room < 0 && i > 0 {
+			found, to = found[:i], cursorAt(&found[i-1])
+			break
+		}
+	}
+	from, err := b.lease(ctx, f, to)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(found, func(e protocol.Event) bool { return e.Record.Position <= entry.Position(from) }), nil
+	return slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= from }), nil
 }
 
 // filterError gives an error its code. viem takes the default code to mean that its filter is gone. It then

@@ -207,7 +207,7 @@ func (r *Registry) search(ctx context.Context, id string) (*protocol.InstalledFi
 	return nil, ErrNotFound
 }
 
-// Pass tells a filter's keepers that nothing is left to give up to a position or block. It does not wait.
+// Pass tells a filter's keepers that nothing is left to give up to an event or block. It does not wait.
 func (r *Registry) Pass(id string, to uint64) {
 	r.tell(r.keepersOf(id), &protocol.KeepFilterRequest{ID: id, AdvanceTo: to})
 }

@@ -31,7 +31,7 @@ type CursorRequest struct {
 // A FilterCursor says how far a filter has got. It is zero if the log knows no such filter.
 type FilterCursor struct {
 	Found bool
-	// Given is the last position, or the last block, that has been written to the client. It only grows.
+	// Given is the last event, as package ethapi numbers them, or the last block, that has been written to the client. It only grows.
 	Given uint64
 	// Lease names the one poll that may give what follows, up to LeaseTo. It is 0 if there is none.
 	Lease, LeaseTo uint64

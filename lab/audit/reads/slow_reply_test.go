@@ -33,7 +33,7 @@ func (c *client) pollUntilAnswered(filter string) []int {
 
 // A reply is larger than the sockets hold, and its client is slow to read it. The gateway fails when it has written a part.
 func TestAReplyThatWasOvertakenIsNeverFinished(t *testing.T) {
-	const events = 120
+	const events = 50
 	large := common.Address{0: 0xe1}
 	begin := map[string]func(n *testNet, request []byte) io.Reader{
 		"HTTP": func(n *testNet, request []byte) io.Reader {
