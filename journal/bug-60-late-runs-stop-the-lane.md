@@ -44,3 +44,8 @@ Beside 30 clients, a client that needs more than its 31st of the lane waits for 
 **In 6 of the first 80, one call was refused** with "the keys that this transaction uses keep changing", though they did not. Its hold ended once it had its attempt. While that waited
 for its block, another call's long run began, and made it late, in all eight holds. A job that has missed three blocks is now held until its attempt is sent, which adds up to 60 ms to such a hold.
 None of 200 bursts then had a refusal. `TestACallThatKeepsMissingItsBlockIsNotRefusedForMovingKeys` fails without this.
+
+A tester ran the reproducer on real processes that had one or two cores in all, and the lane did not recover. The chief cause was [bug 103](bug-103-repeated-offers-are-run-again.md).
+The other was waste: a run that takes longer than a block is always late, so each call was run 4.6 times before a hold placed it. Now a slow job that has made the same claims, with about the same gas, for two different blocks
+names no block (`freeOfBlock`, in `lane/serial/chain.go`), and takes two runs. `TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns` fails without this.
+**Cost:** if its claims follow the block after all, it is void once. If it stores the block's number, what the lane has built on that is run again.

@@ -58,12 +58,14 @@ type Lane struct {
 	finishing  *remote.World
 	finisher   *finish.Finisher
 
-	verifiers sync.Pool // of *predict.Runner
+	verifiers  sync.Pool // of *predict.Runner
+	spareCores spareCores
 }
 
 // Start runs a lane until the context ends. Its caller follows the updates. Reports for the node's own gateway, if it has one, go to that function.
 func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*protocol.ReportRequest)) *Lane {
 	l := &Lane{env: env, cache: c, ownGateway: ownGateway, predicting: remote.New(ctx, env, c.Codes), finishing: remote.New(ctx, env, c.Codes)}
+	l.spareCores = newSpareCores()
 	name, chainID := env.Self.Name, env.Cluster.ChainID
 	l.serial = serial.New(serial.Config{ChainID: chainID, Cache: c, Cores: newCores()}, &l.predicting.Clock, &world{World: l.predicting, lane: l})
 	config := finish.Config{Name: name, LaneOnly: env.Self.Role == cluster.Lane, ChainID: chainID, Seed: rand.Uint64(), Codes: c.Codes}

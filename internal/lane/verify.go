@@ -1,6 +1,9 @@
 package lane
 
 import (
+	"runtime"
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -11,16 +14,38 @@ import (
 	"weft.dev/weft/internal/platform/workers"
 )
 
+// An offer that finds no core for so long goes to the lane without that run.
+const verifyWithin = 50 * time.Millisecond
+
+// spareCores has an element for each run that only saves the lane time. Those are
+// outside its fair queue, so they must neither take all cores nor form a queue of their own.
+type spareCores chan struct{}
+
+func newSpareCores() spareCores { return make(spareCores, max(runtime.GOMAXPROCS(0)-2, 1)) }
+
+// try does some work, unless it would have to wait long for a core.
+func (c spareCores) try(work func()) {
+	select {
+	case c <- struct{}{}:
+	case <-time.After(verifyWithin):
+		return
+	}
+	work()
+	<-c
+}
+
 // verify runs an offer on another core, and then calls done. The process remembers the results
 // of the signatures and proofs that it checks, which take longer than all else in the lane's own run.
 func (l *Lane) verify(offer *serial.Offer, env evm.Env, done func()) {
 	workers.Go(func() {
-		runner, _ := l.verifiers.Get().(*predict.Runner)
-		if runner == nil {
-			runner = predict.NewRunner(l.env.Cluster.ChainID, l.cache)
-		}
-		runner.Reuse(runner.Run(offer.Tx, env, &offered{l.cache, offer.Keys}, 0, false).Result.Accesses)
-		l.verifiers.Put(runner)
+		l.spareCores.try(func() {
+			runner, _ := l.verifiers.Get().(*predict.Runner)
+			if runner == nil {
+				runner = predict.NewRunner(l.env.Cluster.ChainID, l.cache)
+			}
+			runner.Reuse(runner.Run(offer.Tx, env, &offered{l.cache, offer.Keys}, 0, false).Result.Accesses)
+			l.verifiers.Put(runner)
+		})
 		done()
 	})
 }

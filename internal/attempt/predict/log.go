@@ -152,7 +152,7 @@ func (l *Log) IsCongested(since time.Duration) bool {
 // EnvAt returns the block in which a submission that is sent at that time will probably be placed.
 //
 // An attempt that has read its block's number or time is placed only in a block where those are as it was told,
-// so the clock never makes one void. Runs therefore aim a little ahead. An early attempt waits, and a late one is predicted again.
+// so the clock does not make it void. Runs therefore aim a little ahead. An early attempt waits, and a late one is predicted again.
 func (l *Log) EnvAt(sentAt time.Duration) evm.Env {
 	heard := l.wall / entry.BlockInterval
 	ahead := int(min(max((sentAt+l.offset)/entry.BlockInterval-heard, 0), MostAhead/entry.BlockInterval))

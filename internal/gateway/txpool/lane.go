@@ -249,6 +249,7 @@ func (p *Pool) recallAll() {
 // recall gives up on an offer, which may yet run. It is made again: a lane that has it goes on with it, and any other returns it if the log has its nonce.
 func (p *Pool) recall(j *job) {
 	j.noteUnanswered()
+	j.offer.Verifies = false // or a lane with a long queue would run all of that again, every few seconds
 	p.lane.addOffer(j, j.offer)
 }
 

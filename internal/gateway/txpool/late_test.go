@@ -77,6 +77,43 @@ func TestABurstOfDearCallsThatReadTheBlockPassesTheLane(t *testing.T) {
 	}
 }
 
+// The lane is short of cores, so each run takes longer than a block, and far longer than its gas explains.
+func TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns(t *testing.T) {
+	const calls, clients, gas, takes = 100, 8, 1_350_000, 200 * ms
+	read := func() *program.Program { return program.New().Push(800_000).Op(vm.MLOAD, vm.NUMBER) }
+	for name, c := range map[string]struct {
+		code     *program.Program
+		runsEach float64
+	}{
+		"only reads it":         {read(), 3.5},
+		"stores it":             {read().Op(vm.CALLER, vm.SSTORE), 3.5},
+		"adds it up":            {read().Op(vm.PUSH0, vm.SLOAD, vm.ADD, vm.PUSH0, vm.SSTORE), 5},
+		"its slot follows it":   {read().Op(vm.SLOAD), 6},
+		"and only now and then": {read().Push(3).Op(vm.SHR, vm.SLOAD), 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			to := addressIn(1, "burner")
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{to: {Code: c.code.Bytes()}}})
+			l := n.lane
+			n.perGas = 0
+			n.gateways[0].take(n.newAccount().call(0, to, nil)).runs(time.Second)
+			n.heat(entry.Key{Address: to, Kind: entry.Code})
+			l.freeAt = n.now + 250*ms
+			var burst []*submission
+			for i := range calls {
+				burst = append(burst, n.gateways[i%2].takeFrom(fmt.Sprint("client ", i%clients), n.newAccount().call(0, to, nil)))
+			}
+			n.pass(240 * ms)
+			n.perGas = takes / gas
+			for _, s := range burst {
+				s.runs(3 * time.Minute)
+			}
+			t.Logf("after %v: %+v", n.now, l.Counts)
+			atMost(n, "the lane's runs for each call", float64(l.Counts.Runs)/calls, c.runsEach)
+		})
+	}
+}
+
 // Each call's slot is named by a slot of its block, so it takes two runs for one block. The queue for a core is far longer than any aim allows for.
 func TestABurstOfLongRunsWhoseSlotsFollowTheBlockDrains(t *testing.T) {
 	const takes, calls = 150 * ms, 60
@@ -135,4 +172,19 @@ func TestACallThatKeepsMissingItsBlockIsNotRefusedForMovingKeys(t *testing.T) {
 			atMost(n, "a mint's wait", longest, 300*ms+15*takes)
 		})
 	}
+}
+
+// A lane runs such an offer on another core as soon as it comes. These wait in its queue for so long that they are repeated.
+func TestAnOfferThatChecksSignaturesIsNotRunAheadEachTimeThatItIsRepeated(t *testing.T) {
+	const calls = 50
+	permit := addressIn(0, "permit")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{permit: {Code: mint().StaticCall(nil, 1, 0, 128, 0, 32).Bytes()}}})
+	n.heat(entry.Key{Address: permit})
+	n.lane.freeAt = n.now + 2500*ms
+	n.gateways[0].ownLane.freeAt = n.lane.freeAt
+	longestOf(n.burst("client", calls, permit, nil))
+	if n.lane.verifies == 0 || n.gateways[0].Counts().Reoffered == 0 {
+		t.Fatalf("%d were run ahead: %+v", n.lane.verifies, n.gateways[0].Counts())
+	}
+	atMost(n, "offers that were run ahead", n.lane.verifies, calls+int(n.gateways[0].Counts().Returned))
 }

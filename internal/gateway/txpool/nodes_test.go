@@ -306,6 +306,9 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 				g.n.Fatal(err)
 			}
 			decoded = append(decoded, offer)
+			if offer.Verifies {
+				to.verifies++
+			}
 		}
 		to.post(func() { to.Take(g.name, decoded) })
 		g.answer(offers, func() { done(nil) })
@@ -375,6 +378,7 @@ type lane struct {
 	loop
 	finisher  *finish.Finisher
 	finishing loop
+	verifies  int // the offers that a real one would first run on another core
 }
 
 func (d *node) startLane(laneOnly bool) *lane {

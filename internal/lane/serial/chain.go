@@ -233,6 +233,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 	if l.makesWay(j, p) {
 		return false
 	}
+	j.freeOfBlock(run, cells)
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
 		l.hold.hasRenewed = true
@@ -269,6 +270,39 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 	}
 	a.apply()
 	return true
+}
+
+// A footprint sums up a run that has read its block.
+type footprint struct{ block, time, claims, gas uint64 }
+
+// freeOfBlock lets a slow job's run stand for any block, if one for another block has made the same claims.
+//
+// An attempt that names its block must arrive within 0.1 s. A lane that is short of cores seldom manages that after a slow run, and
+// each miss costs it another. One that names none can't be late. If its claims follow the block after all, it is void, once.
+func (j *job) freeOfBlock(run *predict.Run, cells []*cell) {
+	result := run.Result
+	if !result.ReadNumber && !result.ReadTime || !run.IsWhole() || fair.LongestRun(run.Gas) <= fair.SlowRun {
+		return
+	}
+	last, this := j.footprint, footprint{block: run.Env.Block, time: run.Env.Time, gas: run.Gas}
+	for i, c := range cells {
+		if this.claims += c.tag; predict.Writes(&result.Accesses[i]) {
+			this.claims += c.tag
+		}
+	}
+	if this.claims != last.claims || min(this.gas, last.gas) < max(this.gas, last.gas)*7/8 {
+		j.footprint = this
+		return
+	}
+	if j.cost <= fair.SlowRun || j.Exact || j.followsBlock {
+		return
+	}
+	if result.ReadNumber && this.block != last.block {
+		result.ReadNumber, j.wasFreed = false, true
+	}
+	if result.ReadTime && this.time != last.time {
+		result.ReadTime, j.wasFreed = false, true
+	}
 }
 
 // apply puts the attempt's writes at the end of the chain.

@@ -154,7 +154,7 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 			l.chain.blame(j, false)
 		}
 	}
-	j.Replaces, j.voids = position, j.voids+1
+	j.Replaces, j.voids, j.followsBlock = position, j.voids+1, j.followsBlock || j.wasFreed && !doomed
 	l.retry(j, nil)
 }
 

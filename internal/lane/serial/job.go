@@ -75,6 +75,10 @@ type job struct {
 	misses    int // of its block
 	voids     uint8
 
+	footprint    footprint // of the first of its slow runs that made the same claims as the last
+	wasFreed     bool      // see freeOfBlock
+	followsBlock bool      // it has been void since
+
 	// While it goes alone, its runs have an aim of their own. It stays out of the chain until that is the chain's too.
 	aim, ahead time.Duration // and how far ahead that was when it was chosen
 	block      uint64        // the number that they have read there, or 0

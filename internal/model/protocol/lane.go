@@ -42,7 +42,7 @@ type Offered struct {
 	Insists   bool           // its nonce seemed to be taken, but the leader has said that it is free
 	Exact     bool           // the sequencer takes only an exact attempt
 	Heavy     bool           // its run needs more than the usual budget of gas
-	Verifies  bool           // its run checks signatures or proofs
+	Verifies  bool           // its run checks signatures or proofs, and it is not being offered again
 	Outlasted uint8          // see Returned
 
 	// Admitted, unless it is nil, is the most that its quota lets its first attempt add.
