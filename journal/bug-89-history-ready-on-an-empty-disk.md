@@ -23,3 +23,16 @@ And a copy ended at the first segment that its source could not give, so the who
 ## Cost
 
 A history node is ready up to two rounds later, which is 4 s at most, and not until a relay answers. `HealthReply` has one more field, and history nodes may ask for it.
+
+## Review
+
+Mended:
+
+- **A node that lacked the index of dropped blocks was ready whenever the node that had it was silent,** or a segment behind. The operator could then empty the last copy's disk.
+  It now goes by each other node's last claim, and is not ready while it lacks an index and one of them has not answered since its start. So where an index is lost everywhere, a node that restarts
+  is not ready until all the others have answered, or have been removed. `TestANodeThatLacksAnIndexIsNotReadyWhileAnotherMayHaveIt`.
+- A copy stayed with a source whose reads hang: [bug 106](bug-106-a-copy-stays-with-a-hanging-source.md).
+
+Read, and found sound: a damaged last segment leaves no gap, but the relays' beginning shows the lack; a backup that has passed over a segment fails unless every group and the ledger lie beyond the gap.
+
+`TestARunningBackupTakesItsLedgerAcrossAGapAtOnce` is as strict as before. It only waits longer in its set-up, and still demands the ledger and the gap.

@@ -121,7 +121,7 @@ func (h *historian) askRelays() {
 
 // lacks says why the store may not be whole, though it shows no gap: one that is empty, or ends too early, has none.
 // An operator who is told that this node is ready may empty the next one's disk.
-func (h *historian) lacks(others map[string]*protocol.SealedReply) string {
+func (h *historian) lacks() string {
 	end := h.catalog.End().LastBlock
 	switch {
 	case h.relaysBegin == 0:
@@ -129,12 +129,29 @@ func (h *historian) lacks(others map[string]*protocol.SealedReply) string {
 	case h.relaysBegin > max(end+1, h.env.Cluster.History.DroppedBeforeBlock):
 		return fmt.Sprintf("its store ends at block %d, but the relays have pruned up to block %d: it waits for a copy of those", end, h.relaysBegin-1)
 	}
-	for name, other := range others {
-		if !h.shared && other.Confirmed && other.EndBlock >= end && other.Unindexed < blocksIn(h.catalog.Unindexed()) {
-			return fmt.Sprintf("it lacks an index of dropped blocks, and waits for a copy from %s", name)
+	if h.shared || h.unindexedUpTo(h.relaysBegin-1) == 0 {
+		return ""
+	}
+	for _, m := range h.env.Network.Others(h.env.Network.History()) {
+		switch other := h.heard[m.Name]; {
+		case other == nil:
+			return fmt.Sprintf("it lacks an index of dropped blocks, and %s, which may have it, does not answer: start that node, or remove it with --force", m.Name)
+		case other.Unindexed < h.unindexedUpTo(min(other.EndBlock, max(end, h.relaysBegin-1))):
+			return fmt.Sprintf("it lacks an index of dropped blocks, and waits for a copy from %s", m.Name)
 		}
 	}
 	return ""
+}
+
+// unindexedUpTo counts the blocks in which no hash can be looked up, those beyond the store's end too.
+func (h *historian) unindexedUpTo(block uint64) uint64 {
+	count := block - min(block, h.catalog.End().LastBlock)
+	for _, gap := range h.catalog.Unindexed() {
+		if gap.First <= block {
+			count += min(gap.Last, block) - gap.First + 1
+		}
+	}
+	return count
 }
 
 func (h *historian) readThrough(ctx context.Context, request *protocol.ReadThroughRequest) (*protocol.ReadThroughReply, error) {

@@ -84,8 +84,9 @@ type historian struct {
 	merges    atomic.Bool
 
 	// The rest belongs to the loop.
-	relaysBegin uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
-	lacking     string // what keeps this store from standing in for the others', apart from gaps and damage
+	relaysBegin uint64                           // the latest block at which a relay's archive was seen to begin; 0 until one has said
+	lacking     string                           // what keeps this store from standing in for the others', apart from gaps and damage
+	heard       map[string]*protocol.SealedReply // each other node's last confirmed claim
 	writer      *running
 	failure     error // the last writer's, until something is sealed again
 	failedAt    time.Time
@@ -112,6 +113,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	h := &historian{env: env, shared: env.Cluster.History.Store != "", round: min(sealInterval(env.Cluster)/2, longestRound)}
+	h.heard = map[string]*protocol.SealedReply{}
 	store, err := OpenStore(env)
 	if err != nil {
 		return err
@@ -167,7 +169,12 @@ func (h *historian) step(ctx context.Context) error {
 			h.standing.listAgain()
 		}
 	}
-	h.lacking = h.lacks(others)
+	for name, claim := range others {
+		if claim.Confirmed {
+			h.heard[name] = claim
+		}
+	}
+	h.lacking = h.lacks()
 	h.metrics.storeUp.Set(one(err == nil))
 	h.noteFailure()
 	able := err == nil && h.couldWrite(ctx)

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // An operator who sees the node ready goes on to the next one's disk, which has the last copy.
@@ -29,4 +31,37 @@ func TestANodeOnAnEmptyDiskIsReadyOnlyWithACopy(t *testing.T) {
 	n.awaitState("history-1", "")
 	n.Stop("history-0")
 	n.askAgain()
+}
+
+// The index is all that is left of dropped blocks, and the node that has it is down.
+func TestANodeThatLacksAnIndexIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
+	n := start(t, 2, cluster.HistorySettings{})
+	n.awaitPruning(n.trade())
+	n.Stop("history-0")
+	n.Stop("history-1")
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	head, err := n.operator.Latest(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	changed := *n.File
+	changed.History.DroppedBeforeBlock = head.Block
+	n.File = &changed
+	n.SetFS("history-1", vfs.NewMem())
+	n.run("history-1")
+	n.until("it has sealed blocks of its own", func() bool {
+		if n.envs["history-1"].NotReady() == "" {
+			t.Fatal("it is ready, with no index of the dropped blocks")
+		}
+		claim, err := protocol.Sealed.Call(t.Context(), n.operator.Member("history-1").Peer, &protocol.None{})
+		return err == nil && claim.EndBlock > head.Block+20
+	})
+
+	n.run("history-0")
+	n.awaitState("history-1", "")
+	n.Stop("history-0")
+	if receipt, err := n.try("eth_getTransactionReceipt", common.Hash{9}); receipt != "null" {
+		t.Errorf("an unknown hash has %s %v", receipt, err)
+	}
 }

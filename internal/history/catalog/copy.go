@@ -24,6 +24,7 @@ const (
 	chunksAtOnce = 4
 	pieceBytes   = 4 << 20         // of an index, which may be too large for memory
 	copyTimeout  = 2 * time.Minute // for one segment, or one piece of an index
+	passTime     = readTimeout / 2
 )
 
 // ErrSource means that a copy failed through no fault of this store.
@@ -113,8 +114,10 @@ func (c *Catalog) mend(ctx context.Context, from *rpc.Peer, bad segment.Ref) err
 
 // copyGap copies the node's segments that overlap a gap or, with indexes, the objects that its searches use there.
 // It passes over one that the node can't give, since the others may be the last copies too.
+// But it leaves a node that goes on failing for passTime: one whose disk hangs lists from memory, and takes readTimeout for each object.
 func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes bool, progress func(segment.Ref)) error {
 	var passedOver error
+	var failingSince time.Time // the end of the first failure since the last success
 	for reached := gap.First - 1; ; {
 		offered, err := listObjects(ctx, from, reached, indexes)
 		if len(offered) == 0 {
@@ -130,12 +133,18 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 			} else {
 				err = c.copyIndex(ctx, from, ref)
 			}
-			if reached = ref.LastBlock; errors.Is(err, ErrSource) && !errors.Is(err, context.DeadlineExceeded) {
-				passedOver = cmp.Or(passedOver, err)
-				break // the next listing shows whether the node is still there
-			} else if err != nil {
+			if reached = ref.LastBlock; err == nil {
+				failingSince = time.Time{}
+				continue
+			}
+			if failingSince.IsZero() {
+				failingSince = time.Now()
+			}
+			if !errors.Is(err, ErrSource) || errors.Is(err, context.DeadlineExceeded) || time.Since(failingSince) > passTime {
 				return err
 			}
+			passedOver = cmp.Or(passedOver, err)
+			break // the next listing shows whether the node is still there
 		}
 	}
 }

@@ -155,3 +155,31 @@ func TestALateSurvivorOfARecoveredLogCounts(t *testing.T) {
 	bringBack(t, r, b)
 	checkSums(t, r, recovery.Position)
 }
+
+// The survivor has nothing after the first try's end, but it is the last copy of blocks before that.
+func TestALateSurvivorFillsAGap(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	for range 2 {
+		r.Run(100)
+		backUp(t, r, b)
+	}
+	logs := []backup.NodeFolder{{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}}
+	r.Run(100)
+	backUp(t, r, b)
+	wipeAll(r)
+	mustSucceed(t, copyOfHistory(b).Delete(t.Context(), catalogOf(t, b).Segments(0)[0].Name()))
+	first, err := b.Recover(t.Context(), nil)
+	if mustSucceed(t, err); len(first.Gaps) == 0 {
+		t.Fatal("the first try has no gap")
+	}
+	again, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs})
+	if mustSucceed(t, err); len(again.Gaps) > 0 || again.Position != first.Position {
+		t.Fatalf("after %+v, the recovery is %+v", first, again)
+	}
+	if gaps := catalogOf(t, afterPowerLoss(b)).Gaps(); len(gaps) > 0 {
+		t.Errorf("the backup lacks %v", gaps)
+	}
+	bringBack(t, r, b)
+	checkSums(t, r, again.Position)
+}

@@ -40,12 +40,20 @@ type plan struct {
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
-func (r *recovery) plan(ctx context.Context, base identity) (*plan, error) {
+// Of an earlier plan's drafts it takes those that are certain to be part of that log's past.
+func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.Store) (*plan, error) {
 	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
 	p := &plan{recovery: r, base: base, saved: r.loadLedger(), snapshots: map[folder]bool{}}
 	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
+	}
+	certain := catalog.Ends{r.newLog: 0}
+	maps.Copy(certain, p.base.Past)
+	for _, store := range earlier {
+		if err := p.all.add(ctx, store, certain); err != nil {
+			return nil, err
+		}
 	}
 	reached := p.all.lastBlock()
 	// A restore copies all of a folder, but reads only the end of a bucket, which may be far larger.

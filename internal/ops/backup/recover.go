@@ -207,10 +207,46 @@ func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former ide
 	maps.Copy(base.Past, former.Past)
 	delete(base.Past, former.Log)
 	p, err := r.plan(ctx, base)
-	if err == nil && p.ledger.Head.Seq <= id.FirstSeq-1 {
-		p, err = r.plan(ctx, id)
+	if err != nil {
+		return nil, former, nil, err
 	}
+	if replaces, err := p.replaces(ctx, id); err != nil || replaces {
+		return p, former, tries, err
+	}
+	p, err = r.plan(ctx, id, p.all.Store) // the survivors may still have filled a gap
 	return p, former, tries, err
+}
+
+// replaces reports whether a plan is better than the last try at the same recovery. The longer is, unless they differ:
+// one of them then ends with records that a deposed leader never committed, and the other's may have had receipts.
+func (p *plan) replaces(ctx context.Context, try identity) (bool, error) {
+	own := &union{replicas: map[string][]*replica{}}
+	if err := own.add(ctx, p.own, try.Past); err != nil {
+		return false, err
+	}
+	tried := catalog.New(own, p.Cluster)
+	if err := tried.Refresh(ctx, true); err != nil {
+		return false, err
+	}
+	shared := tried.Before(max(try.Past[p.base.Log]+1, p.base.FirstBlock)).Last
+	for at := shared + 1; at <= min(tried.End().Last, p.ledger.Head.Position); at++ {
+		old, err := tried.Record(ctx, at)
+		if err != nil {
+			break // then nothing can be restored from the try either, and a plan on it says so
+		}
+		now, err := p.sealed.Record(ctx, at)
+		if err != nil {
+			return false, err
+		}
+		if now.Entry.Hash == old.Entry.Hash && now.Entry.Ancestry == old.Entry.Ancestry {
+			continue
+		}
+		if last, err := tried.Block(ctx, tried.End().LastBlock); at <= p.certain.Last || err == nil && p.remnants.hold(last.Seq, last.Hash) {
+			return true, nil // the plan's side is committed, or has won against the other as in an election
+		}
+		return false, fmt.Errorf("from position %d on, these survivors differ from those of the last recovery: give all of them together, so that it can tell which were right", at)
+	}
+	return p.ledger.Head.Seq >= try.FirstSeq, nil
 }
 
 // hasRun reports whether anything at hand shows that a log which a recovery has made was started.
@@ -229,10 +265,12 @@ func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
 }
 
 // newestTeams returns the backup's teams, or a surviving sequencer's if those are newer.
+// Each log's clock goes on from the one before, so a survivor counts whichever of them it has.
 func (p *plan) newestTeams() (savedTeams, error) {
 	teams, err := p.loadTeams()
-	for _, r := range p.remnants {
-		if export := r.raft.Teams; export != nil && r.log == p.base.Log && (err != nil || export.ClockMs > teams.Export.ClockMs) {
+	for _, r := range p.survivors {
+		beaten := slices.ContainsFunc(p.survivors, func(o *remnant) bool { return o.log == r.log && isFurther(o.raft.End, r.raft.End) }) // a deposed leader's clock may be ahead
+		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || export.ClockMs > teams.Export.ClockMs) {
 			teams, err = savedTeams{time.Unix(int64(r.raft.Head.Time), 0), export}, nil
 		}
 	}

@@ -119,6 +119,13 @@ func (r *remnant) committed(after uint64) (batches []*entry.Batch, err error) {
 // remnants are those of one log.
 type remnants []*remnant
 
+// hold reports whether some Raft log has a batch.
+func (all remnants) hold(seq, hash uint64) bool {
+	return slices.ContainsFunc(all, func(r *remnant) bool {
+		return slices.ContainsFunc(r.raft.Batches, func(b *entry.Batch) bool { return b.Seq == seq && b.Hash == hash })
+	})
+}
+
 // errUnreachable means that some survivor has transactions which nothing leads up to.
 var errUnreachable = errors.New("saved transactions would be lost")
 

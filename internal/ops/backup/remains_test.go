@@ -67,3 +67,13 @@ func TestUnsealedBatchesNeverContradictASurvivor(t *testing.T) {
 		t.Errorf("the other side of the fork follows: %v, %v", batches, err)
 	}
 }
+
+func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
+	deposed, best := raftRemnant(t, 1, 1, 10, 21, 31), raftRemnant(t, 2, 1, 10, 20)
+	deposed.log, deposed.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 300}
+	best.log, best.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 200}
+	p := &plan{recovery: &recovery{Backup: &Backup{FS: vfs.NewMem()}, survivors: remnants{deposed, best}}}
+	if teams, err := p.newestTeams(); err != nil || teams.Export != best.raft.Teams {
+		t.Errorf("got %+v, %v", teams.Export, err)
+	}
+}

@@ -1,0 +1,22 @@
+# Bug 106: a copy of history stayed with a source whose reads hang
+
+## How it showed
+
+The tester of the fix of [bug 89](bug-89-history-ready-on-an-empty-disk.md) found it, and it came with that fix. Reads of twelve segments hung on the first of two history nodes.
+`weft backup` had not turned to the second after 100 s. With a day's segments it would have taken eight hours or more, and so would a history node that refills its disk.
+
+## Cause
+
+A copy passed over each object that its source could not give, for as long as the source still gave its list. That list comes from memory, and each read takes 20 s to fail.
+
+## Fix
+
+A copy leaves a source that still fails 10 s after a first failure, with no success between (`copyGap`, in `history/catalog/copy.go`). So one slow bad sector is passed over, as is any number of quick failures that fit in that time.
+
+## Tests
+
+`TestABackupLeavesAHistoryNodeWhoseReadsHang`, on real processes, fails without the fix.
+
+## Cost
+
+A hanging source costs 42 s. If two segments in a row hang on the only source, what follows them is not copied. The node is then not ready, and a backup fails.
