@@ -128,6 +128,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })
+	workers.Go(func() error { env.SeekRoster(ctx, s.learnInSurvey); return nil })
 	return workers.Wait()
 }
 
@@ -175,6 +176,9 @@ func (s *sequencer) tick() {
 	}
 	if !s.status.Recovered {
 		s.raft.Seeds = s.seeds()
+	}
+	if !s.status.Recovered || s.status.Leader != 0 {
+		s.standstill.ledAt = time.Now()
 	}
 	s.raft.Tick()
 	s.clock.Read(s.moment(time.Now()))

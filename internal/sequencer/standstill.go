@@ -20,6 +20,8 @@ const (
 	canvassTime = time.Second
 	// listenTime is how long a sequencer leaves, after its start, for sequencers that it does not know of to call it.
 	listenTime = 300 * time.Millisecond
+	// A sequencer that has had no leader for strandedAfter is not about to begin a term among those that it knows.
+	strandedAfter = 3 * time.Second
 )
 
 // A standstill is the loop's state for starting the log when no running leader vouches for it.
@@ -29,7 +31,8 @@ const (
 // And before a leader takes calls, it compares everybody's proof with its log.
 type standstill struct {
 	startedAt time.Time
-	learning  int // rosters that are being saved
+	ledAt     time.Time // when this one last had a leader, or had not yet recovered
+	learning  int       // rosters that are being saved
 	asking    bool
 	askedAt   time.Time // when the last canvass for the survey ended
 	follower  string    // a node that then knew a log's name
@@ -43,7 +46,7 @@ type standstill struct {
 
 func (s *sequencer) beginStandstill() {
 	s.standstill = standstill{
-		startedAt: time.Now(), restarted: map[uint64]bool{idOf(s.env.Self.Name): true},
+		startedAt: time.Now(), ledAt: time.Now(), restarted: map[uint64]bool{idOf(s.env.Self.Name): true},
 		lives: map[uint64]uint64{}, toldAt: map[uint64]time.Time{},
 	}
 }
@@ -97,16 +100,21 @@ func (s *sequencer) learn(r *protocol.Roster) {
 	}
 }
 
-// learnInSurvey takes a roster unless the node may stand for election already. The survey does not end meanwhile.
+// learnInSurvey takes a roster unless the node may just be winning an election. The survey does not end meanwhile.
 func (s *sequencer) learnInSurvey(r *protocol.Roster) {
 	surveying, err := onLoop(s.ctx, s, func() (*bool, error) {
 		s.standstill.learning++
-		return new(!s.raft.Status().Recovered), nil
+		return new(!s.raft.Status().Recovered || s.isStranded()), nil
 	})
 	if err == nil && *surveying {
 		s.learn(r)
 	}
 	s.post(func() { s.standstill.learning, s.raft.Seeds = s.standstill.learning-1, s.seeds() })
+}
+
+// isStranded reports whether the sequencers that this one knows may all have been replaced while it was cut off.
+func (s *sequencer) isStranded() bool {
+	return s.status.Leader == 0 && time.Since(s.standstill.ledAt) > strandedAfter
 }
 
 type answer struct {

@@ -20,7 +20,10 @@ const (
 	watchTime       = 5 * time.Second
 	watchPause      = 50 * time.Millisecond
 	crossCheckPause = 200 * time.Millisecond
-	firstPatience   = 300 * time.Millisecond
+	// A node that has not been ready for seekAfter asks one more node for the roster in each seekEvery.
+	seekAfter     = 3 * time.Second
+	seekEvery     = 500 * time.Millisecond
+	firstPatience = 300 * time.Millisecond
 )
 
 var (
@@ -206,6 +209,34 @@ func (e *Env) crossCheckRoster(ctx context.Context) {
 			// From the end of the list, where the sequencers are.
 			_ = e.askRoster(ctx, sources[len(sources)-1-turn%(len(sources)-1)], 0)
 		}
+	}
+}
+
+// SeekRoster looks beyond the node's usual sources while it is not ready: all that it knows of those may have been removed.
+// It asks the relays, history, and one group's hosts. Those that clients reach have no say in who is a member.
+// It gives each newer roster to learn, without the log's name, and returns when the context ends.
+func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
+	for turn, readyAt := 0, time.Now(); wait.For(ctx, seekEvery); {
+		if e.NotReady() == "" {
+			readyAt = time.Now()
+		}
+		if time.Since(readyAt) < seekAfter {
+			continue
+		}
+		others := e.Network.Others(slices.DeleteFunc(slices.Clone(e.Network.Members()), func(m *peers.Member) bool {
+			return m.Role != cluster.Relay && m.Role != cluster.History && (m.Role != cluster.Host || m.Group != e.Self.Group)
+		}))
+		if len(others) == 0 {
+			continue
+		}
+		known, _ := e.Roster()
+		call, cancel := context.WithTimeout(ctx, 2*seekEvery)
+		r, err := protocol.WatchRoster.Call(call, others[turn%len(others)].Peer, &protocol.Roster{Version: known.Version}) // without a Log, so that the answer comes at once
+		if cancel(); err == nil && r.Version > known.Version {
+			r.Log = 0
+			learn(r)
+		}
+		turn++
 	}
 }
 

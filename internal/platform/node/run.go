@@ -190,6 +190,7 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	e.roster.mu.Unlock()
 	if e.Self.Role != cluster.Sequencer {
 		e.Network.FollowRoster(e.learnOrStop)
+		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r) }) })
 	}
 	serveRoster(e)
 	e.keepProof(member, &servers)
