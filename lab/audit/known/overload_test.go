@@ -3,10 +3,13 @@
 package known_test
 
 import (
+	"context"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/bench"
@@ -20,11 +23,17 @@ func TestResendsDoNotKeepAnOverloadGoing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	command := exec.CommandContext(t.Context(), binary, strings.Fields("bench --start weft --groups 2 --gateways 1 --workload steady --contracts 100 --seed 1 "+
+	// The load takes 75 s. A backlog that outlasts it can take minutes to drain, and that is not waited for.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, binary, strings.Fields("bench --start weft --groups 2 --gateways 1 --workload steady --contracts 100 --seed 1 "+
 		"--rate 14000 --duration 15s --then-rate 1000 --then-for 60s --resend-after 2s --verify=false --json")...)
 	command.Env, command.Stderr = append(command.Environ(), "TMPDIR="+t.TempDir()), t.Output()
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, 15*time.Second // its nodes die with it
 	output, err := command.Output()
-	if err != nil {
+	if ctx.Err() != nil {
+		t.Fatal("the backlog was still there long after the load")
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	var report bench.Report
