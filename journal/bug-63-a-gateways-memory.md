@@ -54,4 +54,5 @@ A tester who had not written the fix attacked a network from `weft init` on four
   `TestASendsCallbackKeepsNoAnswerOnceItsBatchHasEnded`, in `jsonrpc`.
 - Peaks varied from run to run by gigabytes. That was [bug 97](bug-97-a-stale-collector-percentage.md).
 
-The changes to existing tests only took marks off, or added to the tests.
+The changes to existing tests only took marks off, or added to the tests. The reproducers were run again: the one with waiting calls peaks at 1.9 to 2.2 GB.
+The twelve older attacks of hostile clients, from large runs and bombs of code to held connections, still pass.

@@ -1,36 +1,52 @@
 # Bug 72: resends feed an overload
 
-**Open.** It was measured, and no fix was found.
+**Open in part.** Refusals now give true reasons, and a resend adds no work to the pool. A large enough backlog still makes the rate collapse.
 
 ## How it showed
 
-Clients give up after 2 s and send again. Once the backlog is large, receipts stop, and it outlasts the load that caused it.
+Clients give up after 2 s and send again. Once the backlog is large, receipts stop, and it outlasts the load that caused it. Refusals said that healthy groups were down. The tester of the known issues found it.
 
-## Cause
+## Causes, and what was done
 
-One run had the network on three cores and the generator on a fourth: 14,000 tx/s for 15 s, and then 1,000.
+| Cause | Now |
+|---|---|
+| A group that left a fetch unanswered for 250 ms was called "down". So was one that had returned, while its backlog was being released | It "is not answering in time", or "is working off a backlog" |
+| Whatever rested was told that the gateway was overloaded | It is told what it waits for: its client's stake, its sender, a rival, or the lane |
+| A transaction that ended between two of its client's calls was forgotten. The resend queued for a core, had its signature checked, and was looked for in the log and at the hosts | The pool keeps such results for ten seconds, up to 64 MiB, and answers at once (`txpool/results.go`) |
+| Transactions that waited for their client's stake were run again every 320 ms | They queue: see [bug 87](bug-87-a-stake-taken-out-of-turn.md) |
+| Each call registered with its context on the pool's loop, and a step's time-outs were encoded ahead of its questions to hosts | A connection registers once, and answers have goroutines of their own (`submit/callers.go`) |
+| **Each call has to be read, parsed and answered** | About 18 µs, where it was 20. **This is what is left** |
 
-- Receipts fell from 6,800 a second to about 1,000 by the sixteenth second, and to none from the twenty-ninth on.
-- The 150,000 transactions in flight made 60,000 to 80,000 calls a second. Checking signatures and predicting had a tenth of the gateway's CPU. Most of the rest went on reading, parsing and answering resends.
-- While the generator counted no receipts, the gateway still gave about 3,000 a second. So they reached their clients after those had given up, and the same transactions came again.
-  The generator was short of CPU too, so the run does not say on which side the calls queued.
+Clients with a fixed time-out call at a rate that goes with the number in flight, whatever they are told. So 150,000 in flight cost the gateway 1.3 cores, and the transactions get what is left.
 
-A resend joins its original in constant time since [bug 67](bug-67-many-waits-for-one-transaction.md), and that was in this run. What is left is the fixed cost of a call.
+## Measurements
+
+The network and the generator shared four cores of a busy machine, with 2 groups and 1 gateway. The load was `steady` on 100 contracts for 15 s, and then 1,000 tx/s.
+"After" is the receipts a second in the 20 s that followed the overload. Runs of one build differ widely, so these are all that were made with these builds.
+
+| Build | Offered | Resends | After | The backlog was gone |
+|---|---|---|---|---|
+| Before | 14,000 | no | 6,700 | in 22 s |
+| Now | 14,000 | no | 7,000 | in 22 s |
+| Before | 14,000 | after 2 s | 3,300; 600; 1,300 | in 34 s; the run was ended first; not in 60 s |
+| Now | 14,000 | after 2 s | 1,600; 3,100; not recorded | the run was ended first; in 50 s; within 60 s |
+| Now | 20,000 | after 2 s | 250 | not in 60 s, with 309,000 in flight |
+
+The aim was half of the rate without resends, and no backlog after a minute. The first is not met, and the second only for the smaller overload.
 
 ## Attempts that failed
 
-These were worked through, and not built. Clients with a fixed time-out call at a rate that goes with the number in flight, whatever they are told.
-
-- **A smaller backlog.** Those who are refused come back too, so the calls do not become fewer.
-- **Reading the socket more slowly,** to leave the cores to predictions. Every answer on that connection is then later than its client's time-out.
-
-What could work is a much cheaper path for a call whose bytes the gateway has already, with recent receipts kept at hand.
-A group that is only slow to answer is also still called "down" in refusals.
+- **Starting a send on its socket's own goroutine.** That took a call to 15 µs. One run gave 2,700 receipts a second, and another collapsed while other work had a third of the cores.
+  It only moves the point of collapse, and lets a socket keep a core from the pool's loop, so it was left out.
+- **A smaller backlog** was not built. Those who are refused come back too, so the calls do not become fewer.
+- **Reading the socket more slowly** was not built either. Every answer on that connection is then later than its client's time-out.
 
 ## Tests
 
-`TestResendsDoNotKeepAnOverloadGoing` in `lab/audit/known` is expected to fail.
+On the scripted network, in `internal/gateway/txpool`: `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
+
+`TestResendsDoNotKeepAnOverloadGoing` in `lab/audit/known` is expected to fail, and is near the edge: it passed in its last run. That took 104 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
 ## Cost
 
-None.
+Up to 64 MiB at a gateway, and a lock for each answer. The words of refusals have changed, so a client that looked for "is down" has to look for "is not answering in time".
