@@ -65,3 +65,6 @@ Both were shown by those tests, not with separate processes. A disk that can't b
 With `FromGenesis`, relays spare a new group's entries for some seconds longer. `TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` had counted on their being gone,
 and failed because its host was rebuilt, rightly, from the log. It now waits until they are pruned, so its first archives come from history too, and no longer from a relay's memory.
 The changes to `TestADamagedStoreServesUntilAWholeOneArrives` (the order of the stops) and to `rottenFile` (which bit) leave what they check as it was.
+
+With real processes under load, a bit was flipped in the catalogs of all three hosts of a group at once, and in a relay's. Each was set right. Then one was flipped in a table of each host, after the log had been pruned.
+All three were whole and ready again within 13 s, and `weft verify` found no mismatch.

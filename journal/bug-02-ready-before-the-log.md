@@ -32,3 +32,8 @@ Such a sequencer still votes. Its Raft log is whole, and without its vote the lo
 
 A rebuilt sequencer is ready later, by the time that its relay takes to fetch the log. With 290 MB of log and a round trip of 20 ms that was 3.8 to 4.4 s on a busy machine, against 0.3 s before.
 A host that has applied its replicas' results waits for one sync more; not measured. No format or message changes.
+
+## Review
+
+A reviewer read the conditions for readiness, and replaced all three sequencers' disks in turn under load, after the log had been pruned and while two groups were down. Each was killed 0.2 s after it began again,
+and the next was wiped as soon as it was ready. Then all three were killed. The groups came back from what those relays had spared, and `weft verify` found no mismatch.

@@ -15,3 +15,7 @@ An entry that it does change has a settlement without such a list, so there is n
 
 ## Cost
 None beyond that of bug 31. Hosts now compare the settlements of spared entries too, which they mostly could not get before.
+
+## Review
+A reviewer read the walk for a way to change an entry whose settlement states its inputs, and found none. A run of `weft-lab chaos` fails if any host finds a settlement that differs.
+In eight runs with two outages beyond the retention each, hosts compared 218,368, and none did.

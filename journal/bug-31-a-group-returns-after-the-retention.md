@@ -33,3 +33,9 @@ when another group's host had pruned all of the load. Within six seconds the hos
 
 ## Cost
 The archive has one more table, with a settlement for each spared entry. Far fewer entries are spared. Speed was not measured.
+
+## Review
+A reviewer killed one group and paused another under `hot-pool` at 200 tx/s, for 80 s of a retention of 40 s. Meanwhile every sequencer's disk was replaced, so that all that was spared came from copies,
+and then all were killed, so that none remembered where the groups stood. With history stopped, both groups were ready 2 s after their return, though one was killed again as it began. `weft verify` found no mismatch.
+
+`weft-lab chaos` now draws such outages (`long-outage`), and judges the others' progress again and again while they last. Eight runs with two each passed.

@@ -22,10 +22,19 @@ There were three.
 `TestARecomputationThatCannotFinishFails`, `TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt` and `TestHistoryGivesAHostWhatAnEntryWrote`, in `internal/host`.
 
 The scenario that showed it was run to its end four times with the fix: three times with seed 2, and once with seed 1. L5 was kept in three. In the other, one send took 5.4 s and one 5.5 s, just after the group's return, which broke P5 and L5.
-The hosts were level with the log then, and the gateways were working off the transactions that had been parked, on four busy cores. That wait is not mended here.
+The hosts were level with the log then, and the gateways were working off the transactions that had been parked, on four busy cores.
 
 ## Cost
 A host with a backlog is ready later than before, though it answers as soon as before. History nodes answer `Await` with `StatePart` by running the entry, four at a time for each host that asks. Speed was not measured.
 
 ## Attempts that failed
 The reviewer who found it tried only the change to `await`. The group still took about 10 s, because of the missing settlements.
+
+## Review
+A reviewer ran that scenario three more times on four cores, to see whether the system is at fault for that wait. It is the machine's.
+- The longest waits after the return were 3.5, 3.3 and 8.3 s. In the last run the cores were sampled. The 25 nodes and the clients took 76 to 79% of them *before* the group returned, and 100% for the nine seconds after it.
+  About 5,400 parked transactions had to be run then, and cheap reads that needed no group were slow too.
+- With `-scale 0.5` the cores were full for one second, and the longest wait was 1.2 s.
+
+No pacing could meet the check's bounds there: with a fifth of four cores to spare, either the parked transactions wait for too long or the new ones do. The bounds stay as they are. That scenario needs more than four cores.
+In one of the runs a poll of a filter was also told to try again, since another poll of it took 2.3 s.

@@ -31,3 +31,6 @@ And history's results came without [the proof of their log](bug-06-a-log-that-ha
 
 A replay across moves, with a loss of power half-way, gave the replicas' digest (`TestHistoryReplaysMovesForAStrandedGroup`).
 `loseGroup` is as strict as before: without its refusal, history would bring the group back, and a restore that did nothing would pass.
+
+With real processes under load, one host was away for 35 s of a retention of 4 s, the others were wiped, and the first of two history nodes was paused. The group was killed five times within a second of its start.
+It came back, and `weft verify` found no mismatch.

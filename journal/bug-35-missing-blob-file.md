@@ -21,3 +21,8 @@ the case `missing` of `TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives` 
 ## Cost
 
 Each start reads the catalog twice, at most 4 MiB. Not measured. The list of blob files comes from a method that Pebble offers for debugging, so an upgrade of Pebble must keep those tests passing.
+
+## Review
+
+A reviewer read the guard, and what follows when a store does not open. A host's last store that lacks a blob file is still moved to `state.aside`, and kept there: that disk is not whole, so it is beyond the promises.
+The same crash at each start could come from a bad sector, which is [mended](bug-01-copies-spread-damage.md#review).

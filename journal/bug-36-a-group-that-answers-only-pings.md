@@ -27,3 +27,7 @@ A group that is merely more than a second behind now has some of its entries run
 ## Attempts that failed
 At first a gateway's deadline was plain. By the code, a flood of heavy calls on one group would then have been recomputed by up to four others.
 To pass the gateway's suspicions on to the lead was considered, and not built: in [bug 37](bug-37-a-group-whose-disks-hang.md) no node has any.
+
+## Review
+A reviewer read each wait for an outcome, and found none without a deadline. `writePastAHungLead` checks what it did before, and still fails if the hung group never leads.
+For runs with real processes, see [bug 37](bug-37-a-group-whose-disks-hang.md#review).

@@ -15,3 +15,7 @@ And a host whose store has not moved for ten seconds, while entries wait, is no 
 
 ## Cost
 See bug 36.
+
+## Review
+`weft-lab chaos` now draws hanging disks and partial cuts for every role, and demands the others' progress while they last. Of twelve runs with four such faults each, ten passed. The other two met a leader that reached no gateway,
+which is bug 82. With that mended, those two and twelve more runs passed.

@@ -20,3 +20,7 @@ Hosts, relays and backups all copy through that one function. A sequencer's own 
 ## Cost
 
 A source that pauses for longer than that is left, and its part is copied again. By arithmetic, a link of under 0.25 MB/s can no longer carry a copy.
+
+## Review
+
+A reviewer read every call of a rebuild for a missing deadline: the survey, the snapshot and its chunks, the pages of results, and the pages from history. Each has one. No new variant was run.

@@ -22,3 +22,7 @@ In `internal/sequencer`: `TestAuditALeaderWithAGapStrandsItsFollower`, and for t
 
 While its relay copies an archive under load, a sequencer holds up to 512 MiB of records in place of about 160. Beyond that it acknowledges nothing until the gap is filled or the leader sends it a snapshot,
 so if it is needed for the quorum, the log waits. Not measured at full load.
+
+## Review
+
+A reviewer read the change and reran its tests, with no new variant. The tester of the log's fixes found that a leader at the bound kept the lead: that is [bug 81](bug-81-a-leader-that-can-save-no-snapshot.md).

@@ -20,3 +20,8 @@ The graph counts the bytes that an entry and its outcome take beyond 8 KiB (`sch
 ## Cost
 Each task passes through a heap. A host with over 512 MiB live collects more often than before. While one entry waits for an input and 64 MiB of outcomes wait behind it, later entries wait too, even unrelated ones.
 Speed was not measured. In the reproducer about 160 MB were live at most.
+
+## Review
+A reviewer read the bounds for a deadlock between two groups that are both short of memory. There is none: each still runs its earliest entry, and inputs come only from earlier ones.
+The bound on entries left out the keys that a move drops, which is mended with [bug 93](bug-93-pages-of-a-large-move.md).
+A backlog of outcomes just under 8 KiB was tried on real processes, but gateways now hold such calls back while their group is down, so none built up.

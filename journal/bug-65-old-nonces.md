@@ -25,3 +25,7 @@ To find the block of a position, a relay likewise decoded the whole entry, uncha
 ## Cost
 
 The latest nonce takes one seek more; not measured. A client that asks history for many old nonces now gets one core of its time through each gateway. `SenderReply` has a new field.
+
+## Review
+
+A reviewer checked the bisection's premise against retries in a later era, voids with the highest nonce, and nonces from the genesis, by reading. Its test compares every position of a log that has all three with a plain count. No new variant was run.
