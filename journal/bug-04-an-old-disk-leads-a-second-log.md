@@ -39,4 +39,4 @@ does hear, it answers the gateways that have gone back with it.
 ## Review
 A tester who had not written the fix found that it stopped a healthy network. A sequencer was added and never started, and the only voter restarted. That waited for the new one for ever, and without a leader it could not be removed.
 Now a restart of the process does not wait, and after one of the machine `weft node give-up` ends the wait: see [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md), and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart`.
-`weft-lab chaos` draws a disk from before a change of nodes, as `before-change`.
+`weft-lab chaos` draws a disk from before a change of nodes, as `before-change`. Four runs with that among other faults passed, and so did the scenario `growth` of the check of the promises.

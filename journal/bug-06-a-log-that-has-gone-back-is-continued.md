@@ -44,4 +44,4 @@ A tester who had not written the fix tried what it had left, and what might stop
 - Gateways said that they were ready while the log had stopped: [bug 80](bug-80-a-gateway-is-ready-without-a-log.md).
 - A founder that was killed at once stopped a new network: [bug 94](bug-94-a-founder-dies-before-its-first-write.md).
 - No false alarm came from a host and a gateway that returned after the retention without history. By reading, none can come from a slow applier, a deposed leader or a proof of a recovered log's old name.
-- The planted bug of P7 must take out the proofs, or they would stop the log before the checker saw anything. It still lets a sequencer vote unheard, and the checker is unchanged.
+- The planted bug of P7 must take out the proofs, or they would stop the log before the checker saw anything. It still lets a sequencer vote unheard, and the checker is unchanged. It was run, and P7 was found broken.

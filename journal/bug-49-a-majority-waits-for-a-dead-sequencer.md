@@ -30,7 +30,8 @@ It is refused unless a majority is left whose disks are not known to be empty or
 ## Tests
 - The case that first showed it: `TestAuditAMajorityWithIntactDisksCarriesOn`.
 - In the simulation of consensus: `TestAMajorityOfRestartedProcessesGoesOn`, `TestAMemoProvesNothingOfADiskThatHasForgotten`, `TestARestartedLeaderNeverLeadsItsTermAgain`, `TestAnIntactNodeDoesNotWaitForALearner`,
-  `TestGivingUpAfterALossOfPower`, and `TestRandomFaultsWithMemos`, which mixes restarts, losses of power, old disks and moves between two machines.
+  `TestGivingUpAfterALossOfPower`, and `TestRandomFaultsWithMemos`, which mixes restarts, losses of power, old disks and moves between two machines. It passed with 1,500 seeds.
+  With any one of four rules taken out (the check of the disk, the vouching, the term, the echo), one of these tests fails.
 - With real processes: `TestARestartOnAnOldDiskStillWaits`, `TestGivingUpASequencerAfterALossOfPower`, `TestASequencerThatWasAddedAndNeverRanStopsNoRestart`. The file: `TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot`.
 
 `TestDeadSequencerIsMovedByHand` now deletes the memo, as a restart of the machine would, to reach the wait that it is about. The lab's loss of power deletes it too.

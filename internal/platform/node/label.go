@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,6 +56,26 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	}
 	roster.Log, roster.Quarantines, roster.OldestOperator = found.Roster.Log, found.Roster.Quarantines, found.Roster.OldestOperator
 	return roster, nil
+}
+
+// checkVersion refuses a cluster file that was made by hand from an earlier one, and so got a version that the log has given to another list.
+// A leader that ran with it would undo the log's last change with the next.
+func (e *Env) checkVersion() error {
+	found, err := e.readLabel()
+	if err != nil || found == nil || found.Roster.Version == 0 || found.Roster.Version != e.Cluster.Version {
+		return err
+	}
+	names := func(nodes []cluster.Node) (names []string) {
+		for _, n := range nodes {
+			names = append(names, n.Name)
+		}
+		return slices.Sorted(slices.Values(names))
+	}
+	if slices.Equal(names(found.Roster.Nodes), names(e.Cluster.Nodes)) {
+		return nil
+	}
+	return fmt.Errorf("the cluster file has version %d, but this node has learned another list of nodes under that version: the file was edited from an "+
+		"out-of-date copy, or is another network's. Edit the present one; its list is in %s", e.Cluster.Version, e.FS.PathJoin(e.Dir, labelFile))
 }
 
 // A Folder is that of a stopped node, for a tool that puts data into it.
