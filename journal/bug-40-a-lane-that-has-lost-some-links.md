@@ -32,3 +32,6 @@ Each gateway uses its own lane, so with several there are more voids, and that g
 
 A reviewer sent 100 mints a second through three gateways on the scripted network, for 25 s of each of these: the lane gets no witnesses, no outcomes, or no updates; its reports are lost;
 its submissions are lost, or only their answers; its finisher's cores hang. Every mint had its receipt, after 4 s at most. While a gateway used its own lane, that ignored the named lane's reservations, which is [mended](bug-59-one-transaction-freezes-the-lane.md#review).
+
+A tester reran two of the cuts on real processes, which held, and overloaded a lane node at 9,000 tx/s, to see whether gateways would pass a lane that is only slow. There were 2 voids in 86,000 transactions,
+so there was no sign of a second lane. A lane whose cores are starved is passed, and the second then adds to the load: see [bug 103](bug-103-repeated-offers-are-run-again.md).

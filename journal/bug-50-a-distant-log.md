@@ -32,3 +32,5 @@ A reviewer tried steady delays of 0.9 and 1.5 s, which held, and delays that var
 - **In the lane,** such misses used up a job's holds, and it was refused for keys that keep changing. A hold whose attempt left in time no longer counts. The longest wait was 14 s.
 
 `TestCallsThatReadTheBlockGoOnWhileTheLogsDelayVaries` fails without these.
+
+A tester reran the distant gateway on real processes, and ran `dynamic` and `market` beside the build before these fixes. Neither stalled: see [the figures](bug-77-checks-that-miss.md#review).

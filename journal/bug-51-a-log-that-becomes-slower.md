@@ -26,3 +26,5 @@ If other nodes keep the log slow for seconds, a node now takes that for the usua
 
 A reviewer tried a delay that jumps at random every 10 ms, 0.7 s or 3 s, and steady ones of 0.9 and 1.5 s. No gateway stopped. What broke was [the aim at a block](bug-50-a-distant-log.md#review).
 Overload by many gateways was not tried.
+
+A tester overloaded real processes through two gateways, at 9,000 tx/s of `hot-pool` on four cores. They carried 3,568 tx/s, and the build before these fixes 3,507. While the backlog drained it was 3,471 against 3,888. That is one run each, on a busy machine.

@@ -27,3 +27,5 @@ Before it is first parked, a job may take a question about its nonce, a short wa
 ## Review
 
 A reviewer read the change and reran its tests, with no new variant. Each new wait in `parkIfSure` ends by an event or a timer that the pool already had.
+
+A tester read the change, and paused a group for 10 s under 1,000 tx/s on real processes. Nothing failed, and the others' p99 was as [before the fix](bug-77-checks-that-miss.md#review). No new variant of the bug was tried.

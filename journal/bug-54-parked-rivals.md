@@ -24,3 +24,5 @@ A nonce can have 32 jobs for a moment. No format changes.
 ## Review
 
 A reviewer read the change and reran its tests, with no new variant. A rival that is dropped gets no refusal, so P4 holds even if a copy of it runs, and a saved one is never dropped.
+
+A tester read the change, and paused a group for 10 s under 1,000 tx/s on real processes. Nothing failed, and the others' p99 was as [before the fix](bug-77-checks-that-miss.md#review). No new variant of the bug was tried.

@@ -28,3 +28,5 @@ Urgent jobs may take up to half of the slow class's time out of turn. On a gatew
 
 The random mixtures of [bug 59](bug-59-one-transaction-freezes-the-lane.md#review) begin at a gateway, and have up to twelve long calls at once whose links follow the block's number or time. All drained.
 The lead that doubles with each miss did harm when the miss was the network's: see [bug 50](bug-50-a-distant-log.md#review).
+
+A tester found that a job whose search outlasts the longest lead stayed at its gateway for ever. It now [goes to the lane](bug-59-one-transaction-freezes-the-lane.md#a-search-that-never-ended).

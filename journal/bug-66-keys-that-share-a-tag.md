@@ -26,3 +26,5 @@ Tags are part of the updates, so the sequencers, gateways and lanes must all hav
 ## Review
 
 A reviewer read the change, and made no attack beyond the reproducer. The hash takes in all of a key, and each use of `entry.Mix` that is left only names a flow or a site.
+
+A tester ran plain workloads on real processes, and saw [no stall](bug-77-checks-that-miss.md#review), but made no new attack on the hash.

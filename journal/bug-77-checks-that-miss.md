@@ -27,6 +27,20 @@ The two tests of the pool still skipped. A reviewer mended what they showed, wit
 - **A light call waited for several slow runs,** since it needs the lane's loop three times. While light runs come too, a client whose runs are slow is now passed over after each (`pace`, in `lane/serial/client.go`).
   The usual wait fell from 20 ms to 11 ms, against a bound of 13 ms. A pause of only the run's own length was too short: it gave 19 ms.
 
+A tester then compared real processes with the build before this round's fixes (`5f19178`), with 3 groups on four cores of a busy machine and `--rtt 2ms`. Each is one run, so only a stall would show. None failed a transaction.
+
+| Load | Now | Before |
+|---|---|---|
+| `hot-pool`, 1,500 tx/s: p99 | 86 ms | 100 ms |
+| `steady`, 1,500 tx/s: p99 | 58 ms | 92 ms |
+| `dynamic`, 600 tx/s: p99 | 83 ms | 40 ms |
+| `market`, 800 tx/s: p99 | 173 ms | 198 ms |
+| A group is paused for 10 s under 1,000 tx/s of `hot-pool`: its backlog is gone after | 2.8 s; 2.5 s with [the brake](bug-68-calls-that-need-no-witness.md) | 2.8 s |
+| The others' worst p99 during that pause, and after it | 40 and 545 ms; 55 and 483 ms | 45 and 512 ms |
+
+So on real hosts the rounds neither slow a backlog down nor spare the others. All 13 planted bugs of the simulation were caught.
+Seeds 1 to 10,000 passed, seed 144 among them: the first 4,797 just before the fix of bug 103 and the last change for bug 60, and the rest with those. Seeds 1 to 4,455 had also passed before the brake and the scouts.
+
 ## Cost
 
 A backlog of over 64 takes a round trip to its group for each round. A real host gives a witness of a quiet key as soon as it has taken the entries in, so there the rounds slow down later than in the test.
