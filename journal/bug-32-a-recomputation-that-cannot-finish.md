@@ -31,10 +31,12 @@ A host with a backlog is ready later than before, though it answers as soon as b
 The reviewer who found it tried only the change to `await`. The group still took about 10 s, because of the missing settlements.
 
 ## Review
-A reviewer ran that scenario three more times on four cores, to see whether the system is at fault for that wait. It is the machine's.
+A reviewer ran that scenario three more times on four cores, to see whether the system is at fault for that wait. All points to a lack of cores.
 - The longest waits after the return were 3.5, 3.3 and 8.3 s. In the last run the cores were sampled. The 25 nodes and the clients took 76 to 79% of them *before* the group returned, and 100% for the nine seconds after it.
   About 5,400 parked transactions had to be run then, and cheap reads that needed no group were slow too.
 - With `-scale 0.5` the cores were full for one second, and the longest wait was 1.2 s.
+- A tester of the reads saw P5 and L5 broken too, on four shared cores. In that record the parked transactions drained at about 350 a second, and even `weft_position` took a quarter of a second.
 
-No pacing could meet the check's bounds there: with a fifth of four cores to spare, either the parked transactions wait for too long or the new ones do. The bounds stay as they are. That scenario needs more than four cores.
+No pacing could meet the check's bounds there: with a fifth of four cores to spare, either the parked transactions wait for too long or the new ones do. The bounds stay as they are. That scenario seems to need more than four cores, but it was not run on more.
+The system's share is that a gateway releases at least 64 parked transactions in each round, however busy the nodes are, so new ones slow down with them.
 In one of the runs a poll of a filter was also told to try again, since another poll of it took 2.3 s.

@@ -24,4 +24,4 @@ Speed was not measured. In the reproducer about 160 MB were live at most.
 ## Review
 A reviewer read the bounds for a deadlock between two groups that are both short of memory. There is none: each still runs its earliest entry, and inputs come only from earlier ones.
 The bound on entries left out the keys that a move drops, which is mended with [bug 93](bug-93-pages-of-a-large-move.md).
-A backlog of outcomes just under 8 KiB was tried on real processes, but gateways now hold such calls back while their group is down, so none built up.
+A backlog of outcomes just under 8 KiB was tried on real processes, without a result: the sends timed out while the group was down, as gateways now hold such calls back.

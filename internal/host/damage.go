@@ -109,13 +109,10 @@ func (r *replica) canStartOver(ctx context.Context, standIns []*peers.Member) bo
 
 // historyIsWhole reports whether some history node has all from the genesis up to where the log takes over, with no gap or known damage.
 func (r *replica) historyIsWhole(ctx context.Context) bool {
-	if r.env.Cluster.History.DroppedBeforeBlock > 1 { // no claim covers those blocks
-		return false
-	}
 	for m, claim := range askAll(ctx, r.env.Network.History(), func(ctx context.Context, m *peers.Member) (*protocol.SealedReply, error) {
 		return protocol.Sealed.Call(ctx, m.Peer, &protocol.None{})
 	}) {
-		if claim.Confirmed && r.findLog(ctx, claim.Position, false) == nil && r.replaysGenesis(ctx, m) {
+		if claim.Confirmed && !claim.Dropped && r.findLog(ctx, claim.Position, false) == nil && r.replaysGenesis(ctx, m) {
 			return true
 		}
 	}

@@ -38,6 +38,8 @@ type SealedReply struct {
 	// dropped. Nothing after them may be pruned.
 	Block    uint64
 	Position entry.Position
+	// Dropped says that the operator has given up some blocks, so that there may be gaps before Block.
+	Dropped bool
 	// EndBlock is the last block in the store.
 	EndBlock uint64
 	// Unindexed is how many blocks before the end no index covers.

@@ -11077,9 +11077,9 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Confirmed"
-	o = append(o, 0x86, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+	o = append(o, 0x87, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Confirmed)
 	// string "Block"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
@@ -11087,6 +11087,9 @@ func (z *SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Dropped"
+	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Dropped)
 	// string "EndBlock"
 	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.EndBlock)
@@ -11139,6 +11142,12 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Position = entry.Position(zb0002)
 			}
+		case "Dropped":
+			z.Dropped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
 		case "EndBlock":
 			z.EndBlock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -11171,7 +11180,7 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealedReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.BoolSize
+	s = 1 + 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.BoolSize + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.BoolSize
 	return
 }
 

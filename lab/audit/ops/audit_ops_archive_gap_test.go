@@ -1,0 +1,95 @@
+//go:build slow
+
+package ops_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// docs/recovery.md: a host whose scrub finds damage "starts as if empty, but only if the log is still whole, or history is".
+func TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
+	for _, name := range []string{"GapInTheMiddle", "ControlGapAtTheStart", "ControlNoGap"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+			n.weft("node", "add", "archive-0", "--role", "host", "--group", "0", "--archive", "--dir", n.dir)
+			counter := n.deployCounter()
+			for range 60 { // code that nobody calls, for the bit to lie in
+				code := make([]byte, 10_000)
+				_, _ = rand.Read(code[1:])
+				n.send(opsNewSender().sign(nil, program.New().ReturnViaCodeCopy(code).Bytes()))
+			}
+			time.Sleep(2 * time.Second)
+			lost := opsBlockOf(n.count(counter))
+			time.Sleep(2 * time.Second)
+			var receipts []gjson.Result
+			for range 5 {
+				receipts = append(receipts, n.count(counter))
+				time.Sleep(300 * time.Millisecond)
+			}
+			n.awaitPruned(n.count(counter))
+			time.Sleep(6 * time.Second)
+			n.restart("role:sequencer") // its relay also has the log in memory
+			n.awaitPruned(receipts[4])
+
+			if name != "ControlNoGap" { // a segment is lost, and given up as the node advises
+				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
+				file, err := cluster.Load(n.ClusterFile)
+				n.must(err)
+				for _, path := range segments {
+					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
+					if last >= lost || name == "ControlGapAtTheStart" {
+						n.must(os.Remove(path))
+					}
+					if file.History.DroppedBeforeBlock = last + 1; last >= lost {
+						break
+					}
+				}
+				n.must(file.Save(n.ClusterFile))
+				n.restart("role:history")
+				file.History.DroppedBeforeBlock = 0 // only history nodes need that setting, so a host may not have it
+				n.must(file.Save(n.ClusterFile))
+			}
+			check := func(when string) {
+				for i, receipt := range receipts {
+					value, err := n.call("eth_getStorageAt", counter, "0x0", receipt.Get("blockNumber").Str)
+					if err != nil || common.HexToHash(value.Str).Big().Int64() != int64(i+2) {
+						t.Fatalf("%s, the counter at block %d: %v, %v. archive-0 says: %s", when, opsBlockOf(receipt), value, err, n.says("archive-0"))
+					}
+				}
+			}
+			check("before the bit")
+
+			n.do(launch.Kill, "archive-0")
+			dir := launch.NodeFolder(n.dir, "archive-0")
+			tables, _ := filepath.Glob(filepath.Join(dir, "state", "*.sst"))
+			blobs, _ := filepath.Glob(filepath.Join(dir, "state", "*.blob"))
+			size := func(path string) int { info, _ := os.Stat(path); return int(info.Size()) }
+			largest := slices.MaxFunc(append(tables, blobs...), func(a, b string) int { return size(a) - size(b) })
+			data, err := os.ReadFile(largest)
+			n.must(err)
+			data[len(data)/3] ^= 1
+			n.must(os.WriteFile(largest, data, 0o644))
+			n.do(launch.Start, "archive-0")
+			time.Sleep(15 * time.Second)
+			_, err = os.Stat(filepath.Join(dir, "state.aside"))
+			t.Logf("its store was set aside: %v; it says: %.150s", err == nil, n.says("archive-0"))
+			check("after the bit")
+		})
+	}
+}
