@@ -30,7 +30,7 @@ Each participant keeps the whole receipt, and a transaction had 1.7 and 2.8 part
 
 ## Limits
 
-- One archive host is built on one core. It can't catch up with a group that runs more entries a second than the last column says.
+- These archive hosts were built on one core, and could not catch up with a group that ran more entries a second than the last column says. That was [bug 111](bug-111-a-replay-on-one-core.md).
 - A store starts an epoch every 262,144 entries, and an old read looks in each epoch from its position until the key's next change. With a billion entries that
   can be 4,000 seeks. Nothing that large has been tried.
 - An old read asks the ordinary hosts first, which costs a round trip for each.

@@ -31,3 +31,6 @@ The reading also reaches the end of the staying node's store, and not only its f
 
 The new form of `TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast` was less strict than the old: it had to hit a moment, and passed four times of four with the bug put back.
 It has its stub again beside the real node, and asks that node what it claims. It now fails with the bug.
+
+A second reader went through the keeper and the reading of indexes, and found no way to remove the last copy: of two removals that name each other as keeper, the second is refused.
+Readiness had the hole that removal no longer has: see [the review of bug 89](bug-89-history-ready-on-an-empty-disk.md#review).

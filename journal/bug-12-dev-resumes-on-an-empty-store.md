@@ -23,3 +23,5 @@ A reviewer resumed one network with more and fewer gateways and history nodes, a
 A resume with another `--history-store` still began on an empty store, and advised giving the old blocks up. Now every store that the network leaves is first copied into the one that it keeps,
 unless they hold different networks. If that fails, nothing is changed. `TestDevTakesItsHistoryToAnotherStore`; copying to or from a bucket was not tried.
 The flags and subcommands of `weft dev`, and its `status --json`, are as they were.
+
+A second reader went through the copying to a new store, and found nothing: it only adds, and the cluster file changes only after it, so an interrupted copy is taken up again.

@@ -50,3 +50,7 @@ Mended:
 
 Beyond a fix: what a crashed relay had not flushed is on no disk of its own, and hosts keep no signed transactions. A record that was never committed can't be told from one whose commit nobody heard of;
 it is a signed transaction that its sender was told nothing about, so to keep it breaks no promise.
+
+A second review, of those mendings, found [bug 105](bug-105-a-deposed-leaders-longer-log.md), and a second half of [bug 101](bug-101-a-late-survivor-is-ignored.md).
+
+`TestASurvivorWithADamagedArchiveStillGivesItsRaftLog` is as strict as before. Its last step needs an archive that can't be read, and now deletes the catalog, since one flipped bit there is set right. It demands the same error, and a bit is still flipped in every file before that.

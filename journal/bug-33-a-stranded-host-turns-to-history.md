@@ -34,3 +34,5 @@ A replay across moves, with a loss of power half-way, gave the replicas' digest 
 
 With real processes under load, one host was away for 35 s of a retention of 4 s, the others were wiped, and the first of two history nodes was paused. The group was killed five times within a second of its start.
 It came back, and `weft verify` found no mismatch.
+
+`TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` was checked by another reader, and is stricter than before: the relay must have pruned the groups' first entries before the archive hosts are built, so they can't take them from the log. Its demands are the same.

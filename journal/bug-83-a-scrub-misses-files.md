@@ -20,3 +20,9 @@ A pass over too few files ends well, which clears the note of damage. And a dama
 ## Cost
 
 An iterator that reads nothing, for each listing. Not measured.
+
+## Review
+
+Held. The change was read, and its test passed three times under the race detector. The iterator reads nothing and is held only while the names are collected.
+
+`TestEveryMethodMayBeCalledAfterClose` is as strict as before for every method that it had. Only `RunScrubber` takes a context, which must end before `Close`, and is now given one that has.

@@ -20,3 +20,8 @@ The tester's longer case, in which a relay, a history node and a sequencer catch
 
 ## Cost
 None in formats. A page now holds four such steps.
+
+## Review
+
+Held. The test on real processes passed again. Every list in an entry and in a batch was compared with the estimate, and so was each caller that the larger estimate could now refuse:
+the console asks for one entry, and a host only for writers of keys, which a step that drops keys is not.

@@ -19,3 +19,7 @@ It copies its part of the list under the lock. The other callers of `Prefix` wer
 ## Cost
 
 A copy of up to 4,096 pointers for each page. Not measured.
+
+## Review
+
+Held. Its test passed three times under the race detector. Storing clears only the list, and leaves the tasks and their outcomes as they are, so a copy of the list is enough. The other callers of `Prefix` were read again.

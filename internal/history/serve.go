@@ -2,8 +2,11 @@ package history
 
 import (
 	"context"
+	"runtime"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/history/segment"
@@ -17,7 +20,7 @@ const (
 	answerTimeout = 10 * time.Second
 	// Questions that read many records take turns, which bounds their memory and leaves room for receipts.
 	largeAtOnce = 4
-	// Archive hosts that build their stores take turns apart from clients. Each turn uses one core, for about replayTime.
+	// Archive hosts that build their stores take turns apart from clients. Each turn uses all cores, for about replayTime.
 	replaysAtOnce = 2
 	replayTime    = 500 * time.Millisecond
 )
@@ -154,25 +157,62 @@ func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayReq
 	if err != nil {
 		return nil, err
 	}
-	runner, began, size := NewRunner(h.env.Cluster.ChainID, h.library), time.Now(), 0
 	if h.env.Network.Reached().Position < through {
 		_ = h.prove(ctx, h.catalog.End().LastBlock) // damage there must not keep a host from these results
 	}
 	reply.Through, reply.Reached = through, h.env.Network.Reached()
 	for _, r := range records {
 		h.env.FollowRules(r.Entry.Rules)
-		outcome, err := runner.Run(ctx, r.Work())
-		if err != nil {
-			return nil, err
+	}
+	reply.Results, err = resultPage(len(records), runtime.GOMAXPROCS(0), func() func(int) (protocol.Result, error) {
+		runner := NewRunner(h.env.Cluster.ChainID, h.library)
+		return func(i int) (protocol.Result, error) {
+			outcome, err := runner.Run(ctx, records[i].Work())
+			if err != nil {
+				return protocol.Result{}, err
+			}
+			return protocol.ResultOf(records[i].Entry, outcome, request.Group), nil
 		}
-		result := protocol.ResultOf(r.Entry, outcome, request.Group)
-		reply.Results, size = append(reply.Results, result), size+result.Msgsize()
-		if size > limits.PageBytes || time.Since(began) > replayTime {
-			reply.Through = r.Entry.Position
-			break
-		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if n := len(reply.Results); n < len(records) {
+		reply.Through = records[n-1].Entry.Position
 	}
 	return reply, nil
+}
+
+// resultPage computes the first of count results, at least one, until they fill a page or replayTime has passed.
+// Records have all their inputs, so they run side by side: on one core a host might never catch up with a group that uses several.
+func resultPage(count, cores int, newWorker func() func(int) (protocol.Result, error)) ([]protocol.Result, error) {
+	results, began := make([]protocol.Result, count), time.Now()
+	var taken, bytes atomic.Int64 // each that is taken gets finished, so the page has no hole
+	var workers errgroup.Group
+	for range min(cores, count) {
+		workers.Go(func() (err error) {
+			for run := newWorker(); err == nil; {
+				i := int(taken.Add(1)) - 1
+				if i >= count {
+					break
+				}
+				if results[i], err = run(i); err == nil && (bytes.Add(int64(results[i].Msgsize())) > limits.PageBytes || time.Since(began) > replayTime) {
+					break
+				}
+			}
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	results, size := results[:min(int(taken.Load()), count)], 0
+	for i := range results { // each worker may have gone over by one
+		if size += results[i].Msgsize(); size > limits.PageBytes {
+			return results[:i+1], nil
+		}
+	}
+	return results, nil
 }
 
 func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {

@@ -1,0 +1,138 @@
+package history_test
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
+)
+
+func (n *network) must(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
+// The test plays a gateway that settles late, with a log that the transaction never made.
+func TestHistoryGivesNoOtherReceiptThanALateSettlements(t *testing.T) {
+	known.Bug(t, 108)
+	n := start(t, 1, cluster.HistorySettings{})
+	n.Stop("gateway-0") // or it would adopt the attempt
+	gateway := n.Dial("gateway-0")
+	submit := func(request protocol.SubmitRequest) *protocol.SubmitReply {
+		request.Gateway = "gateway-0"
+		reply, _, err := peers.AskLeader(t.Context(), gateway, protocol.Submit, &request)
+		n.must(err)
+		return reply
+	}
+	sender, to := common.Address{7}, common.Address{8}
+	attempt := entry.Attempt{Hash: common.Hash{7}, Sender: sender, Raw: newSender()(&to, nil)}
+	head, err := gateway.Latest(t.Context())
+	n.must(err)
+	for _, address := range []common.Address{sender, to} {
+		for _, kind := range []entry.Kind{entry.Balance, entry.Nonce, entry.Code} {
+			attempt.Claims = append(attempt.Claims, entry.Claim{Key: entry.Key{Address: address, Kind: kind}, Write: true, Witness: entry.Witness{AsOf: head.Position}})
+		}
+	}
+	place := submit(protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: attempt}}}).Admissions[0].Place
+	n.until("the entry is sealed", func() bool { return n.sealed().Block >= place.Block })
+	given := entry.Outcome{Position: place.Position, Verdict: entry.Committed, GasUsed: 21_000, Logs: []entry.Log{{Address: to}}}
+	submit(protocol.SubmitRequest{Settled: []entry.Settlement{given.Settlement(sender, 0)}})
+	n.awaitState("history-0", "differs from the one given")
+	if stored, err := protocol.Await.Call(t.Context(), n.operator.History()[0].Peer, &protocol.AwaitRequest{Position: place.Position}); err == nil && len(stored.Logs) != 1 {
+		t.Errorf("history gives a receipt with %d logs", len(stored.Logs))
+	}
+}
+
+// sealWrongSide restarts the history node with a last segment whose block the log never had.
+func (n *network) sealWrongSide() (objects.Store, segment.Ref) {
+	t := n.T
+	n.until("a block is sealed", func() bool { return n.sealed().Block > 0 })
+	n.Stop("history-0")
+	store := objects.Folder(n.FS("history-0"), nodetest.Dir+"/"+history.OwnStore)
+	c := catalog.New(store, n.File)
+	n.must(c.Refresh(t.Context(), true))
+	end, err := c.Block(t.Context(), c.End().LastBlock)
+	n.must(err)
+	wrong, builder := *end, segment.NewBuilder()
+	wrong.Number, wrong.First, wrong.Seq, wrong.Hash = end.Number+1, end.Last+1, end.Seq+1, 7
+	builder.Add(&wrong, nil, nil)
+	ref, data := builder.Finish()
+	ref.Log = c.End().Log
+	n.must(c.Put(t.Context(), ref, data))
+	n.run("history-0")
+	return store, ref
+}
+
+func TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	store, wrong := n.sealWrongSide()
+	n.awaitState("history-0", "the log has forked")
+	n.Stop("history-0")
+	n.must(store.Delete(t.Context(), wrong.Name()))
+	n.run("history-0")
+	n.awaitSealing(n.trade())
+	n.awaitState("history-0", "")
+}
+
+func TestASegmentOfAForksWrongSideIsReplaced(t *testing.T) {
+	known.Bug(t, 108)
+	n := start(t, 1, cluster.HistorySettings{})
+	_, wrong := n.sealWrongSide()
+	for began := time.Now(); n.sealed().Block <= wrong.LastBlock; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatalf("nothing more is sealed: %s", n.envs["history-0"].NotReady())
+		}
+	}
+}
+
+func TestOldStateIsReadWithoutAnArchiveHost(t *testing.T) {
+	known.Bug(t, 109)
+	n := start(t, 1, cluster.HistorySettings{})
+	last := n.trade()
+	n.awaitPruning(n.trade())
+	if _, err := n.try("eth_getStorageAt", last.Get("to").Str, "0x0", object{"position": positionOf(last)}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUnknownHashIsNullThoughAnIndexIsLost(t *testing.T) {
+	known.Bug(t, 109)
+	n := start(t, 1, cluster.HistorySettings{})
+	n.awaitPruning(n.trade())
+	n.Stop("history-0")
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	n.SetFS("history-0", vfs.NewMem())
+	n.run("history-0")
+	n.awaitState("history-0", "lacks blocks 1 to")
+	if receipt, err := n.try("eth_getTransactionReceipt", common.Hash{9}); receipt != "null" {
+		t.Errorf("an unknown hash has %s %v", receipt, err)
+	}
+}
+
+func TestTransactionsAreTakenHoweverLongHistoryIsDown(t *testing.T) {
+	known.Bug(t, 110)
+	n := start(t, 1, cluster.HistorySettings{BacklogMiB: 1})
+	n.Stop("history-0")
+	data := make([]byte, 20<<10)
+	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+		_, _ = rand.Read(data) // it never fails
+		_, err := n.try("eth_sendRawTransactionSync", newSender()(&common.Address{1}, data))
+		n.must(err)
+	}
+}

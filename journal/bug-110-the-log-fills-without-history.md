@@ -1,0 +1,15 @@
+# Bug 110: while history is down or has a gap, the log fills, and at last transactions are refused
+
+**Open.** It is from the inventory of documented limits.
+
+## How it shows
+Nothing is pruned while history seals nothing, or has a gap. After 32 GiB of log, or when the disks are nearly full, new transactions are refused. Saved ones finish, and nothing is lost.
+
+## Why it stays
+While history is down no fix is possible: disks are finite, and the relays then have the only copy of saved transactions. They must either drop those or take no more.
+
+A gap that no node can fill means that every copy of some blocks is gone, which is outside the fault model. Pruning could go on beyond it. But whatever destroyed those copies, such as a bucket's rule of expiry, would then
+destroy the next ones too. So the relays keep theirs until a person has looked, and one setting ends the wait. Alerts come long before any refusal.
+
+## Test
+`TestTransactionsAreTakenHoweverLongHistoryIsDown`, which is expected to fail.
