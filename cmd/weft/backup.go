@@ -21,7 +21,7 @@ import (
 
 func openBackup(clusterFile, dir string) (*backup.Backup, error) {
 	file, err := cluster.Load(clusterFile)
-	return &backup.Backup{FS: vfs.Default, Dir: dir, Cluster: file, Log: slog.Default()}, err
+	return &backup.Backup{FS: vfs.Default, Dir: dir, Cluster: file, ClusterFile: clusterFile, Log: slog.Default()}, err
 }
 
 func backupCommand() *cobra.Command {

@@ -42,6 +42,8 @@ type Backup struct {
 	Dir     string
 	Cluster *cluster.File
 	Log     *slog.Logger
+	// ClusterFile, if any, is where Cluster came from. Keep reads it again each time that it saves the settings.
+	ClusterFile string
 	// Network, if any, is asked for code that came in blocks which history has dropped, if the ledger lacks it.
 	Network *peers.Network
 }
@@ -88,7 +90,8 @@ type keeper struct {
 	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
 
-	nodesVersion uint64 // of the newest list of nodes that saveSettings has seen
+	nodesVersion uint64        // of the newest list of nodes that saveSettings has seen
+	edited       *cluster.File // the last good content of ClusterFile
 
 	ledgerRound round
 	ledgerHead  protocol.Head // after that round, unless it failed
@@ -127,7 +130,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	}
 	k := &keeper{
 		Backup: b, Schedule: schedule, id: id, net: net, store: store, sealed: catalog.New(store, b.Cluster),
-		work: root.in("work"), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version,
+		work: root.in("work"), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
 	}
 	if err := k.work.make(); err != nil {
 		return err
@@ -146,7 +149,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		k.repeat(ctx, min(k.Every, settingsEvery, soon), k.snapshots, "some groups have no new snapshot")
 	})
 	tasks.Go(func() {
-		k.repeat(ctx, min(settingsEvery, soon), k.saveSettings, "the nodes and the teams are not saved")
+		k.repeat(ctx, min(settingsEvery, soon), k.saveSettings, "the settings, the nodes and the teams are not all saved")
 	})
 	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.follow, "the copy of history is falling behind") })
 	tasks.Go(func() {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -32,7 +33,8 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 		return fmt.Errorf("asking for the list of nodes: %w", err)
 	}
 	k.useNodes(roster)
-	file := *k.Cluster
+	stale := k.rereadSettings()
+	file := *k.edited
 	file.Version, file.Nodes = roster.Version, roster.Nodes
 	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
 		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
@@ -46,7 +48,26 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	if teams.Export, _, err = peers.AskLeader(ctx, k.net, protocol.ExportTeams, &protocol.None{}); err != nil {
 		return fmt.Errorf("asking for the teams: %w", err)
 	}
-	return k.root().in(teamsFile).writeChecked(teams)
+	return errors.Join(k.root().in(teamsFile).writeChecked(teams), stale)
+}
+
+// rereadSettings takes up the operator's edits of the cluster file, so that a recovery does not undo them.
+func (k *keeper) rereadSettings() error {
+	if k.ClusterFile == "" {
+		return nil
+	}
+	file, err := cluster.Load(k.ClusterFile)
+	switch {
+	case err != nil:
+	case (&Backup{Cluster: file}).settings() != k.settings():
+		err = errors.New("it is now that of another network")
+	case file.History.Store != k.Cluster.History.Store: // the saved file tells a restore where this backup's segments are
+		err = errors.New("it names another store for history: start the backup again")
+	default:
+		k.edited = file
+		return nil
+	}
+	return fmt.Errorf("the settings are saved as they were before %s changed: %w", k.ClusterFile, err)
 }
 
 // findSequencers takes a newer list of nodes from any node that answers. All the sequencers on the backup's own may have been replaced.
