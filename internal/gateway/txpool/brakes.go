@@ -19,6 +19,7 @@ import (
 // So the pool asks each group that it gives work how far that has got. If the group is over a second behind, and works, but
 // does not gain on the log, the pool limits the rate of the jobs that it would have to run. Clients share that rate equally. It
 // grows while the group gains, and halves while that neither gains nor keeps up. A group that stands still is not waited for: it is down (P5).
+// Nor is it while it works off what was ordered meanwhile, however slowly: that says nothing of what comes now.
 const (
 	askEvery       = 500 * time.Millisecond
 	askBehindEvery = 100 * time.Millisecond
@@ -61,6 +62,11 @@ type brake struct {
 	reached, head entry.Position
 	movedAt       time.Duration
 	losses        int
+	lags          bool // at its last move, it neither gained nor kept up
+	// The group has stood still since stoppedAt, and did not lag before. Its last such outage ended when the log was at backlogEnd.
+	hasStopped bool
+	stoppedAt  time.Duration
+	backlogEnd entry.Position
 
 	rate             float64 // 0 while it is off
 	filledAt, heldAt time.Duration
@@ -96,6 +102,9 @@ func (p *Pool) askProgress(g *watchedGroup) {
 			p.judge(&g.heavy, reply.Heavy, g)
 			copy(g.heads[1:], g.heads[:])
 			g.heads[0] = p.log.Head.Position
+		} else {
+			g.light.standsStill(g.askedAt)
+			g.heavy.standsStill(g.askedAt)
 		}
 		if g.isAsking = g.light.rate+g.heavy.rate > 0 || isBehind && p.clock.Now()-g.usedAt < brakeLife; g.isAsking {
 			p.clock.After(askBehindEvery, func() { p.askProgress(g) })
@@ -113,25 +122,36 @@ func (p *Pool) judge(b *brake, reached entry.Position, g *watchedGroup) {
 		b.reached, b.head = reached, head
 	}
 	if !keepsUp && (reached <= before || before == 0) { // that shows neither work nor a gain
+		b.standsStill(g.askedAt)
 		return
 	}
-	b.movedAt = now
+	if b.hasStopped && now-b.stoppedAt > downAfter {
+		b.backlogEnd = head
+	}
+	b.movedAt, b.hasStopped = now, false
 	gains := reached >= g.heads[0] || reached > before && reached-before > (head-headBefore)*3/2
 	if gains && b.heldAt > now-2*askBehindEvery {
 		b.rate *= rateGrows
 	}
-	if gains || keepsUp {
+	if b.lags = !gains && !keepsUp; !b.lags {
 		b.losses = 0
 		return
 	}
 	if b.losses++; b.rate > 0 {
 		b.rate = max(b.rate/2, b.least)
-	} else if b.losses >= lossesToBrake && reached < p.log.Recent {
+	} else if b.losses >= lossesToBrake && reached < p.log.Recent && reached >= b.backlogEnd {
 		p.counts.Brakes++
 		b.rate, b.filledAt, b.heldAt, b.forQueue, b.forOthers = firstRate*b.least, now, now, 0, 0
 		if !slices.Contains(p.brakes.on, b) {
 			p.brakes.on = append(p.brakes.on, b)
 		}
+	}
+}
+
+// standsStill notes a question whose answer, if any, has shown no work. A swamped group may stall too, but that is no outage.
+func (b *brake) standsStill(askedAt time.Duration) {
+	if !b.hasStopped && !b.lags {
+		b.hasStopped, b.stoppedAt = true, askedAt
 	}
 }
 

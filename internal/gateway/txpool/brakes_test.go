@@ -72,3 +72,35 @@ func TestAGroupThatIsCatchingUpHoldsUpNoFirstTransaction(t *testing.T) {
 	_, longest := stop()
 	atMost(n, "the longest wait", longest, promptly)
 }
+
+// What was ordered while the hosts stood still is dear, so they get through fewer entries than the cheap ones that come now.
+func TestAGroupThatWorksOffADearBacklogHoldsUpNoFirstTransaction(t *testing.T) {
+	to := addressIn(0, "contract")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{to: {Code: program.New().Op(vm.STOP).Bytes()}}})
+	n.gateways[0].take(n.newAccount().call(0, to, nil)).runs(promptly)
+	n.hostsNeed, n.hostsFreeAt, n.vouchAhead = 12*ms, n.now+6*time.Second, true
+	longestOf(n.burst("earlier", 1000, to, nil))
+	n.hostsNeed = ms / 2
+	stop := n.stream(5*ms, to, nil)
+	n.until("the hosts have caught up", 30*time.Second, func() bool { return n.hostsFreeAt < n.now })
+	_, longest := stop()
+	atMost(n, "the longest wait", longest, promptly)
+}
+
+// Each stall is long enough for an outage, but only the first begins while the hosts keep up.
+func TestAFloodIsHeldBackAgainAfterAnOutage(t *testing.T) {
+	n := startFlood(t, 1, 2)
+	stall := func() {
+		n.hostsFreeAt = max(n.hostsFreeAt, n.now) + 6*time.Second
+		for i := range n.log {
+			if n.log[i].doneAt > n.now {
+				n.log[i].doneAt += 6 * time.Second
+			}
+		}
+	}
+	stall()
+	n.pass(10 * time.Second)
+	stall()
+	n.until("the hosts have caught up", 2*time.Minute, func() bool { return n.hostsFreeAt-n.now < 1500*ms })
+	t.Log(n.now)
+}

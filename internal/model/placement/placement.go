@@ -118,15 +118,18 @@ func (m *Map) GroupsOf(r entry.Range) []entry.Group {
 	return slices.Compact(groups)
 }
 
-// Adopter returns the gateway that takes over a sender's attempts if their
-// own has dropped them. Few senders move when a gateway comes or goes.
-func Adopter(sender common.Address, gateways []string) string {
-	var adopter string
+// Adopter returns the gateway that takes over a sender's attempts if their own has dropped them.
+// In turn 0, few senders move when a gateway comes or goes. Each later turn is the next gateway's.
+func Adopter(sender common.Address, gateways []string, turn int) string {
+	if len(gateways) == 0 {
+		return ""
+	}
+	var first int
 	var best uint64
-	for _, name := range gateways {
+	for i, name := range gateways {
 		if score := xxhash.Sum64(append(sender[:], name...)); score >= best {
-			adopter, best = name, score
+			first, best = i, score
 		}
 	}
-	return adopter
+	return gateways[(first+turn)%len(gateways)]
 }

@@ -17,6 +17,8 @@ const (
 	maxOrphans = 4096
 	// An attempt whose node is alive must be so many times as old to be an orphan. That node is probably only waiting, and asking hosts would add to their work.
 	livePatience = 5
+	// A gateway that the sequencers hear may yet be unable to finish an orphan, as when it reaches no host. So they take turns of this length.
+	adopterTurnMs = 5000
 )
 
 // An attempt is the latest one at a nonce that has not been passed.
@@ -168,7 +170,8 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	gateways := m.live(false)
 	var addresses []common.Address
 	for address, pending := range m.senders.pending {
-		if slices.ContainsFunc(pending, orphaned) && (request.Gateway == "" || placement.Adopter(address, gateways) == request.Gateway) {
+		i := slices.IndexFunc(pending, orphaned)
+		if i >= 0 && (request.Gateway == "" || placement.Adopter(address, gateways, int((m.clockMs-pending[i].PlacedMs)/adopterTurnMs)) == request.Gateway) {
 			addresses = append(addresses, address)
 		}
 	}
