@@ -42,8 +42,18 @@ One small write to memory after each sync of the Raft log, and a message a secon
 
 ## What the proof assumes
 - No machine's memory is put back. A running process that is put back was never safe either.
-- No two sequencers both run elsewhere, and then both return to machines that have not been restarted, with the disks that they left there. They would vouch for each other.
+- No majority runs elsewhere at once, and then returns to machines that have not been restarted, with the disks that it left there. See [bug 117](bug-117-a-memo-that-was-left-behind.md).
 
 ## Attempts that failed
 The checksum of the last record of the Raft log's files was rejected as the memo. It would pass a folder whose snapshot had been put back, and the simulation could not cover it.
 At first a late announcement was told by the order in which lives were first heard. Two of 1,500 seeds then had the present life taken for an earlier one, and it waited for the dead sequencer.
+
+## Review
+A tester who had not written the fix attacked the proof and the command.
+- Sequencers that moved and came back passed the proof on old disks, in five ways: [bug 117](bug-117-a-memo-that-was-left-behind.md).
+- The command took a disk that was known to be old: [bug 118](bug-118-giving-up-on-a-known-old-disk.md).
+- With real processes and no reboot, the only other holder of some transactions was paused, and a disk was put back: copied over the folder, from hard links, only the Raft log, with its last three bytes cut off,
+  swapped under the running process, and overwritten under it. Each time the sequencer waited, and nothing was lost.
+- With one of three dead, and two of five, any of the rest were killed and restarted at random, some sixty times under load. The log went on each time, and the counter was right.
+- By reading: the Raft log is synced as it is read, so the memo never names a write that a loss of power could take; and a start that can't open the memo ends its lineage.
+- The changed tests are as strict as before. Without memos the simulation draws what it drew. Deleting the memo in `TestDeadSequencerIsMovedByHand` and in the lab's loss of power keeps the wait that they tested, and the check of the promises has become stricter.

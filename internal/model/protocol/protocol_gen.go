@@ -9591,8 +9591,8 @@ func (z ReplayRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendUint64(o, z.OwnLife)
@@ -9616,6 +9616,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Lineage)
 	o = msgp.AppendBool(o, z.Vouches)
 	o = msgp.AppendBool(o, z.Forgot)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vouchers)))
+	for za0001 := range z.Vouchers {
+		o = msgp.AppendUint64(o, z.Vouchers[za0001])
+	}
 	o = msgp.AppendUint64(o, z.Challenge)
 	o = msgp.AppendUint64(o, z.Echo)
 	return
@@ -9629,8 +9633,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9728,6 +9732,24 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Forgot")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vouchers")
+		return
+	}
+	if cap(z.Vouchers) >= int(zb0004) {
+		z.Vouchers = (z.Vouchers)[:zb0004]
+	} else {
+		z.Vouchers = make([]uint64, zb0004)
+	}
+	for za0001 := range z.Vouchers {
+		z.Vouchers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vouchers", za0001)
+			return
+		}
+	}
 	z.Challenge, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Challenge")
@@ -9744,7 +9766,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Vouchers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

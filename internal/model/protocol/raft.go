@@ -75,6 +75,8 @@ type Report struct {
 	Lineage  uint64 // the sender's, once its disk has caught up
 	Vouches  bool   // the sender knows of no life of the asker that came after those of the survey's Lineage
 	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
+	// Vouchers have vouched for the sender. They are given until its Lineage is.
+	Vouchers []uint64
 	// A Lineage is believed only with the Echo of the receiver's latest Challenge, since a message can outlast its sender.
 	Challenge, Echo uint64
 }

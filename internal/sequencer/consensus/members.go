@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -56,6 +57,24 @@ func (n *Node) ProposeChange(change pb.ConfChangeType, id uint64, data []byte) (
 	}
 	n.changing = end
 	return end, nil
+}
+
+// changesVoters reports whether the log holds a promotion or a removal that is not known to be committed.
+func (n *Node) changesVoters() bool {
+	last := n.last().Index
+	if last <= n.handed.Index {
+		return false
+	}
+	entries, err := n.memory.Entries(n.handed.Index+1, last+1, math.MaxUint64)
+	must(err)
+	return slices.ContainsFunc(entries, func(e *pb.Entry) bool {
+		if e.GetType() != pb.EntryConfChange {
+			return false
+		}
+		var change pb.ConfChange
+		must(proto.Unmarshal(e.Data, &change))
+		return change.GetNodeId() != 0 && change.GetType() != pb.ConfChangeAddLearnerNode
+	})
 }
 
 // applyChange applies a committed change and returns the data that it carried.

@@ -20,6 +20,8 @@ const announceTicks = 100
 // But the node may have run on another machine since, and have come back to the disk that it left here. So the lives on one machine
 // share a Lineage, and a quorum must vouch for that. A life elsewhere has made promises only if it was surveyed or vouched
 // for. Either takes so many peers that one of them is in this quorum, and each of them has stopped vouching for any other lineage.
+// That peer may have left its memo behind too, and the voters may have changed: see vouchedFor.
+// The caller must not give a Lineage with a disk that has been used elsewhere since.
 type Memo struct {
 	// Lineage is set once the disk has all that earlier lives promised.
 	Lineage uint64
@@ -37,6 +39,7 @@ type continuity struct {
 	kept    Memo // as Output last gave it
 	settled bool // this life has recovered, durably
 
+	heard      map[uint64]bool      // the peers whose lineage this life has heard itself
 	challenges map[uint64]challenge // for each peer that was not vouched for
 	echoes     map[uint64]uint64    // each peer's last challenge to this node
 }
@@ -47,7 +50,7 @@ type challenge struct{ life, number uint64 }
 // recall takes the memo of the last life, if the disk bears it out.
 func (n *Node) recall(memo *Memo, stored Stored) {
 	c := &n.continuity
-	c.challenges, c.echoes, c.Forgot = map[uint64]challenge{}, map[uint64]uint64{}, stored.Snapshot == nil
+	c.heard, c.challenges, c.echoes, c.Forgot = map[uint64]bool{}, map[uint64]challenge{}, map[uint64]uint64{}, stored.Snapshot == nil
 	switch {
 	case memo == nil:
 	case !n.has(memo.End):
@@ -81,6 +84,13 @@ func (n *Node) noteSaved(w *Write) {
 func (n *Node) newMemo() *Memo {
 	c, r := &n.continuity, &n.recovery
 	if !c.settled && r.done && !behind(c.End, r.floor) && c.End.Index >= r.commit {
+		if !n.vouchedFor(n.newestMembers().Voters) { // a life elsewhere may have heard later lineages than the memo has
+			for peer := range c.Peers {
+				if !c.heard[peer] {
+					c.setLineage(peer, 0)
+				}
+			}
+		}
 		if c.settled, c.Forgot = true, false; c.Lineage == 0 {
 			c.Lineage = r.life | 1
 		}
@@ -120,7 +130,7 @@ func (c *continuity) setLineage(peer, lineage uint64) {
 func (n *Node) vouch(peer uint64, survey *protocol.Survey) bool {
 	c := &n.continuity
 	if survey.Lineage != 0 && c.Peers[peer] == survey.Lineage {
-		return true
+		return !n.changesVoters()
 	}
 	c.setLineage(peer, 0)
 	if last := c.challenges[peer]; last.life != survey.Life {
@@ -134,18 +144,47 @@ func (c *continuity) hearLineage(peer uint64, report *protocol.Report) {
 	c.echoes[peer] = report.Challenge
 	if wanted := c.challenges[peer].number; report.Lineage != 0 && (wanted == 0 || report.Echo == wanted) {
 		c.setLineage(peer, report.Lineage)
+		c.heard[peer] = true
 	}
 }
 
 // vouchedFor reports whether the node has proved that it has forgotten nothing.
+//
+// A voucher that is recovering too may have left its own memo behind. So the whole quorum must vouch for that one as well:
+// then none of them has run elsewhere, since the first to do so has surveyed one of the others at home.
+// And a survey among other voters may have missed this quorum, so they must be those of the disk, with no change under way.
 func (n *Node) vouchedFor(voters []uint64) bool {
-	quorum := 0
-	for _, id := range voters {
-		if report := n.recovery.reports[id]; id == n.ID || report != nil && report.Vouches {
-			quorum++
-		}
+	if n.continuity.Lineage == 0 || !slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(n.members.Voters))) {
+		return false
 	}
-	return n.continuity.Lineage != 0 && quorum > len(voters)/2
+	missing := len(voters)/2 + 1
+	if slices.Contains(voters, n.ID) {
+		missing--
+	}
+	vouchers := slices.DeleteFunc(n.vouchers(), func(id uint64) bool { return !slices.Contains(voters, id) || !n.backs(n.ID, id) })
+	return n.hasCircle(vouchers, missing) && !n.changesVoters()
+}
+
+// vouchers returns the peers that have vouched for this life.
+func (n *Node) vouchers() []uint64 {
+	reports := n.recovery.reports
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(reports)), func(id uint64) bool { return !reports[id].Vouches })
+}
+
+// backs reports whether a node has vouched for a peer, or that has recovered and needs nobody to.
+func (n *Node) backs(id, peer uint64) bool {
+	report := n.recovery.reports[peer]
+	return report.Lineage != 0 || slices.Contains(report.Vouchers, id)
+}
+
+// hasCircle reports whether so many of the peers all back each other.
+func (n *Node) hasCircle(peers []uint64, size int) bool {
+	if size == 0 || len(peers) < size {
+		return size == 0
+	}
+	first, rest := peers[0], peers[1:]
+	mutual := slices.DeleteFunc(slices.Clone(rest), func(id uint64) bool { return !n.backs(first, id) || !n.backs(id, first) })
+	return n.hasCircle(mutual, size-1) || n.hasCircle(rest, size)
 }
 
 // GiveUp ends the wait for some members, on the operator's word: they have stopped for good, and of the other voters
@@ -160,7 +199,7 @@ func (n *Node) GiveUp(ids []uint64) error {
 		r.givenUp[id] = true
 	}
 	voters := n.newestMembers().Voters
-	if left, whole := n.remaining(voters); len(left) < len(voters) && whole <= len(voters)/2 {
+	if _, whole := n.remaining(voters); whole <= len(voters)/2 {
 		r.givenUp = before
 		return fmt.Errorf("that leaves %d of %d voting sequencers whose disks are not known to be empty or old, which is no majority", whole, len(voters))
 	}

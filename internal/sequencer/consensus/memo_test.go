@@ -174,11 +174,11 @@ func TestGivingUpAfterALossOfPower(t *testing.T) {
 
 // tormentWithMemos is torment where most starts are those of a process alone, and a node may move to a
 // second machine and back, to find the disk and the memo that it left there. It ends with a minority dead.
-func tormentWithMemos(t *testing.T, seed uint64) *world {
+func tormentWithMemos(t *testing.T, seed uint64, allMove bool) *world {
 	w := newWorld(t, seed, 3+int(seed%3))
 	w.memos, w.loss, w.delay = true, 0.1*w.rand.Float64(), 0.9*w.rand.Float64()
 	copies, forgot := map[*machine][]Stored{}, map[*machine]uint64{}
-	mover, left := w.machines[0], machine{}
+	mover, left := w.machines[0], map[*machine]machine{}
 	for range 150 {
 		for m, end := range forgot {
 			if m.Node != nil && m.Status().Recovered && m.disk.State.GetCommit() > end {
@@ -207,7 +207,10 @@ func tormentWithMemos(t *testing.T, seed uint64) *world {
 			m.disk, forgot[m] = copies[m][w.rand.IntN(len(copies[m]))], w.end
 			w.start(m)
 		case fault <= 12 && mayForget:
-			mover.disk, mover.memo, left.disk, left.memo = left.disk, left.memo, mover.disk, mover.memo
+			if allMove {
+				mover = m
+			}
+			mover.disk, mover.memo, left[mover] = left[mover].disk, left[mover].memo, machine{disk: mover.disk, memo: mover.memo}
 			forgot[mover] = w.end
 			w.start(mover)
 		default:
@@ -238,7 +241,149 @@ func TestRandomFaultsWithMemos(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			tormentWithMemos(t, seed)
+			tormentWithMemos(t, seed, false)
 		})
 	}
+}
+
+func TestRandomFaultsWhileAllMove(t *testing.T) {
+	for seed := range *seeds / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			tormentWithMemos(t, 3*seed+2, true) // five nodes, of which two may forget
+		})
+	}
+}
+
+// move restarts a node on another machine, with a copy of its disk. It returns what is left on the first one.
+func (w *world) move(m *machine) machine {
+	left := machine{disk: m.disk, memo: m.memo}
+	m.memo = nil
+	w.start(m)
+	w.progress(m)
+	return left
+}
+
+func (w *world) moveBack(m *machine, left machine) {
+	m.disk, m.memo = left.disk, left.memo
+	w.start(m)
+}
+
+// part leaves only the links within each side.
+func (w *world) part(side ...*machine) {
+	for _, a := range w.machines {
+		for _, b := range w.machines {
+			w.cut[[2]uint64{a.id, b.id}] = slices.Contains(side, a) != slices.Contains(side, b)
+		}
+	}
+}
+
+// The first to move has left a memo that knows nothing of the second one's move.
+func TestAMemoThatWasLeftBehindVouchesForNobody(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 5)
+	first, second, absent, laggard := others[0], others[1], others[2], others[3]
+	w.isolate(absent)
+	leftFirst := w.move(first)
+	leftSecond := w.move(second)
+	w.isolate(laggard)
+	w.progress(holder, first, second)
+
+	w.part(holder)
+	w.moveBack(first, leftFirst)
+	w.moveBack(second, leftSecond)
+	w.stall(second)
+	w.heal()
+	w.progress(w.machines...)
+}
+
+// As above, but the first has caught up by the time that the second returns.
+func TestAMemoThatWasLeftBehindIsNotKept(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 5)
+	first, second, absent := others[0], others[1], others[2]
+	w.isolate(absent)
+	leftFirst := w.move(first)
+	leftSecond := w.move(second)
+	w.part(second)
+	w.moveBack(first, leftFirst)
+	w.progress(first, absent)
+	w.part(first, absent)
+	w.progress(holder, second)
+
+	w.part(first, second, absent)
+	w.moveBack(second, leftSecond)
+	w.stall(second)
+	w.heal()
+	w.progress(w.machines...)
+}
+
+// Among four voters, a life elsewhere need not hear the one that makes a quorum with it among three.
+func TestNobodyVouchesAcrossAChangeOfVoters(t *testing.T) {
+	w, leader, others := withMemos(t, 1, 3)
+	mover, laggard, added := others[0], others[1], w.add()
+	if _, err := leader.ProposeChange(pb.ConfChangeAddLearnerNode, added.id, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.progress(w.machines...)
+	left := machine{disk: mover.disk, memo: mover.memo}
+	mover.Node = nil
+	end, err := leader.ProposeChange(pb.ConfChangeAddNode, added.id, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.serve(leader)
+	for _, message := range w.flight {
+		w.deliver(message)
+	}
+	w.flight, w.cut[[2]uint64{leader.id, laggard.id}] = nil, true // it has the change, and never hears that it is committed
+	w.until("it is applied", func() bool { return leader.applied.Index >= end.Index })
+	w.isolate(laggard)
+	w.move(mover)
+
+	w.part(mover, laggard)
+	w.moveBack(mover, left)
+	w.stall(mover)
+	w.heal()
+	w.progress(w.machines...)
+}
+
+// With two learners it may be one of three voters by now, and nobody can vouch for it.
+func TestALoneVoterThatHasMovedWaitsForTwoLearners(t *testing.T) {
+	w, first, _ := withMemos(t, 1, 1)
+	change := func(kind pb.ConfChangeType) {
+		for _, m := range w.machines[1:] {
+			if _, err := first.ProposeChange(kind, m.id, nil); err != nil {
+				t.Fatal(err)
+			}
+			w.progress(first, m)
+		}
+	}
+	w.add()
+	w.add()
+	change(pb.ConfChangeAddLearnerNode)
+	left := w.move(first)
+	change(pb.ConfChangeAddNode)
+	w.part(first)
+	w.run(200)
+	w.moveBack(first, left)
+	if w.run(500); first.recovery.surveyed {
+		t.Error("it went on alone")
+	}
+}
+
+// Those that it would give up are the ones that were given votes after this disk was copied.
+func TestADiskThatIsKnownToBeOldGivesUpNoLearner(t *testing.T) {
+	w, first, _ := withMemos(t, 1, 1)
+	added := w.add()
+	if _, err := first.ProposeChange(pb.ConfChangeAddLearnerNode, added.id, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.progress(w.machines...)
+	old := first.disk
+	w.progress(w.machines...)
+	added.Node, first.disk = nil, old
+	w.start(first)
+	if first.GiveUp([]uint64{added.id}) == nil {
+		t.Error("it was not refused")
+	}
+	w.stall(first)
 }

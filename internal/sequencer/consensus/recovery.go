@@ -127,6 +127,8 @@ func (n *Node) report(peer uint64) *protocol.Report {
 	}
 	if n.continuity.settled {
 		report.Lineage = n.continuity.Lineage
+	} else {
+		report.Vouchers = n.vouchers()
 	}
 	return report
 }
@@ -199,7 +201,8 @@ func (n *Node) newcomers(members *protocol.Membership) []uint64 {
 	unnamed := slices.DeleteFunc(slices.Clone(n.Seeds), func(id uint64) bool {
 		return n.known[id] || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id)
 	})
-	if !n.vouchedFor(members.Voters) { // or else it would know if one had been given a vote
+	// A node that is vouched for would know if one had been given a vote. But nobody vouches for a lone voter, and two could outvote it.
+	if !n.vouchedFor(members.Voters) || len(members.Voters) == 1 && len(members.Learners) > 1 {
 		unnamed = append(unnamed, members.Learners...)
 	}
 	return slices.DeleteFunc(unnamed, func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil || n.recovery.givenUp[id] })

@@ -1,0 +1,36 @@
+# Bug 117: a sequencer that had moved and come back was vouched for, and saved transactions were lost
+
+## How it showed
+A tester of the fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md) moved sequencers to other machines and back, where the first machines had kept running.
+In each case a sequencer passed its proof on an old disk, and helped to elect a leader that lacked saved records. Only a minority of the disks was old.
+
+1. Two of five moved, one after the other, and both returned to the disks that they had left.
+2. The same, but the first had caught up before the second returned.
+3. Two of three moved at once. One returned to its old disk, and the other brought its own.
+4. One of three moved while a fourth was being given a vote. The peer that vouched for it had that change in its log, and had not heard that it was committed.
+5. A lone voter with two learners moved, gave both a vote, and returned.
+
+Cases 1 and 3 were shown with real processes, twice each, with the memo's file swapped as a move would: the log stopped with *the sequencers have lost saved transactions*. The others were shown in the simulation.
+
+## Cause
+The proof rests on this: a life elsewhere has surveyed somebody in every quorum, and that one has stopped vouching. But the voucher's own memo may be one that it left behind, which has not heard that survey (1 to 3).
+And a survey among four voters need not meet a quorum of the three before them (4), nor has a lone voter anybody to survey (5).
+
+## Fix
+- A voucher that is itself recovering counts only if the rest of that quorum vouches for it too. The first of them to have run elsewhere surveyed one of the others at home, so no such quorum has one that did.
+- A sequencer that recovers without the proof drops the lineages that it has only from its memo.
+- The memo and the folder share a random number, in the file `stamp`. It is drawn anew whenever they differ, so a disk that has been used elsewhere never fits the memo that stayed behind.
+- Nobody vouches, or is vouched for, with a promotion or removal in its log that it does not know to be committed. The voters must also be those that the disk names.
+- A lone voter waits for its learners if there are two or more.
+
+## Tests
+In the simulation, in the order of the cases: `TestAMemoThatWasLeftBehindVouchesForNobody`, `TestAMemoThatWasLeftBehindIsNotKept`, `TestNobodyVouchesAcrossAChangeOfVoters` and `TestALoneVoterThatHasMovedWaitsForTwoLearners`.
+With real processes: `TestTwoSequencersThatMoveBackDoNotVouchForEachOther` and `TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody`. All failed before.
+`TestRandomFaultsWhileAllMove` is bug 49's random run with every node free to move.
+
+## Cost
+`Report` has one more field, and the folder one more small file, which is written at the first start after a boot. A majority of restarted processes still goes on by itself,
+unless the voters were changing as they stopped: then they wait as after a loss of power.
+
+## What the proof still assumes
+That a majority does not move at once and then return to the disks that it left. That is a majority of old disks, which is [bug 96](bug-96-a-log-goes-on-unheard.md)'s ground, as is a lone voter with one learner that does so.

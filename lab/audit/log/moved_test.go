@@ -1,0 +1,120 @@
+//go:build slow
+
+package log_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+)
+
+// announced is long enough for sequencers to have told each other their lineages.
+const announced = 2500 * time.Millisecond
+
+// leave kills a sequencer, whose next start is then as on another machine, with a copy of its disk.
+// The function that it returns kills it there, and puts back the first machine's memory, and its disk if told to.
+func (n *logNet) leave(name string) (back func(withDisk bool)) {
+	n.do(launch.Kill, name)
+	path, disk := node.MemoPath(certs.Beside(n.ClusterFile), name), n.t.TempDir()
+	memo, err := os.ReadFile(path)
+	n.must(err)
+	n.must(os.Remove(path))
+	n.must(os.CopyFS(disk, os.DirFS(launch.NodeFolder(n.dir, name))))
+	return func(withDisk bool) {
+		if n.do(launch.Kill, name); withDisk {
+			n.rollBack(map[string]string{name: disk})
+		}
+		n.must(os.WriteFile(path, memo, 0o600))
+	}
+}
+
+func (n *logNet) rejoin(names ...string) {
+	n.t.Helper()
+	n.do(launch.Start, names...)
+	for _, name := range names {
+		if !n.ready(name, 30*time.Second) {
+			n.t.Fatalf("%s did not rejoin", name)
+		}
+	}
+}
+
+// keepsWaiting demands that a sequencer waits for the paused holder of some transactions, and that none is lost once that is back.
+func (n *logNet) keepsWaiting(name, holder string, saved *logSaved) {
+	n.t.Helper()
+	n.waitsFor(name, holder)
+	time.Sleep(4 * time.Second)
+	n.waitsFor(name, holder)
+	n.do(launch.Resume, holder)
+	saved.bump(n, 1)
+	saved.check(n, 0)
+}
+
+// Two of five return to the machines and disks that they left. The first one's memo knows nothing of the second one's move.
+func TestTwoSequencersThatMoveBackDoNotVouchForEachOther(t *testing.T) {
+	shape := logTiny
+	shape.Sequencers = 5
+	n := logStart(t, devnet.Config{Shape: shape})
+	var saved logSaved
+	saved.bump(n, 2)
+	time.Sleep(announced)
+	holder, others := n.roles()
+	first, second, absent, laggard := others[0], others[1], others[2], others[3]
+	n.do(launch.Kill, absent)
+	firstBack := n.leave(first)
+	n.rejoin(first)
+	time.Sleep(announced)
+	secondBack := n.leave(second)
+	n.rejoin(second)
+	n.do(launch.Kill, laggard)
+	saved.bump(n, 4)
+
+	n.do(launch.Pause, holder)
+	firstBack(true)
+	secondBack(true)
+	n.do(launch.Start, others...)
+	n.keepsWaiting(second, holder, &saved)
+}
+
+// Two of three move at once. Only one returns to an old disk: the other brings its own.
+func TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody(t *testing.T) {
+	n := logStart(t, devnet.Config{Shape: logTiny})
+	var saved logSaved
+	saved.bump(n, 2)
+	time.Sleep(announced)
+	holder, others := n.roles()
+	forgetful, laggard := others[0], others[1]
+	forgetfulBack, laggardBack := n.leave(forgetful), n.leave(laggard)
+	n.rejoin(others...)
+	laggardBack(false)
+	saved.bump(n, 4)
+
+	n.do(launch.Pause, holder)
+	forgetfulBack(true)
+	n.do(launch.Start, others...)
+	n.keepsWaiting(forgetful, holder, &saved)
+}
+
+func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
+	shape := logTiny
+	shape.Sequencers = 1
+	n := logStart(t, devnet.Config{Shape: shape})
+	var saved logSaved
+	saved.bump(n, 2)
+	old := n.copyDisk("sequencer-0")
+	n.weft("node", "add", "sequencer-1", "--role", "sequencer")
+	n.weft("node", "add", "sequencer-2", "--role", "sequencer")
+	saved.bump(n, 2)
+	n.do(launch.Kill, "role:sequencer")
+	n.rollBack(old)
+	n.do(launch.Start, "sequencer-0")
+	n.waitsFor("sequencer-0", "sequencer-1")
+	n.refuses("no majority", "node", "give-up", "sequencer-1", "sequencer-2")
+	n.do(launch.Start, "sequencer-1", "sequencer-2")
+	saved.bump(n, 1)
+	saved.check(n, 0)
+}
