@@ -17,3 +17,8 @@ With real processes: `TestAnEmptyDiskNeedsOnlyARelayOfItsOldFile` and `TestANode
 
 ## Cost
 Two small calls a second from a node that is not ready, and connections to the few nodes that it asks.
+
+## Review
+By reading, and nothing was found.
+- A node of another log can't give its list to one that knows its own log: the call is refused.
+- A sequencer without a leader may take the true list and then be elected among old disks. That is the case of [bug 4](bug-04-an-old-disk-leads-a-second-log.md) in which it is given the new file first, and has the same guards.

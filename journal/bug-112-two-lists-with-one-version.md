@@ -16,3 +16,6 @@ So a file that lacks only a change of address is still taken, and that address h
 
 ## Cost
 None.
+
+## Review
+Only by reading. A folder that has learned no list of that version has nothing to compare, so a node with an empty disk still takes such a file.

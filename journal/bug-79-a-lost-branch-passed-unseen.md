@@ -23,3 +23,9 @@ A leader that can't compare a proof yet gives that caller no answer until it can
 ## Cost
 Nine bytes in each proposal, batch, head and proof. So the batches' hashes and the messages have changed, and the golden files were recorded again.
 A gateway that returns with an old proof waits while the leader's own relay is being rebuilt.
+
+## Review
+- With real processes, three sequencers went back, the log outran a retention of 3 s, each sequencer's disk was replaced in turn, and history was killed. Then the one host that had seen the lost transaction returned, and the log stopped.
+  Without the step back, all were ready. One run each.
+- By reading: an archive is only ever copied whole or continued batch by batch, so it can't lack a tenure.
+- The changed test only gained a case. In the golden log the hashes have changed, and its blocks, positions and counts have not.

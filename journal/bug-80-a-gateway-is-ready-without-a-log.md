@@ -15,3 +15,6 @@ Each asks the leader for the end of the log once a second (`ReadyWhileLed`). Onc
 
 ## Cost
 One call a second from each gateway and lane. While the log is stopped a load balancer has no gateway left, so clients get its error and not Weft's.
+
+## Review
+With real processes, all sequencers were paused for 8 s. All three gateways said so, and one was ready again 50 ms after the pause. A stopped log gave the same. Nothing was found.

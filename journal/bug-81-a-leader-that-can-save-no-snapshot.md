@@ -15,3 +15,6 @@ One function, `ownLack`, says why a sequencer has no room, in memory or on its d
 
 ## Cost
 One election.
+
+## Review
+Only by reading: a leader that lacks memory hands over only to a follower that has room, so the lead can't circle among three that lack it. Nothing was found.

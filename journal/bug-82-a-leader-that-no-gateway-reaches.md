@@ -20,3 +20,7 @@ If each sequencer has lost another gateway, one of those stays cut off, and [say
 
 ## Attempts that failed
 Followers could have counted the gateways that ask them who leads. But gateways do that whenever the leader takes 100 ms, so an overload would have caused elections.
+
+## Review
+With real processes, ten clients sent transactions of 100 KB through one gateway for 22 s, while the two others were paused and killed in turn. The lead never moved.
+By reading: an heir that reaches no quorum costs an election every second or two, until a leader is elected that it does not reach. That was not tried.

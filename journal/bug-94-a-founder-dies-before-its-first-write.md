@@ -15,3 +15,6 @@ Record 1 does not count for that. It is empty, and the same whoever makes it.
 
 ## Cost
 None.
+
+## Review
+Only by reading. Record 1 holds no transaction, and a founder still needs its token, and every voter's word that it has no log. Nothing was found.
