@@ -270,11 +270,19 @@ func (p *plan) newestTeams() (savedTeams, error) {
 	teams, err := p.loadTeams()
 	for _, r := range p.survivors {
 		beaten := slices.ContainsFunc(p.survivors, func(o *remnant) bool { return o.log == r.log && isFurther(o.raft.End, r.raft.End) }) // a deposed leader's clock may be ahead
-		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || export.ClockMs > teams.Export.ClockMs) {
-			teams, err = savedTeams{time.Unix(int64(r.raft.Head.Time), 0), export}, nil
+		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || teams.yieldTo(r)) {
+			teams, err = savedTeams{time.Unix(int64(r.raft.Head.Time), 0), export, r.log, r.raft.End}, nil
 		}
 	}
 	return teams, err
+}
+
+// yieldTo reports whether a survivor's teams are newer.
+func (teams savedTeams) yieldTo(r *remnant) bool {
+	if teams.Log == r.log {
+		return isFurther(r.raft.End, teams.End)
+	}
+	return r.raft.Teams.ClockMs > teams.Export.ClockMs
 }
 
 // commit passes the backup and the stores to the new log.

@@ -72,8 +72,25 @@ func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
 	deposed, best := raftRemnant(t, 1, 1, 10, 21, 31), raftRemnant(t, 2, 1, 10, 20)
 	deposed.log, deposed.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 300}
 	best.log, best.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 200}
-	p := &plan{recovery: &recovery{Backup: &Backup{FS: vfs.NewMem()}, survivors: remnants{deposed, best}}}
+	p := &plan{recovery: &recovery{Backup: &Backup{FS: vfs.NewMem(), Dir: "/"}, survivors: remnants{deposed, best}}}
 	if teams, err := p.newestTeams(); err != nil || teams.Export != best.raft.Teams {
 		t.Errorf("got %+v, %v", teams.Export, err)
+	}
+	for _, order := range []remnants{{deposed, best}, {best, deposed}} { // each in a recovery of its own
+		p.FS = vfs.NewMem()
+		var teams savedTeams
+		for i := range order {
+			var err error
+			p.survivors = order[i : i+1]
+			if teams, err = p.newestTeams(); err == nil {
+				err = p.root().in(teamsFile).writeChecked(teams)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if teams.Export.ClockMs != best.raft.Teams.ClockMs {
+			t.Errorf("after two recoveries: %+v", teams.Export)
+		}
 	}
 }

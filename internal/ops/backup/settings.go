@@ -21,6 +21,9 @@ const teamsFile = "teams"
 type savedTeams struct {
 	Time   time.Time
 	Export *protocol.TeamsExport
+	// Log and End say from which survivor's Raft log a recovery took them. They are zero if the leader gave them.
+	Log uint64
+	End protocol.LogEnd
 }
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.
