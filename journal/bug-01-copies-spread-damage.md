@@ -68,3 +68,5 @@ The changes to `TestADamagedStoreServesUntilAWholeOneArrives` (the order of the 
 
 With real processes under load, a bit was flipped in the catalogs of all three hosts of a group at once, and in a relay's. Each was set right. Then one was flipped in a table of each host, after the log had been pruned.
 All three were whole and ready again within 13 s, and `weft verify` found no mismatch.
+
+A third reviewer found two more ways to give up a last store: for a history with damage that nobody had noticed ([bug 104](bug-104-a-store-given-up-for-a-history-with-a-gap.md#review)), and for read errors that pass ([bug 124](bug-124-a-store-given-up-for-read-errors.md)).

@@ -18,3 +18,13 @@ A history node must claim all from the genesis up to where the log takes over (`
 
 ## Attempts that failed
 [The review of bug 1](bug-01-copies-spread-damage.md#review) had found the same cause, and had the host look for `droppedBeforeBlock` in its own cluster file. But only history nodes are restarted for that setting, so a host may not know of it. The test now keeps it from the host.
+
+## Review
+A tester broke it with real processes, by damage in history that no scrub had found yet. History claimed to be whole, and its first page could be replayed. So the archive host gave up its store, and stopped at that segment for good.
+A host now has history read all its segments through first, as a relay does before it prunes. The case `UnnoticedRot` of the test above fails without that.
+It costs one reading of history before a rebuild from it, and a store that a read has broken stays closed meanwhile. Hosts may now call `ReadThrough`.
+
+The same tester found [bug 124](bug-124-a-store-given-up-for-read-errors.md). Read, and found sound: replicas whose stores all break at once can't count on each other, since each closes its store before it asks; a host that is stopped while it asks keeps its store.
+
+The changed tests are as strict as before. `TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage` has the same steps, some now in a function. `TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` only waits for more pruning.
+In `lab/checker`, `NoGroup` excuses nobody, and `Gateways` is empty for every older fault. The chaos tests of hanging disks, partial cuts and a long outage passed nine runs of nine, on cores that other tests were using too.

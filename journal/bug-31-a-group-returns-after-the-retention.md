@@ -39,3 +39,5 @@ A reviewer killed one group and paused another under `hot-pool` at 200 tx/s, for
 and then all were killed, so that none remembered where the groups stood. With history stopped, both groups were ready 2 s after their return, though one was killed again as it began. `weft verify` found no mismatch.
 
 `weft-lab chaos` now draws such outages (`long-outage`), and judges the others' progress again and again while they last. Eight runs with two each passed.
+
+Another reviewer read the later changes, and ran the chaos test of a long outage three times. The group came back each time.

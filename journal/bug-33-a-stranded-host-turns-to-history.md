@@ -36,3 +36,5 @@ With real processes under load, one host was away for 35 s of a retention of 4 s
 It came back, and `weft verify` found no mismatch.
 
 `TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` was checked by another reader, and is stricter than before: the relay must have pruned the groups' first entries before the archive hosts are built, so they can't take them from the log. Its demands are the same.
+
+Another reviewer read `replayNext`, and found no hole: a page counts only if it leads further, and a node that fails or hangs is passed over. No new case was run.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/peers"
@@ -66,7 +67,7 @@ func (r *replica) mend(ctx context.Context) error {
 		if err := errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.path(mendFolder))); err != nil {
 			return err
 		}
-		standIns := r.standIns(ctx)
+		standIns := r.standIns(ctx, true)
 		err := snapshot.Fetch(ctx, r.env, standIns, r.path(mendFolder), nil)
 		if err == nil {
 			return errMended
@@ -80,10 +81,10 @@ func (r *replica) mend(ctx context.Context) error {
 }
 
 // standIns returns the replicas whose stores hold all that this one's is sure to keep.
-func (r *replica) standIns(ctx context.Context) (sources []*peers.Member) {
+func (r *replica) standIns(ctx context.Context, evenDamaged bool) (sources []*peers.Member) {
 	durable := r.store.Durable()
 	replicas := slices.DeleteFunc(r.survey(ctx, durable), func(p peer) bool {
-		return !p.usable() || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > 0)
+		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > 0)
 	})
 	for _, archive := range []bool{false, true} { // an archive host's store is far larger
 		for _, p := range replicas {
@@ -107,13 +108,15 @@ func (r *replica) canStartOver(ctx context.Context, standIns []*peers.Member) bo
 	return (isFirst || r.env.Self.Archive) && r.historyIsWhole(ctx)
 }
 
-// historyIsWhole reports whether some history node has all from the genesis up to where the log takes over, with no gap or known damage.
+// historyIsWhole reports whether some history node has all from the genesis up to where the log takes over, with no gap or damage.
 func (r *replica) historyIsWhole(ctx context.Context) bool {
 	for m, claim := range askAll(ctx, r.env.Network.History(), func(ctx context.Context, m *peers.Member) (*protocol.SealedReply, error) {
 		return protocol.Sealed.Call(ctx, m.Peer, &protocol.None{})
 	}) {
 		if claim.Confirmed && !claim.Dropped && r.findLog(ctx, claim.Position, false) == nil && r.replaysGenesis(ctx, m) {
-			return true
+			if _, err := peers.ReadThrough(ctx, m, protocol.ReadThroughRequest{First: 1, Last: claim.Block}); err == nil { // its scrub may be days behind
+				return true
+			}
 		}
 	}
 	return false
@@ -128,7 +131,20 @@ func (r *replica) replaysGenesis(ctx context.Context, historian *peers.Member) b
 
 // isLastCopy reports whether a read has broken the store, and nothing could take its place. Then what is left of it must stay in use.
 func (r *replica) isLastCopy(ctx context.Context) bool {
-	return database.IsCorruption(r.store.Err()) && len(r.standIns(ctx)) == 0 && !r.historyIsWhole(ctx) && !r.canStartOver(ctx, nil)
+	return database.IsCorruption(r.store.Err()) && len(r.standIns(ctx, false)) == 0 && !r.historyIsWhole(ctx) && !r.canStartOver(ctx, nil)
+}
+
+// canReplaceUnopened is for a store that does not open, so that nobody knows how far it reaches.
+// A replica's can take its place if the log continues that one.
+func (r *replica) canReplaceUnopened(ctx context.Context) bool {
+	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
+		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: entry.Forever})
+	}) {
+		if !stock.Disputed && !stock.Damaged && (!r.env.Self.Archive || m.Archive && stock.Oldest == 0) && r.findLog(ctx, stock.Stored, false) == nil {
+			return true
+		}
+	}
+	return r.historyIsWhole(ctx) || r.canStartOver(ctx, nil)
 }
 
 // adoptMended puts the copy in the place of the closed store, and keeps that for an operator to look at.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"syscall"
 
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
@@ -49,7 +51,9 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		Group:        h.env.Self.Group,
 		Contradicted: h.contradicted,
 	})
-	if err != nil {
+	if errors.Is(err, store.ErrCorrupt) && errors.Is(err, syscall.EIO) && !(&replica{host: h}).canReplaceUnopened(ctx) {
+		return fmt.Errorf("%w: %v", errLastCopy, err) // the disk may yet come back, and the store be whole
+	} else if err != nil {
 		return err
 	}
 	if _, started := s.Position(); !started {

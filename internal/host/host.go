@@ -6,6 +6,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -67,7 +68,7 @@ func Run(ctx context.Context, env *node.Env) error {
 			return nil
 		case errors.Is(err, errLastCopy):
 			env.SetNotReady(err.Error())
-			env.Log.Error("the host keeps its damaged store, which may be its group's last", "why", h.damage)
+			env.Log.Error("the host keeps its damaged store, which may be its group's last", "why", cmp.Or(h.damage, err))
 			wait.For(ctx, watchEvery)
 		case errors.Is(err, syscall.ENOSPC):
 			env.SetNotReady("the disk is full: " + err.Error())

@@ -1,13 +1,17 @@
 package host_test
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history"
@@ -108,4 +112,80 @@ func TestTheLastStoreIsNotGivenUpForAHistoryWithAGap(t *testing.T) {
 		return err == nil && len(page.Results) > 0
 	})
 	readDamageOfTheLastStore(t, r)
+}
+
+// failReads restarts a host on a disk whose tables can't be read until it is mended.
+func failReads(r *hosttest.Rig, name string) (mend func()) {
+	var mended atomic.Bool
+	r.Stop(name)
+	disk := r.FS(name)
+	old, _ := disk.List(stateDir)
+	r.SetFS(name, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		_, rebuilt := disk.Stat(nodetest.Dir + "/" + host.AsideFolder)
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && slices.Contains(old, disk.PathBase(op.Path)) && rebuilt != nil && !mended.Load() {
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	})))
+	r.StartHost(name)
+	return func() { mended.Store(true) }
+}
+
+// Nothing is wrong with the store, but for a while its disk fails reads.
+func TestTheLastStoreOutlivesReadErrorsAtItsStart(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	r.Stop(second)
+	r.Stop(third)
+	mend := failReads(r, first)
+	r.Until("it waits for its disk", func() bool {
+		if _, err := r.FS(first).Stat(nodetest.Dir + "/" + host.AsideFolder); err == nil {
+			t.Fatal("it has set its group's last store aside")
+		}
+		return strings.Contains(r.Env(first).NotReady(), "opened again")
+	})
+	mend()
+	r.Ready(first)
+	r.Run(100)
+}
+
+func TestAStoreThatCannotBeReadAtItsStartIsReplaced(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	failReads(r, first)
+	expectCounted(r, first, "corrupt")
+	r.Ready(first)
+	r.Check()
+}
+
+// A replica with known damage gives no copy, so it can't stand in.
+func TestAStoreIsNotGivenUpForADamagedOne(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	hash := common.Hash{0xc0, 0x1d}
+	plantDamageAt(t, r, first, append([]byte("c"), hash[:]...))
+	plantColdDamage(t, r, second)
+	r.StartHost(second)
+	r.Until("the second finds its damage", func() bool { return strings.Contains(r.Env(second).NotReady(), "damaged") })
+	r.Run(100)
+	r.StartHost(first)
+	for range 3 { // each breaks the store, which is then opened again
+		r.Until("a read meets the damage", func() bool {
+			_, err := protocol.Code.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.CodeRequest{Hash: hash})
+			return err != nil && strings.Contains(err.Error(), store.ErrCorrupt.Error())
+		})
+		r.Until("its store is open again", func() bool {
+			_, err := protocol.Stock.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.StockRequest{})
+			return err == nil
+		})
+		if _, err := r.FS(first).Stat(nodetest.Dir + "/" + host.AsideFolder); err == nil {
+			t.Fatal("it has set its store aside, and can get no other")
+		}
+	}
 }

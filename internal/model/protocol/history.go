@@ -26,7 +26,7 @@ var (
 	Replay = rpc.Define[ReplayRequest, OutcomesReply](135, "Replay", host)
 	// ReadThrough has the node read some blocks' segments from its store, and compare them with their checksums.
 	// Whoever is about to delete another copy of those blocks asks for that first.
-	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, operator)
+	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, host, operator)
 )
 
 // A SealedReply says how much of the log a history node's store has.

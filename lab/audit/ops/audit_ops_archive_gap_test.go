@@ -17,13 +17,14 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 )
 
 // docs/recovery.md: a host whose scrub finds damage "starts as if empty, but only if the log is still whole, or history is".
 func TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
-	for _, name := range []string{"GapInTheMiddle", "ControlGapAtTheStart", "ControlNoGap"} {
+	for _, name := range []string{"GapInTheMiddle", "UnnoticedRot", "ControlGapAtTheStart", "ControlNoGap"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := opsStart(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
@@ -34,9 +35,13 @@ func TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 				_, _ = rand.Read(code[1:])
 				n.send(opsNewSender().sign(nil, program.New().ReturnViaCodeCopy(code).Bytes()))
 			}
+			for size := 0; name == "UnnoticedRot" && size < limits.ListBytes; size += 100_000 { // more than history replays at once
+				n.send(opsNewSender().sign(&common.Address{1}, make([]byte, 100_000)))
+			}
 			time.Sleep(2 * time.Second)
 			lost := opsBlockOf(n.count(counter))
 			time.Sleep(2 * time.Second)
+			n.until("that block's segment is sealed", func() bool { return n.sealed("history-0") >= lost })
 			var receipts []gjson.Result
 			for range 5 {
 				receipts = append(receipts, n.count(counter))
@@ -47,7 +52,7 @@ func TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			n.restart("role:sequencer") // its relay also has the log in memory
 			n.awaitPruned(receipts[4])
 
-			if name != "ControlNoGap" { // a segment is lost, and given up as the node advises
+			if name == "GapInTheMiddle" || name == "ControlGapAtTheStart" { // a segment is lost, and given up as the node advises
 				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
 				file, err := cluster.Load(n.ClusterFile)
 				n.must(err)
@@ -85,6 +90,20 @@ func TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			n.must(err)
 			data[len(data)/3] ^= 1
 			n.must(os.WriteFile(largest, data, 0o644))
+			if name == "UnnoticedRot" { // history's scrub has yet to come there
+				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
+				rotten := segments[slices.IndexFunc(segments, func(path string) bool {
+					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
+					return last >= lost
+				})]
+				file, err := cluster.Load(n.ClusterFile)
+				n.must(err)
+				file.RetentionSeconds = 3600 // so that the scrub begins as late as it usually does
+				n.must(file.Save(n.ClusterFile))
+				n.do(launch.Kill, "history-0")
+				n.must(os.WriteFile(rotten, make([]byte, size(rotten)), 0o644))
+				n.do(launch.Start, "history-0")
+			}
 			n.do(launch.Start, "archive-0")
 			time.Sleep(15 * time.Second)
 			_, err = os.Stat(filepath.Join(dir, "state.aside"))
