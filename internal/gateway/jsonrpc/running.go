@@ -17,7 +17,8 @@ var errMadeWay = Errorf(TimedOut, "request timed out early, since too many of th
 // runningReads keeps the limit on reads in flight.
 //
 // Reads that wait must not shut out their client's others, and nothing tells in advance which will wait. So if a client has
-// its share, one that lingers makes way for the new one. That is the youngest, so that those which have waited longest still get their answers.
+// its share, one that lingers makes way for the new one. That is the one of middle age: those that have waited longest still get their answers,
+// and so does a young one that is merely slow.
 type runningReads struct {
 	*share.Pool
 
@@ -25,7 +26,7 @@ type runningReads struct {
 	byClient map[string]*clientReads // those with a read that could make way
 }
 
-// clientReads has lists of *runningRead, oldest first. They are moved from young to lingering only when one is needed.
+// clientReads has lists of *runningRead, oldest first. They are moved from young to lingering only when one is needed, and no more than half.
 type clientReads struct{ young, lingering list.List }
 
 type runningRead struct {
@@ -75,7 +76,7 @@ func (rs *runningReads) takeLingering(client string) *runningRead {
 	if c == nil {
 		return nil
 	}
-	for c.young.Len() > 0 && time.Since(c.young.Front().Value.(*runningRead).began) >= lingerAge {
+	for c.young.Len() > c.lingering.Len() && time.Since(c.young.Front().Value.(*runningRead).began) >= lingerAge {
 		r := c.young.Remove(c.young.Front()).(*runningRead)
 		r.in, r.place = &c.lingering, c.lingering.PushBack(r)
 	}

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -39,5 +40,30 @@ func TestReadsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 		if s.reads.Free() != limit {
 			t.Errorf("%d reads are still counted", limit-s.reads.Free())
 		}
+	})
+}
+
+// A search of logs may well take longer than lingerAge, and still get its answer.
+func TestASlowReadOutlastsOlderOnesThatWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, stall, slow := newServer(t, cluster.Limits{Reads: 200}, nil), make(stalled), make(stalled)
+		if err := errors.Join(s.api.Reads.RegisterName("stalled", stall), s.api.Reads.RegisterName("slow", slow)); err != nil {
+			t.Fatal(err)
+		}
+		var posts sync.WaitGroup
+		for i := range 300 {
+			if i == 200 {
+				time.AfterFunc(3*lingerAge, func() { close(slow) })
+				posts.Go(func() {
+					if _, reply := post(s, "/", request(1, "slow_wait", "")); !gjson.Get(reply, "result").Exists() {
+						t.Errorf("the slow read got %s", reply)
+					}
+				})
+			}
+			posts.Go(func() { post(s, "/", request(1, "stalled_wait", "")) })
+			time.Sleep(20 * time.Millisecond)
+		}
+		close(stall)
+		posts.Wait()
 	})
 }
