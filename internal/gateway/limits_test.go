@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 
@@ -135,6 +136,25 @@ func TestAFilterKeepsTheEventsThatItsReplyHasNoRoomFor(t *testing.T) {
 	}
 }
 
+// As above, but other calls have taken the room, so that the poll fails while it gathers its events.
+func TestAFilterKeepsItsEventsIfOtherCallsFillTheReply(t *testing.T) {
+	u := newUser(t)
+	u.reads, _ = rpc.Dial(network().URLs()[1])
+	const events = 4
+	filter, first := u.call("eth_newFilter", object{}).Str, u.succeed(nil, hostile.Log(1, 1<<20))
+	for range events - 1 {
+		u.succeed(nil, hostile.Log(1, 1<<20))
+	}
+	calls := make([]rpc.BatchElem, 100) // each gets 2 MiB, and the last begins when most have ended
+	for i := range calls {
+		calls[i] = rpc.BatchElem{Method: "eth_getTransactionReceipt", Args: []any{first.Get("transactionHash").Str}, Result: new(struct{})}
+	}
+	poll := &calls[len(calls)-1]
+	*poll = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{filter}, Result: new([]struct{})}
+	u.equal("the batch", u.reads.BatchCall(calls), nil)
+	u.equal("the filter's events", len(*poll.Result.(*[]struct{}))+len(u.call(poll.Method, filter).Array()), events)
+}
+
 // viem hangs up on a larger reply. One transaction's events are more than that.
 func TestNoPollGivesMoreThanTenMiB(t *testing.T) {
 	u := newUser(t)
@@ -157,4 +177,40 @@ func TestNoPollGivesMoreThanTenMiB(t *testing.T) {
 	if !slices.Equal(polled, sent) {
 		t.Errorf("the polls gave %d events, which are not the %d that were emitted", len(polled), len(sent))
 	}
+}
+
+// viem can put all its watchers' polls into one request. Each of these would fit alone.
+func TestNoBatchOfPollsGivesMoreThanTenMiB(t *testing.T) {
+	u := newUser(t)
+	u.reads, _ = rpc.Dial(network().URLs()[1])
+	const filters, events = 3, 12_000
+	var ids [filters]string
+	for i := range ids {
+		ids[i] = u.call("eth_newFilter", object{}).Str
+	}
+	u.succeed(nil, hostile.Log(events, 0))
+	var given [filters]uint64
+	for more := true; more; {
+		polls, bytes := make([]rpc.BatchElem, filters), 0
+		for i := range polls {
+			polls[i] = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{ids[i]}, Result: new(json.RawMessage)}
+		}
+		u.equal("the batch", u.reads.BatchCall(polls), nil)
+		more = false
+		for i, poll := range polls {
+			page := *poll.Result.(*json.RawMessage)
+			bytes += len(page)
+			for _, index := range gjson.GetBytes(page, "#.logIndex").Array() {
+				if uint64(uint16(number(index))) != given[i] { // the higher bits are the transaction's index
+					t.Fatalf("event %s came in place of %d", index, given[i])
+				}
+				given[i]++
+				more = true
+			}
+		}
+		if bytes > 10<<20 {
+			t.Fatalf("a batch gave %d bytes", bytes)
+		}
+	}
+	u.equal("the events of each filter", given, [filters]uint64{events, events, events})
 }

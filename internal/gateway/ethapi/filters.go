@@ -22,7 +22,7 @@ const (
 	// A poll takes its lease only once its whole reply has room.
 	envelopeBytes = 256
 	hashBytes     = len(`"0x",`) + 2*common.HashLength
-	// pollBytes bounds the Size of a poll's events, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
+	// pollBytes bounds the Size of the events of all a request's polls, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
 	// It would be offered the same events for ever or, behind a proxy that has taken them, miss them.
 	pollBytes = 9 << 19
 	// maxIDBytes is longer than any ID that a gateway gives out.
@@ -173,17 +173,29 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 		}
 		return found, nil
 	}
-	for i := range found { // the first transaction's may be too many
-		if room -= found[i].Log.Size(); room < 0 && i > 0 {
-			found, to = found[:i], cursorAt(&found[i-1])
-			break
-		}
+	switch n := fitting(ctx, found, room); {
+	case n == 0:
+		return nil, share.LimitError{}
+	case n < len(found):
+		found, to = found[:n], cursorAt(&found[n-1])
 	}
 	from, err := b.lease(ctx, f, to)
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= from }), nil
+}
+
+// fitting returns how many events have room beside those of the request's other polls. The request's first event always has.
+func fitting(ctx context.Context, found events, room int) int {
+	paged := share.Paged(ctx)
+	for i := range found {
+		size := int64(found[i].Log.Size())
+		if paged.Add(size) > max(int64(room), size) {
+			return i
+		}
+	}
+	return len(found)
 }
 
 // filterError gives an error its code. viem takes the default code to mean that its filter is gone. It then

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +36,8 @@ type Budget struct {
 	Work   *Work // is charged for what Reserve is asked for; it may be nil
 	Client string
 	Bytes  int // the most for all its replies
+
+	paged atomic.Int64
 
 	mu     sync.Mutex
 	used   int
@@ -91,6 +94,14 @@ type replyKey struct{}
 // WithReply returns the context for the work on a reply.
 func WithReply(ctx context.Context, r *Reply) context.Context {
 	return context.WithValue(ctx, replyKey{}, r)
+}
+
+// Paged returns a count that all the calls of the context's request share. Those that can leave part of their result for later keep to one bound with it.
+func Paged(ctx context.Context) *atomic.Int64 {
+	if r, ok := ctx.Value(replyKey{}).(*Reply); ok {
+		return &r.Budget.paged
+	}
+	return new(atomic.Int64)
 }
 
 // Reserve makes room for so many more bytes in the context's reply, if it has one: of its JSON, or of the state that it is made from.
