@@ -18,3 +18,11 @@ A poll gives 9 MiB at most. One transaction can emit more, so a cursor now names
 
 ## Cost
 A backlog takes five times as many polls, and a poll covers all earlier receipts only if their events fit. At viem's usual 4 s between polls, a watcher falls behind beyond about 3,000 transfers a second. A cursor's number means something else than before.
+
+## Review
+A tester who had not written the fix had five pollers overlap at three gateways, while 343,476 events came in transactions of 1 to 30,000, so that most polls ended within one. Each event came once.
+Polls in one batch could still pass 10 MiB together: [bug 114](bug-114-a-batch-of-polls-too-large-for-viem.md).
+
+Both changed tests are as strict as before. The first fails if a poll without room moves its filter. The second fails in all four of its faults if the last bytes are written without a check.
+
+A poll gives nothing from before its filter was installed, whatever `fromBlock` says. That was left: go-ethereum does the same, and `eth_getFilterLogs` obeys it. Clients that call both would get those events twice.

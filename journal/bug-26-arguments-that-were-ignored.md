@@ -42,3 +42,5 @@ A tester who had not written the fix put some thirty odd arguments to a real gat
 A range from a tag back to an earlier block is empty, which is true, though go-ethereum refuses it. A call's `type` is passed over, as there.
 
 The changed row of `TestAccesses` is as strict as before, and right: go-ethereum raises the sender's nonce before a call, so a creation by that sender leaves it at 2. The other tests lost only their marks.
+
+A second tester read those two changes, and found nothing.

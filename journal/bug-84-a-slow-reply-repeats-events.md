@@ -24,3 +24,7 @@ What is left is the moment between that check and the news of the write: [bug 86
 
 ## Cost
 A poll that has events takes one more system call, and up to two more records in the Raft log if its reply is slow. It fails if no sequencer leads for 3 s just then. That was not measured. No format or message changed.
+
+## Review
+A tester who had not written the fix followed the gate through pings, close frames and failed writes. On real processes five pollers overlapped on one filter, over HTTP and WebSockets that were pinged every 2 ms, and 1,500 filters were polled at once on one socket. Nothing was lost or repeated.
+The moment that this fix left was wider than it had to be, and the check of the promises met it: see [bug 126](bug-126-a-lease-was-broken-after-its-write.md).

@@ -17,3 +17,6 @@ That left a wait of 4 s, in which the hub queued millions of events for subscrip
 
 ## Cost
 Twelve more bytes for each key, within the 128 that it was charged already. A client with over a million matches in one page is closed, where memory allowed it about four million. No format or message changed.
+
+## Review
+A tester who had not written the fix read the index for a subscription that is listed twice under a key or is the last of its list, and the bound on matches for a gap without a close. Nothing was found.

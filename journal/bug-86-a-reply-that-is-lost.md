@@ -2,7 +2,8 @@
 
 ## How it showed
 It is what the fixes of bugs [23](bug-23-filters-skip-events.md) and [84](bug-84-a-slow-reply-repeats-events.md) leave, and the author of the first found it. If a reply is lost after the gateway has written it, the next poll skips its events.
-If the gateway fails just as it writes the last bytes, the next poll repeats them.
+If the gateway dies just after it has written the last bytes, the next poll repeats them. So it does if that gateway is cut off then, and is restarted or removed before it could tell any node.
+A pause or a cut alone no longer repeats any: that was [bug 126](bug-126-a-lease-was-broken-after-its-write.md).
 
 ## Cause
 `eth_getFilterChanges` takes only the filter's ID. A poll can't say what its client has got.

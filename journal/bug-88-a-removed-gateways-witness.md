@@ -16,3 +16,6 @@ When it rejects a request, the lane doubts those witnesses, and replaces each wi
 
 ## Cost
 One small allocation for each attempt. After a gateway is removed, a lane that still uses its witnesses has some requests rejected, which costs their transactions about 0.1 s. That was not measured. No format or message changed.
+
+## Review
+A tester who had not written the fix read how a false witness could outlast its voucher's name: through a cell's base value, a witness that replaces it, a fetch that fails, and the cache. An attempt takes its witnesses and their vouchers in one step, and a replaced witness has the chain repaired. Nothing was found, and nothing was run but the fix's test.

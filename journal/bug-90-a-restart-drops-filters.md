@@ -16,3 +16,6 @@ A copy of a filter that was granted is always kept, whether a start or a poll br
 ## Cost
 A gateway may have more than `filters` copies, if others granted them while it was away or before gateways were removed. It then takes no new one until some have gone. With more than three gateways,
 a client meets its limit a little sooner. Protocol: `KeepFilterRequest.Granted`.
+
+## Review
+A tester who had not written the fix read the copying at a start and in a poll, and the refusal of a new filter, and ran the finder's script again. Nothing was found.

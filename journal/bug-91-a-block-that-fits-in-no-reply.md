@@ -25,3 +25,6 @@ In `lab/audit/reads`, `TestOneBlocksLogsAreNotBoundAsARangesAre` shows the fix, 
 
 ## Cost
 One `eth_getLogs` may take all of `replyBytes`, which is charged as before. No format or message changed.
+
+## Review
+A tester who had not written the fix read which ranges count as one block, by number, hash, tag and position. No longer range escapes the bounds, and `replyBytes` holds for those that do. Nothing was found.

@@ -16,3 +16,6 @@ So a poll gets -32000 only with "filter not found".
 
 ## Cost
 Those errors have other codes. Their words and HTTP statuses are the same.
+
+## Review
+A tester who had not written the fix followed each error that a poll can get, the newer ones of bugs 98 and 114 included, and ran the finder's script again. Only "filter not found" has -32000.

@@ -17,3 +17,7 @@ The first try gave 0 for a contract without code, whose nonce is 1: only a write
 
 ## Cost
 A new account's nonce takes a question to the leader in place of one to a host, and a contract's takes both. That was not measured. The rules changed, for addresses whose key nobody has.
+
+## Review
+A tester who had not written the fix read every way to a nonce that is not 0: the genesis with and without code, creations that leave no code, void attempts, and the ledger of a recovery. Each leaves its mark at the sequencers, and a deposed leader can't answer.
+Only a sender and the EVM's creations write a nonce, so nobody can bar another's account. On real processes `eth_simulateV1` without a sender is answered while the group of address zero is paused. Nothing was found. A recovery was read, and not run.

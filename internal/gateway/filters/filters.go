@@ -11,10 +11,11 @@
 //  1. Find gives the filter, with its cursor.
 //  2. Read what follows that cursor. If that is nothing, Pass it.
 //  3. Otherwise take a Lease, which says how much of it concurrent polls have given.
-//  4. Check the lease just before the reply's last bytes are written, and then Settle it.
+//  4. Finish the lease just before the reply's last bytes are written, and then Settle it.
 //
 // No copy of a cursor passes an event until a reply with it has been written, so no failure of a node makes a filter skip one.
-// Events come twice only if a gateway fails between that check and the settling, and can tell neither the sequencers nor a keeper before its lease expires.
+// Once a lease is finishing, other polls wait for its holder's word. So events come twice only if that gateway dies, or is removed,
+// between its write and the first news of it.
 package filters
 
 import (
@@ -65,6 +66,8 @@ type Registry struct {
 	// suspected has the names of keepers that have not answered since they timed out.
 	// They are still sent every request, but nobody waits for them.
 	suspected sync.Map
+	// leases has this gateway's, by their numbers, from before one is finishing until the log has saved its end.
+	leases sync.Map
 }
 
 // New returns the registry of the gateway named self, which keeps at most limit filters.
@@ -75,11 +78,21 @@ func New(self string, network *peers.Network, limit int) *Registry {
 // Serve answers the other gateways.
 func (r *Registry) Serve(server *rpc.Server) {
 	protocol.KeepFilter.HandleInline(server, func(_ context.Context, request *protocol.KeepFilterRequest, reply func(*protocol.KeepFilterReply, error)) {
-		reply(r.own.apply(request), nil)
+		reply(r.answer(request), nil)
 	})
 	protocol.ListFilters.Handle(server, func(_ context.Context, request *protocol.ListFiltersRequest) (*protocol.ListFiltersReply, error) {
 		return &protocol.ListFiltersReply{Filters: r.own.pageAfter(request.After)}, nil
 	})
+}
+
+func (r *Registry) answer(request *protocol.KeepFilterRequest) *protocol.KeepFilterReply {
+	if request.Lease == 0 {
+		return r.own.apply(request)
+	}
+	if l, ok := r.leases.Load(request.Lease); ok {
+		return l.(*Lease).state()
+	}
+	return &protocol.KeepFilterReply{}
 }
 
 // Restore takes this gateway's copies from those of the others that answer. A gateway that has
@@ -237,7 +250,7 @@ func (r *Registry) ask(keepers []*peers.Member, request *protocol.KeepFilterRequ
 	var asking sync.WaitGroup
 	for i, keeper := range keepers {
 		if keeper.Name == r.self {
-			replies[i] = r.own.apply(request)
+			replies[i] = r.answer(request)
 		} else {
 			asking.Go(func() { replies[i] = r.askOther(keeper, request) })
 		}

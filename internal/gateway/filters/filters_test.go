@@ -73,16 +73,86 @@ func TestAGatewayThatCannotReachTheLogFinishesNoReply(t *testing.T) {
 	}
 }
 
-// The other nodes see the same as in TestTheEventsOfAGatewayThatDiedComeAgain.
+// The other nodes see the same as in TestALeaseEndsIfItsHolderIsKnownToBeDead.
 func TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite(t *testing.T) {
 	known.Bug(t, 86)
 	_, a, b := apart(t)
 	written := poll(t, a, 20, 10)
-	if err := written.Check(); err != nil {
+	if err := written.Finish(); err != nil {
 		t.Fatal(err)
 	}
 	written.stopRenewing()
 	poll(t, b, 30, 20).Settle(true)
+}
+
+// finishing returns a lease whose gateway may be writing the last bytes, and no longer reaches the log.
+func finishing(t *testing.T, r *Registry) *Lease {
+	held := poll(t, r, 20, 10)
+	if err := held.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	held.stopRenewing()
+	return held
+}
+
+func serve(c *nodetest.Cluster, r *Registry) {
+	c.Start(r.self, func(ctx context.Context, env *node.Env) error {
+		r.Serve(env.Server)
+		<-ctx.Done()
+		return nil
+	})
+}
+
+// pollAgain is poll for a client that tries again.
+func pollAgain(t *testing.T, r *Registry, to, wantFrom uint64) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		lease, err := r.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, to)
+		if errors.Is(err, errSilent) && time.Now().Before(deadline) {
+			continue
+		}
+		if err != nil || lease == nil || lease.From != wantFrom {
+			t.Fatalf("got %+v and %v, want a lease from %d", lease, err, wantFrom)
+		}
+		lease.Settle(true)
+		return
+	}
+}
+
+func TestNoPollOvertakesAHolderThatMayHaveWritten(t *testing.T) {
+	for name, written := range map[string]bool{"written": true, "not written": false} {
+		t.Run(name, func(t *testing.T) {
+			c, a, b := apart(t)
+			c.Start("gateway-0", func(ctx context.Context, _ *node.Env) error { // its port is open, and that is all
+				<-ctx.Done()
+				return nil
+			})
+			held := finishing(t, a)
+			if lease, err := b.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 30); !errors.Is(err, errSilent) {
+				t.Fatalf("got %+v and %v", lease, err)
+			}
+			// It comes back for the other gateway, but neither for the log nor as a keeper.
+			c.Stop("gateway-0")
+			a.network.Close()
+			held.Settle(written)
+			a.own = newTable(8)
+			serve(c, a)
+			pollAgain(t, b, 30, map[bool]uint64{true: 20, false: 10}[written])
+		})
+	}
+}
+
+func TestALeaseEndsIfItsHolderIsKnownToBeDead(t *testing.T) {
+	for _, how := range []string{"its port refuses", "it has started again"} {
+		t.Run(how, func(t *testing.T) {
+			c, a, b := apart(t)
+			finishing(t, a)
+			if how == "it has started again" {
+				serve(c, New("gateway-0", c.Dial("gateway-0"), 8))
+			}
+			pollAgain(t, b, 30, 10)
+		})
+	}
 }
 
 func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {

@@ -15,10 +15,12 @@ import (
 
 const (
 	leaseTime = protocol.LeaseBlocks * entry.BlockInterval
-	// A reply is finished only within trustTime of asking for its lease, which leaves the rest for saying that it was written.
-	trustTime = leaseTime * 3 / 5
-	// It is also finished only within freshTime of a grant's arrival, so that a gateway which has been cut off since then gives nothing.
+	// checkTime is how long a reply waits for the sequencers to confirm its lease. It outlasts a change of leader.
+	checkTime = 3 * time.Second
+	// Check takes a grant's word for freshTime.
 	freshTime = 20 * time.Millisecond
+	// knockTime is how long a silent holder's port is given to refuse a connection.
+	knockTime = 500 * time.Millisecond
 	renewTime = leaseTime / 5
 	// settleWait is how long the end of a lease holds up its connection. After that it goes on in the background.
 	settleWait = time.Second
@@ -34,6 +36,7 @@ var (
 	// ErrLapsed means that another poll may have been given the same events.
 	ErrLapsed = errors.New("this gateway lost touch with the sequencers during the poll: try again")
 
+	errSilent    = errors.New("the gateway that was answering another poll of this filter is out of reach: try again")
 	errOvertaken = errors.New("another poll has taken the lease")
 )
 
@@ -45,16 +48,17 @@ type Lease struct {
 	claim        protocol.CursorChange
 	stopRenewing context.CancelFunc
 
-	mu                 sync.Mutex
-	askedAt, grantedAt time.Time // of the last grant
+	mu        sync.Mutex
+	grantedAt time.Time // of the last grant
+	settled   bool
+	given     uint64 // if its reply was written
 }
 
 // Lease waits until no other poll has one on a filter that Find returned. It returns nil
 // if other polls have given everything up to the end. Otherwise the caller must settle it.
 func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to uint64) (*Lease, error) {
-	l := &Lease{registry: r, claim: protocol.CursorChange{ID: f.ID, Given: f.Cursor, Lease: rand.Uint64() | 1, LeaseTo: to}}
+	l := &Lease{registry: r, claim: protocol.CursorChange{ID: f.ID, Given: f.Cursor, Lease: rand.Uint64() | 1, LeaseTo: to, Holder: r.self}}
 	for {
-		l.askedAt = time.Now()
 		cursor, err := r.change(ctx, l.claim)
 		switch {
 		case err != nil:
@@ -68,28 +72,30 @@ func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to ui
 			if err := r.awaitLease(ctx, cursor, &l.claim); err != nil {
 				return nil, err
 			}
-		case time.Since(l.askedAt) < renewTime:
+		default:
 			var renewing context.Context
 			renewing, l.stopRenewing = context.WithCancel(context.Background())
 			l.From, l.grantedAt = cursor.Given, time.Now()
+			r.leases.Store(l.claim.Lease, l)
 			go l.keepRenewing(renewing)
 			return l, nil
 		}
 	}
 }
 
-// awaitLease waits until another poll's lease has ended or expired. In that case it has the claim break it.
+// awaitLease waits until another poll's lease has ended, or may be ended. In that case it has the claim end it.
 func (r *Registry) awaitLease(ctx context.Context, held *protocol.FilterCursor, claim *protocol.CursorChange) (err error) {
 	for now, pause := held, time.Millisecond; now.Lease == held.Lease; pause = min(2*pause, longestPause) {
-		if now.Expired() {
-			// Its gateway may have written the reply, and reached only the keepers with that news.
-			if f := furthest(r.ask(r.keepersOf(claim.ID), &protocol.KeepFilterRequest{ID: claim.ID})); f != nil {
-				claim.Given = max(claim.Given, f.Cursor)
-			}
+		switch {
+		case !now.Finishing && now.Expired():
 			claim.Break = held.Lease
 			return nil
+		case now.Finishing && (pause == longestPause || now.Expired()):
+			if over, err := r.inquire(ctx, now, claim); over || err != nil {
+				return err
+			}
 		}
-		if now.LeasedAt > held.LeasedAt+busyBlocks {
+		if now.Now > held.Now+busyBlocks {
 			return ErrBusy
 		}
 		if !wait.For(ctx, pause) {
@@ -102,14 +108,46 @@ func (r *Registry) awaitLease(ctx context.Context, held *protocol.FilterCursor, 
 	return nil
 }
 
+// inquire reports whether the poll of a finishing lease is known to be over, and if so has the claim end that lease.
+// A holder that is only silent may have written its reply, and will say so when it is back.
+func (r *Registry) inquire(ctx context.Context, held *protocol.FilterCursor, claim *protocol.CursorChange) (over bool, _ error) {
+	if _, err := r.network.Latest(ctx); err != nil { // so that a new gateway is not taken for one that was removed
+		return false, err
+	}
+	word := new(protocol.KeepFilterReply)
+	if holder := r.network.Member(held.Holder); holder != nil {
+		word = r.ask([]*peers.Member{holder}, &protocol.KeepFilterRequest{ID: claim.ID, Lease: held.Lease})[0]
+		knock, cancel := context.WithTimeout(ctx, knockTime)
+		defer cancel()
+		if word == nil && holder.Peer.Refuses(knock) {
+			word = new(protocol.KeepFilterReply)
+		}
+	}
+	if isFound(word) {
+		return false, nil
+	}
+	// The holder may have reached only the keepers with the news of its write.
+	if f := furthest(r.ask(r.keepersOf(claim.ID), &protocol.KeepFilterRequest{ID: claim.ID})); f != nil {
+		claim.Given = max(claim.Given, f.Cursor)
+	}
+	if word != nil {
+		claim.Given, claim.Release = max(claim.Given, word.Cursor), held.Lease
+	}
+	if over = word != nil || claim.Given >= held.LeaseTo; !over && held.Expired() {
+		return false, errSilent
+	}
+	return over, nil
+}
+
 func (l *Lease) keepRenewing(ctx context.Context) {
-	for wait.For(ctx, renewTime) && l.renew(ctx) != errOvertaken {
+	for wait.For(ctx, renewTime) && l.renew(ctx, false) != errOvertaken {
 	}
 }
 
-func (l *Lease) renew(ctx context.Context) error {
-	askedAt := time.Now()
-	cursor, err := l.registry.change(ctx, l.claim)
+func (l *Lease) renew(ctx context.Context, finish bool) error {
+	claim := l.claim
+	claim.Finish = finish
+	cursor, err := l.registry.change(ctx, claim)
 	if err != nil {
 		return err
 	}
@@ -119,29 +157,37 @@ func (l *Lease) renew(ctx context.Context) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.askedAt, l.grantedAt = askedAt, time.Now()
+	l.grantedAt = time.Now()
 	return nil
 }
 
-// Check returns an error unless the reply may be finished now. It asks the sequencers, unless they have just answered.
+// Check returns an error unless the reply may be begun. It asks the sequencers, unless they have just answered.
 func (l *Lease) Check() error {
-	if _, granted := l.ages(); granted > freshTime {
-		ctx, cancel := context.WithTimeout(context.Background(), trustTime)
-		defer cancel()
-		if l.renew(ctx) != nil {
-			return ErrLapsed
-		}
+	l.mu.Lock()
+	isFresh := time.Since(l.grantedAt) <= freshTime
+	l.mu.Unlock()
+	if isFresh {
+		return nil
 	}
-	if asked, _ := l.ages(); asked > trustTime {
+	return l.confirm(false)
+}
+
+// Finish returns an error unless the reply's last bytes may be written. If they may, that holds for any time.
+func (l *Lease) Finish() error { return l.confirm(true) }
+
+func (l *Lease) confirm(finish bool) error {
+	ctx, cancel := context.WithTimeout(context.Background(), checkTime)
+	defer cancel()
+	if l.renew(ctx, finish) != nil {
 		return ErrLapsed
 	}
 	return nil
 }
 
-func (l *Lease) ages() (asked, granted time.Duration) {
+func (l *Lease) state() *protocol.KeepFilterReply {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Since(l.askedAt), time.Since(l.grantedAt)
+	return &protocol.KeepFilterReply{Found: !l.settled, Cursor: l.given}
 }
 
 // Settle ends the lease. The cursor moves only if the reply has been written.
@@ -151,11 +197,16 @@ func (l *Lease) Settle(written bool) {
 		change.Given = l.claim.LeaseTo
 		r.Pass(change.ID, change.Given)
 	}
+	l.mu.Lock()
+	l.settled, l.given = true, change.Given
+	l.mu.Unlock()
 	l.stopRenewing()
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
-		r.insist(change)
+		if r.insist(change) {
+			r.leases.Delete(l.claim.Lease)
+		}
 	}()
 	select {
 	case <-saved:
@@ -164,10 +215,11 @@ func (l *Lease) Settle(written bool) {
 }
 
 // insist makes a change that nobody waits for, as soon as the sequencers can be reached.
-func (r *Registry) insist(change protocol.CursorChange) {
+func (r *Registry) insist(change protocol.CursorChange) (saved bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), life)
 	defer cancel()
-	_, _ = r.change(ctx, change) // the lease then expires
+	_, err := r.change(ctx, change)
+	return err == nil // if not, the next poll ends the lease
 }
 
 func (r *Registry) change(ctx context.Context, change protocol.CursorChange) (*protocol.FilterCursor, error) {

@@ -10,9 +10,10 @@ import (
 // A Pledge is an effect of a call that is to last only if the call's result is written to its client.
 type Pledge interface {
 	// Check is called before the reply is begun. If it fails, the client gets that error instead of the result.
-	// A write may take any time, so it is called again before the reply's last bytes. If it fails then, the connection is closed.
 	// It may wait for some seconds.
 	Check() error
+	// Finish is like Check, but is called just before the reply's last bytes, since a write may take any time. If it fails, the connection is closed.
+	Finish() error
 	// Settle is called once. written means that the operating system has taken all of the reply.
 	// It may wait briefly, and a gateway that is stopping waits for it.
 	Settle(written bool)
@@ -85,7 +86,7 @@ func (ps *pledges) drop() (failures map[int][]byte) {
 	var settling sync.WaitGroup
 	defer settling.Wait()
 	failures = map[int][]byte{}
-	for at, err := range ps.broken() {
+	for at, err := range ps.broken(Pledge.Check) {
 		p := ps.byCall[at]
 		delete(ps.byCall, at)
 		settling.Go(func() { p.Settle(false) })
@@ -95,17 +96,17 @@ func (ps *pledges) drop() (failures map[int][]byte) {
 }
 
 // hold reports whether the reply may be finished.
-func (ps *pledges) hold() bool { return len(ps.broken()) == 0 }
+func (ps *pledges) hold() bool { return len(ps.broken(Pledge.Finish)) == 0 }
 
 func (ps *pledges) any() bool { return len(ps.byCall) > 0 }
 
 // broken checks all at once, so that no check grows old while the others are made.
-func (ps *pledges) broken() map[int]error {
+func (ps *pledges) broken(check func(Pledge) error) map[int]error {
 	var checking sync.WaitGroup
 	errs := map[int]error{}
 	for at, p := range ps.byCall {
 		checking.Go(func() {
-			if err := p.Check(); err != nil {
+			if err := check(p); err != nil {
 				ps.mu.Lock()
 				defer ps.mu.Unlock()
 				errs[at] = err

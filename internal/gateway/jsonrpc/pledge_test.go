@@ -24,6 +24,8 @@ type testPledge struct {
 
 func (p testPledge) Settle(written bool) { p.settled <- written }
 
+func (p testPledge) Finish() error { return p.Check() }
+
 func (p testPledge) Check() error {
 	if p.lapsed {
 		return errors.New("lapsed")
@@ -85,6 +87,8 @@ type fickle struct {
 }
 
 func (p fickle) Settle(written bool) { p.settled <- written }
+
+func (p fickle) Finish() error { return p.Check() }
 
 func (p fickle) Check() error {
 	if p.checks.Add(1) > 1 {

@@ -20,8 +20,8 @@ var (
 	ChangeCursor = rpc.Define[CursorChange, FilterCursor](109, "ChangeCursor", gateway).Batched()
 )
 
-// LeaseBlocks is how long a lease on a filter lasts unless it is renewed. Blocks stand still while nobody leads.
-const LeaseBlocks = 50
+// LeaseBlocks is how long a lease on a filter lasts unless it is renewed, or is Finishing. Blocks stand still while nobody leads.
+const LeaseBlocks = 20
 
 // A CursorRequest names a filter.
 type CursorRequest struct {
@@ -38,9 +38,12 @@ type FilterCursor struct {
 	LeasedAt       uint64 // the block in which that was last taken or renewed
 	UsedAt         uint64 // the block of the last change
 	Now            uint64 // the open block; only in replies
+	Holder         string // the gateway that has the lease
+	// Finishing means that the holder may have written its reply. No time ends such a lease, or the events could be given twice.
+	Finishing bool
 }
 
-// Expired reports whether the lease in a reply may be broken.
+// Expired reports whether the lease in a reply has not been renewed in time.
 func (c *FilterCursor) Expired() bool { return c.Now >= c.LeasedAt+LeaseBlocks }
 
 // A CursorChange is applied in the order of its fields.
@@ -48,10 +51,12 @@ type CursorChange struct {
 	ID           string
 	Open, Remove bool
 	Given        uint64 // it ends a lease that reaches no further
-	Release      uint64 // a lease whose poll has given nothing, and never will
-	Break        uint64 // a lease to end if it has expired
+	Release      uint64 // a lease whose poll will give nothing more
+	Break        uint64 // a lease to end if it has expired, and is not Finishing
 	// Lease is taken, or renewed, unless another is held or all up to LeaseTo has been given.
 	Lease, LeaseTo uint64
+	Holder         string
+	Finish         bool // makes that lease Finishing
 }
 
 // An InstalledFilter is what eth_newFilter or eth_newBlockFilter made.
@@ -83,6 +88,8 @@ type KeepFilterRequest struct {
 	Remove    bool
 	// Granted says that the client has the filter that is to be installed already. Its copy is kept even if there is no room.
 	Granted bool
+	// Lease asks the holder of one, and not a keeper. Found then says that its poll is under way, and Cursor how far that has given.
+	Lease uint64
 }
 
 // A KeepFilterReply describes the gateway's copy as it was before the request, or after it if that was to install.

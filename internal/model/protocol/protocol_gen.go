@@ -1801,8 +1801,8 @@ func (z Cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CursorChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendBool(o, z.Open)
 	o = msgp.AppendBool(o, z.Remove)
@@ -1811,6 +1811,8 @@ func (z *CursorChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Break)
 	o = msgp.AppendUint64(o, z.Lease)
 	o = msgp.AppendUint64(o, z.LeaseTo)
+	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendBool(o, z.Finish)
 	return
 }
 
@@ -1822,8 +1824,8 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.ID, bts, err = msgp.ReadStringBytes(bts)
@@ -1866,13 +1868,23 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LeaseTo")
 		return
 	}
+	z.Holder, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
+	z.Finish, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Finish")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CursorChange) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
 	return
 }
 
@@ -2431,8 +2443,8 @@ func (z *Filter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FilterCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Found)
 	o = msgp.AppendUint64(o, z.Given)
 	o = msgp.AppendUint64(o, z.Lease)
@@ -2440,6 +2452,8 @@ func (z *FilterCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.LeasedAt)
 	o = msgp.AppendUint64(o, z.UsedAt)
 	o = msgp.AppendUint64(o, z.Now)
+	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendBool(o, z.Finishing)
 	return
 }
 
@@ -2451,8 +2465,8 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Found, bts, err = msgp.ReadBoolBytes(bts)
@@ -2490,13 +2504,23 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Now")
 		return
 	}
+	z.Holder, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
+	z.Finishing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Finishing")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FilterCursor) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
 	return
 }
 
@@ -4759,9 +4783,9 @@ func (z *KeepFilterReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeepFilterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "Install"
 	o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x74, 0x61, 0x6c, 0x6c)
@@ -4783,6 +4807,9 @@ func (z *KeepFilterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Granted"
 	o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Granted)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendUint64(o, z.Lease)
 	return
 }
 
@@ -4845,6 +4872,12 @@ func (z *KeepFilterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Granted")
 				return
 			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4865,7 +4898,7 @@ func (z *KeepFilterRequest) Msgsize() (s int) {
 	} else {
 		s += z.Install.Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 10 + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
 }
 

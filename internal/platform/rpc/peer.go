@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -224,6 +225,15 @@ func (p *Peer) connect(ctx context.Context, out *outbox) (*tls.Conn, error) {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// Refuses reports whether a new connection is refused, so that no process of the peer's is running. Silence proves nothing.
+func (p *Peer) Refuses(ctx context.Context) bool {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.addr) // not Dial: a test's switchboard accepts for the dead too
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 func (p *Peer) converse(ctx context.Context, l *link) error {

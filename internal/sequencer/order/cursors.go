@@ -35,11 +35,12 @@ func (m *Machine) changeCursor(change *protocol.CursorChange) *protocol.FilterCu
 		return c
 	}
 	c.Given, c.UsedAt = max(c.Given, change.Given), c.Now
-	if c.Given >= c.LeaseTo || c.Lease == change.Release || c.Lease == change.Break && c.Expired() {
-		c.Lease, c.LeaseTo, c.LeasedAt = 0, 0, 0
+	if c.Given >= c.LeaseTo || c.Lease == change.Release || c.Lease == change.Break && c.Expired() && !c.Finishing {
+		c.Lease, c.LeaseTo, c.LeasedAt, c.Holder, c.Finishing = 0, 0, 0, "", false
 	}
 	if change.Lease != 0 && c.Given < change.LeaseTo && (c.Lease == 0 || c.Lease == change.Lease) {
 		c.Lease, c.LeaseTo, c.LeasedAt = change.Lease, change.LeaseTo, c.Now
+		c.Holder, c.Finishing = change.Holder, c.Finishing || change.Finish
 	}
 	m.cursors[change.ID] = *c
 	return c

@@ -39,6 +39,12 @@ func TestCursorsKeepTheirLeasesAcrossASnapshotAndAreSwept(t *testing.T) {
 		block()
 	}
 	expect(protocol.CursorChange{Break: 1, Lease: 2, LeaseTo: 30}, 10, 2)
+	expect(protocol.CursorChange{Lease: 2, LeaseTo: 30, Finish: true}, 10, 2)
+	expect(protocol.CursorChange{Lease: 2, LeaseTo: 30}, 10, 2) // a late renewal
+	for range protocol.LeaseBlocks {
+		block()
+	}
+	expect(protocol.CursorChange{Break: 2, Lease: 3, LeaseTo: 30}, 10, 2)
 	expect(protocol.CursorChange{Given: 20, Release: 1}, 20, 2)
 	expect(protocol.CursorChange{Given: 30, Release: 2}, 30, 0)
 	expect(protocol.CursorChange{Lease: 2, LeaseTo: 30}, 30, 0)

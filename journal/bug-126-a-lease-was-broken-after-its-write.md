@@ -1,0 +1,31 @@
+# Bugs 126 and 116: a filter's lease was broken after its reply had been written, and too late before that
+
+## How it showed
+The check of the promises saw a filter's events come twice (E3), in two runs of four. A gateway had written a poll's reply, and was cut off or paused before it could say so.
+That had been counted as part of [bug 86](bug-86-a-reply-that-is-lost.md), but this gateway is alive, and knows what it did.
+
+The same check saw polls wait for over 5 s after a gateway was killed in one (bug 116).
+
+## Cause
+Time alone ended a lease. So it had to be long, and was still wrong for a longer fault.
+
+## Fix
+Before a reply's last bytes, its gateway marks the lease as *finishing*, through the log. That fails if the lease has been broken.
+
+- A lease that is not finishing has given nothing, so it is safe to break. It now expires after 2 s, and no longer after 5.
+- A finishing lease never expires. A poll that meets one asks its holder and the keepers. It goes on if they say how that poll ended, if the holder has started again or is off the list of nodes, or if its port refuses connections. Otherwise it says "try again".
+
+No clock decides any more whether an event comes twice. Bug 86 keeps what no node can know: a holder that died after its write.
+A firewall that answers for a running gateway by refusing connections looks the same as that.
+
+## Tests
+- `TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites`, on real processes, in `lab/audit/reads`. Without the fix four filters of 64 repeated an event.
+- `TestNoPollOvertakesAHolderThatMayHaveWritten` and `TestALeaseEndsIfItsHolderIsKnownToBeDead`, in `internal/gateway/filters`.
+- Three more steps in `TestCursorsKeepTheirLeasesAcrossASnapshotAndAreSwept`.
+
+The test of bug 86 now calls `Finish` where it called `Check`, and the pledges in the tests of `jsonrpc` have that method.
+
+## Cost
+- Availability: if a gateway freezes, is cut off or loses power in the few milliseconds around a write, that filter gives nothing until the gateway is back or removed. Other filters go on.
+- A poll that has events makes three records in the Raft log in place of two, and waits for two of them. One whose reply is slow renews its lease every 0.4 s.
+- Formats: `FilterCursor` and `CursorChange` have two more fields, and so have the sequencers' snapshots. `KeepFilterRequest.Lease` is new. The golden files were recorded again.
