@@ -23,9 +23,12 @@ A firewall that answers for a running gateway by refusing connections looks the 
 - `TestNoPollOvertakesAHolderThatMayHaveWritten` and `TestALeaseEndsIfItsHolderIsKnownToBeDead`, in `internal/gateway/filters`.
 - Three more steps in `TestCursorsKeepTheirLeasesAcrossASnapshotAndAreSwept`.
 
+`lab/promises -strict` passes its scenarios `pairs` and `events` with seed 5.
+
 The test of bug 86 now calls `Finish` where it called `Check`, and the pledges in the tests of `jsonrpc` have that method.
 
 ## Cost
 - Availability: if a gateway freezes, is cut off or loses power in the few milliseconds around a write, that filter gives nothing until the gateway is back or removed. Other filters go on.
 - A poll that has events makes three records in the Raft log in place of two, and waits for two of them. One whose reply is slow renews its lease every 0.4 s.
+- On one WebSocket those waits come one after another: 1,500 polls at once, each with an event, took 5.6 s on a busy machine, and 0.7 s before on a quieter one.
 - Formats: `FilterCursor` and `CursorChange` have two more fields, and so have the sequencers' snapshots. `KeepFilterRequest.Lease` is new. The golden files were recorded again.
