@@ -1,6 +1,7 @@
 package predict
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/evm"
@@ -53,6 +54,7 @@ type Log struct {
 	offsets least         // of those that requests have had
 	wall    time.Duration // the leader's time when it last answered
 	envs    []evm.Env     // of the head's block, and of those after it that have been needed
+	checked int           // so many of those. The rest were worked out from an earlier head, and stand if their times do
 }
 
 // A least is the lowest sample of the last one or two leastFor. So it follows a lasting rise within that time, however large.
@@ -137,7 +139,17 @@ func (l *Log) hearClock(news News) {
 	// The leader's clock may jump either way, but it read this time before the answer came.
 	l.offset = max(l.offsets.add(l.wall-news.SentAt, news.AnsweredAt), l.wall-news.AnsweredAt)
 	if len(l.envs) == 0 || l.envs[0].Block != head.Block {
-		l.envs = append(l.envs[:0], evm.Env{Block: head.Block, Time: head.Time, Ancestry: head.Ancestry})
+		l.beginWith(evm.Env{Block: head.Block, Time: head.Time, Ancestry: head.Ancestry})
+	}
+}
+
+// beginWith keeps the blocks after a new head that is as expected. To hash all again, up to a far aim, could take longer than a block.
+func (l *Log) beginWith(head evm.Env) {
+	l.checked = 1
+	if i := slices.Index(l.envs, head); i >= 0 {
+		l.envs = l.envs[i:]
+	} else {
+		l.envs = append(l.envs[:0], head)
 	}
 }
 
@@ -156,10 +168,12 @@ func (l *Log) IsCongested(since time.Duration) bool {
 func (l *Log) EnvAt(sentAt time.Duration) evm.Env {
 	heard := l.wall / entry.BlockInterval
 	ahead := int(min(max((sentAt+l.offset)/entry.BlockInterval-heard, 0), MostAhead/entry.BlockInterval))
-	for n := len(l.envs); n <= ahead; n++ {
-		last := l.envs[n-1]
+	for ; l.checked <= ahead; l.checked++ {
+		n, last := l.checked, l.envs[l.checked-1]
 		seconds := max(last.Time, uint64((heard+time.Duration(n))*entry.BlockInterval/time.Second))
-		l.envs = append(l.envs, evm.Env{Block: last.Block + 1, Time: seconds, Ancestry: last.Ancestry.Next(seconds)})
+		if n == len(l.envs) || l.envs[n].Time != seconds {
+			l.envs = append(l.envs[:n], evm.Env{Block: last.Block + 1, Time: seconds, Ancestry: last.Ancestry.Next(seconds)})
+		}
 	}
 	return l.envs[ahead]
 }
