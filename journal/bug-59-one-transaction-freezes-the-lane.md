@@ -85,4 +85,7 @@ The half share is for each client, so many clients together can take the whole l
 The unmarked tests of `long_search_test.go` show these. **Cost:** a search that does follow a busy key ends later: after 41 s and not 37 s with 60 links, and after 131 s and not 70 s if it follows the block too.
 
 A tester sent a search of 600 accounts, with runs of about 0.3 s, to real processes on a busy machine. It followed the block's number and a counter that was written 50 times a second.
-Without scouts it had no receipt after 100 s and six reservations. With them it ended after 84 s, in its third, and no writer waited for over 2.2 s. Nobody but their author has tried to break the scouts.
+Without scouts it had no receipt after 100 s and six reservations. With them it ended after 84 s, in its third, and no writer waited for over 2.2 s.
+
+A third tester read the scouts and the far aim, and found [bug 127](bug-127-a-far-aim-is-hashed-again.md), but ran no new search against them. The changed tests of `long_search_test.go` are as strict as before:
+both cases that were marked now run unmarked with their old loads and limits, and the two tests that moved to distant hosts have a harder load.

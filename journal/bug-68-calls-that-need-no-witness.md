@@ -51,4 +51,8 @@ A rate that grew for as long as the group was within 0.3 s of the log overshot t
 
 A reviewer tried to mend what is left, and failed. With first transactions waiting for their sender's group, the marked test passed, but six tests of P5 failed, such as `TestACrowdThatWaitsForAGroupHoldsUpNobodyElse`.
 Nor can a gateway wait only for a group that lags: a host that has been behind for 2.5 s gives no witnesses at all, just as one that is down. So the fix needed a change of protocol.
-The brake is that change. The tester of the first fix wrote it, and nobody else has yet tried to break it.
+The brake is that change. The tester of the first fix wrote it.
+
+Another tester sent 330 first transactions a second to real processes, a third of them from accounts of a group with one host. That host was paused for 8 s, killed for 8 s, or run for only a moment in every 0.7 s.
+No brake came on, and none waited for over 60 ms. But a host that came back slow to a dear backlog got one, and they waited for 17 s: that is [bug 120](bug-120-a-brake-on-an-outages-backlog.md).
+Floods in pulses, and replicas at different positions, were not tried. The test that lost its mark is otherwise unchanged.

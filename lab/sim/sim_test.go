@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 func TestSeeds(t *testing.T) {
@@ -152,5 +153,14 @@ func TestLaneReturnsATransactionWhoseKeysItCannotCatch(t *testing.T) {
 	}
 	if report.Marks["lane returns a transaction "+reasonMarks[protocol.KeysMove]] == 0 {
 		t.Errorf("the lane returned none: %v", report.Marks)
+	}
+}
+
+// An outcome has to come from a host that reads the log only every 63 ms, and a job waits for that write for 52 ms.
+// Any change to a core gives the seed another run, so a pass does not show that this is mended.
+func TestAWaitForAWriteOutlastsAHostThatLags(t *testing.T) {
+	known.Bug(t, 128)
+	if r := Run(2864, nil); r.Err != nil {
+		t.Error(r.Err)
 	}
 }
