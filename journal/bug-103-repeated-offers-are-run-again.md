@@ -27,4 +27,4 @@ A lane with four cores checks signatures ahead on two, and after a change of lan
 
 ## Review
 
-Nobody but its author has yet tried to break it.
+A tester read it, and sent a burst of 300 dear calls that check a signature and read the block to real processes on four cores. All ended with the right receipts. A lane with fewer cores, and a change of lane, were not tried.

@@ -49,3 +49,6 @@ A tester ran the reproducer on real processes that had one or two cores in all, 
 The other was waste: a run that takes longer than a block is always late, so each call was run 4.6 times before a hold placed it. Now a slow job that has made the same claims, with about the same gas, for two different blocks
 names no block (`freeOfBlock`, in `lane/serial/chain.go`), and takes two runs. `TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns` fails without this.
 **Cost:** if its claims follow the block after all, it is void once. If it stores the block's number, what the lane has built on that is run again.
+
+Another tester tried `freeOfBlock` on real processes. Six clients sent 300 dear calls through two gateways to the lane. Each call checked a signature, read a slot that changes with every eighth block, stored the block's number,
+and logged that and the last one stored. All ended, with one void, and every receipt's log agreed with its block and with the receipt before it.
