@@ -26,7 +26,7 @@ And a survey among four voters need not meet a quorum of the three before them (
 ## Tests
 In the simulation, in the order of the cases: `TestAMemoThatWasLeftBehindVouchesForNobody`, `TestAMemoThatWasLeftBehindIsNotKept`, `TestNobodyVouchesAcrossAChangeOfVoters` and `TestALoneVoterThatHasMovedWaitsForTwoLearners`.
 With real processes: `TestTwoSequencersThatMoveBackDoNotVouchForEachOther` and `TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody`. All failed before.
-`TestRandomFaultsWhileAllMove` is bug 49's random run with every node free to move.
+`TestRandomFaultsWhileAllMove` is bug 49's random run with every node free to move. A run that also added and removed voters passed 1,200 seeds, and was not kept.
 
 ## Cost
 `Report` has one more field, and the folder one more small file, which is written at the first start after a boot. A majority of restarted processes still goes on by itself,
