@@ -19,6 +19,8 @@ const (
 	auditEvery = 2 * time.Second
 	// Other groups are asked in fewer rounds, because that may take a new connection.
 	roundsPerSample = 5
+	// firstSurveys is how often a host asks slow replicas about a store that it has just opened, before it answers from that.
+	firstSurveys = 6
 )
 
 // audit compares everything with the other replicas, and a sample with other
@@ -81,6 +83,17 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 		r.disputed.Store(false)
 	}
 	return peers
+}
+
+// seekVote compares at the store's end. It tries again if some replica was too slow, and no other has got that far.
+func (r *replica) seekVote(ctx context.Context, tries int) []peer {
+	for at := r.position(); ; tries-- {
+		began := time.Now()
+		peers := r.compare(ctx, at)
+		if tries == 1 || time.Since(began) < surveyTimeout || slices.ContainsFunc(peers, func(p peer) bool { return p.Stored >= at }) {
+			return peers
+		}
+	}
 }
 
 // countVotes returns how many share the own opinion, oneself included, and how many share the commonest other.

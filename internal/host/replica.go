@@ -71,8 +71,8 @@ func (r *replica) position() entry.Position {
 }
 
 func (r *replica) advance(ctx context.Context) error {
-	for ctx.Err() == nil {
-		peers := r.compare(ctx, r.position())
+	for tries := firstSurveys; ctx.Err() == nil; tries = 1 {
+		peers := r.seekVote(ctx, tries)
 		if r.disputed.Load() {
 			r.env.SetNotReady(errDisputed.Error())
 			wait.For(ctx, watchEvery/4)
