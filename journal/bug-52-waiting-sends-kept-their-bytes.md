@@ -28,3 +28,5 @@ A read needs its text while it waits, and since [bug 63](bug-63-a-gateways-memor
 
 Now a read that takes over 16 KiB, with its batch, starts only while its client holds no more than a third of the room (`holdDecoded`). The rest is left for sends, and the same run refuses none.
 `TestReadsThatWaitLeaveTheirClientRoomForSends` shows it. The cost is that a client with over 170 MiB of large reads in flight is told to try again, where that was 256.
+
+A second tester repeated that run. No send was refused, but the client's other large reads were: [bug 122](bug-122-large-reads-that-wait.md).

@@ -56,3 +56,9 @@ A tester who had not written the fix attacked a network from `weft init` on four
 
 The changes to existing tests only took marks off, or added to the tests. The reproducers were run again: the one with waiting calls peaks at 1.9 to 2.2 GB.
 The twelve older attacks of hostile clients, from large runs and bombs of code to held connections, still pass.
+
+A second tester read the later changes. A shared request buffer is used again only after its text has been copied, and a transaction whose access list was skipped is neither run nor shown before its full check.
+The flood of large transactions also held up other clients, which is [bug 123](bug-123-many-large-requests.md).
+
+`TestWhatRequestsKeepWhileTheyWaitIsWithinTheLimit` had come to accept any -32005 on a batch's last call. Now every early reply must say that there is no room.
+Under the race detector it also measured 8 to 16 MiB against its limit of 16, and failed once, since one collection leaves pools and dead stacks behind. It now collects twice, before and after, and measures 6 to 11.

@@ -26,3 +26,5 @@ A tester who had not written the fix read each pass over a job's requests, and f
 
 They were also encoded one after another on the goroutine that gave other clients' answers of that step, and sent its questions to other nodes. Now a client with many answers has a goroutine of its own (`submit/callers.go`),
 which `TestOneClientsManyAnswersHoldUpNoOthers` shows. A bystander's longest wait in that attack is 0.2 s.
+
+A second tester read `submit/callers.go` for a call that is answered twice or never: one that joins a caller which has just left, one that is answered as it arrives, and one that comes after the loop has stopped. Nothing was found.

@@ -50,3 +50,11 @@ On the scripted network, in `internal/gateway/txpool`: `reasons_test.go`, `TestA
 ## Cost
 
 Up to 64 MiB at a gateway, and a lock for each answer. The words of refusals have changed, so a client that looked for "is down" has to look for "is not answering in time".
+
+## Review
+
+A tester who had not written the fix looked for a wrong answer from the results that are kept. Thirty senders sent two rivals for each nonce to two gateways, again and again with a time-out of 1 ms,
+while the leader, a host and each gateway were paused in turn. One rival ran each time, and all 22,872 receipts of 5,731 transactions agreed with each other and with `eth_getTransactionReceipt`.
+
+Of the tests that took the new words, `lab/sim` is as strict as before. `lab/review` would have let a group that is down be called overloaded, or said to work off a backlog. It now demands "is not answering in time".
+The test in `lab/audit/known` only gained a way to fail, its time limit. Its search for "is down" now only guards against the old words, and `reasons_test.go` checks the new.

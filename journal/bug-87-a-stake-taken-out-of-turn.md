@@ -24,4 +24,8 @@ Nine such transactions fill a wallet's stake, and further ones wait for it.
 ## Cost
 
 Under a quota, a nonce that is ahead of its turn takes the meter's lock twice more, and a sender's chain in the lane can be half as long as before.
-A client without a key has one queue for all its sponsors, so one that is full makes it wait longer for another.
+
+## Review
+
+A tester who had not written the fix followed each way in which a job enters or leaves the queue. Two of them left others waiting for a stake that was free: [bug 121](bug-121-waits-for-a-free-stake.md).
+Nothing was found in `MayLead`, by reading. The scripted network only has it wired in, and its tests are as strict as before.

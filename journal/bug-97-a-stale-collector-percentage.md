@@ -20,3 +20,8 @@ Every role now sets a memory limit too (`paceCollector`, in `platform/node/runti
 ## Cost
 
 A node whose live heap grows past that limit between two collections collects without a pause until the limit has been raised.
+
+## Review
+
+A tester who had not written the fix looked for honest work that the limit could slow, by reading. Every role has an allowance, so none gets a limit of only twice what is live.
+The limit is at least one allowance above the heap's usual goal, which leaves room for stacks and the runtime's own memory. `GOGC` and `GOMEMLIMIT` still replace it. Nothing was found.

@@ -21,7 +21,7 @@ The youngest such read goes, so a client that is only asking too much still gets
 ## Cost
 
 Two more locks and a list element for each read; not measured. A client at its share loses the work of the reads that make way.
-Reads of over 16 KiB are also bounded by their bytes, and there none makes way: see [bug 52](bug-52-waiting-sends-kept-their-bytes.md#review).
+Reads of over 16 KiB are also bounded by their bytes, and make way for those too: see [bug 122](bug-122-large-reads-that-wait.md).
 
 ## Review
 A tester who had not written the fix read what a read that makes way leaves behind: a poll gives its lease back, and its filter does not move. On real processes, a read that was only slow made way before those that were stuck: [bug 115](bug-115-a-slow-read-made-way.md).

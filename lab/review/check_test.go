@@ -214,6 +214,7 @@ var mutations = []struct {
 		turnAway(h, "group 99 is down")
 	}},
 	{"refusals that name the group that is down", func(h *history) { turnAway(h, "the gateway is full") }},
+	{"refusals that name the group that is down", func(h *history) { turnAway(h, "group 99 is working off a backlog") }},
 	{"refusals that blame a group which is needed", func(h *history) { turnAway(h, "group 98 is down") }},
 	{"nonces used once and in order", func(h *history) { moveTo(h.ran[5], 1<<40) }},
 	{"runs in which everything finished", func(h *history) { again(h, h.calls[0]).Method = gaveUp }},

@@ -53,6 +53,9 @@ func (h *history) isNext(s *story, c *call) bool {
 	return s.Nonce() == 0 || ran && heard < c.Began
 }
 
+// isSilent is what a refusal must say of a group that is down. One that is up may be blamed for a backlog, or for being overloaded.
+const isSilent = "is not answering in time"
+
 // blamed returns the group that a refusal says its transaction waits for.
 func blamed(c *call) (group int, named bool) {
 	_, err := fmt.Sscanf(c.Error, "group %d is ", &group)
@@ -91,7 +94,7 @@ func (h *history) checkRefusals(v *verdicts, o outage) {
 				}
 			case o.group != noGroup:
 				turnedAway++
-				v.expect(5, "refusals that name the group that is down", named && group == o.group, "%v: %s at %d: %s", o, s.Hash(), c.Ended, c.Error)
+				v.expect(5, "refusals that name the group that is down", named && group == o.group && strings.Contains(c.Error, isSilent), "%v: %s at %d: %s", o, s.Hash(), c.Ended, c.Error)
 			}
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	maxDepth = 64
 	// maxParams is more than any method takes.
 	maxParams = 8
+	// largeRequestBytes take a core for about 100 µs.
+	largeRequestBytes = 32 << 10
 )
 
 // An exchange is one request and its reply.
@@ -36,6 +38,7 @@ type exchange struct {
 	socket *socket // nil over HTTP
 
 	request    []byte // until it is parsed
+	endTurn    func() // may be called repeatedly. See awaitTurn
 	held       holding
 	isBatch    bool
 	budget     share.Budget
@@ -45,13 +48,23 @@ type exchange struct {
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
-	return &exchange{Server: s, name: name, from: from, socket: k, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	return &exchange{Server: s, name: name, from: from, socket: k, endTurn: func() {}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.
 func (e *exchange) of(request []byte) *exchange {
 	e.request, e.held = request, holding{pool: e.heldBytes, client: e.name, bytes: e.weightOf(request)}
 	return e
+}
+
+// awaitTurn has a large request wait until it may be taken apart. Go runs goroutines in order of arrival, so a thousand of
+// those would hold up each step of every other client's call. The turn must be ended before anything is waited for.
+func (e *exchange) awaitTurn(ctx context.Context) error {
+	if len(e.request) <= largeRequestBytes {
+		return nil
+	}
+	ctx, e.endTurn = context.WithCancel(ctx)
+	return e.large.Take(ctx, e.name)
 }
 
 func (e *exchange) parse() gjson.Result {
@@ -117,6 +130,7 @@ func withBuffer(fill func([]byte) []byte, deliver func([]byte)) {
 
 func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	elements := first(batch, e.limits.BatchCalls+1)
+	e.endTurn()
 	if len(elements) == 0 {
 		return appendFailure(nil, nullID, Errorf(InvalidRequest, "empty batch"))
 	}
@@ -198,9 +212,11 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 			reply = append(b, answer...)
 			close(done)
 		})
+		e.endTurn()
 		<-done
 		return reply
 	}
+	e.endTurn()
 	slot := new(pledgeSlot)
 	reply, err = e.dispatch(context.WithValue(ctx, pledgeKey{}, slot), &c, b)
 	reply = c.conclude(b, reply, err)
@@ -283,7 +299,7 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 			reply, err = nil, errMadeWay
 		}
 	}()
-	decoded, err := e.holdDecoded(c)
+	decoded, err := e.holdDecoded(c, running)
 	if err != nil {
 		return nil, err
 	}

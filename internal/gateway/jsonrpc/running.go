@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/gateway/share"
@@ -34,6 +35,8 @@ type runningRead struct {
 	began  time.Time
 	cancel context.CancelFunc
 
+	isLarge atomic.Bool // it has been given memory that is not for small reads. See holdDecoded
+
 	in    *list.List // nil if it can't make way, or has
 	place *list.Element
 	// ended is set if it has made way. It is closed in place of returning its share, which the newcomer inherits.
@@ -46,13 +49,8 @@ func newRunningReads(limit int) *runningReads {
 
 // begin returns nil if there is no room. cancel must make the read end soon, or be nil if it is never to make way.
 func (rs *runningReads) begin(client string, cancel context.CancelFunc) *runningRead {
-	if !rs.Take(client, 1) {
-		other := rs.takeLingering(client)
-		if other == nil {
-			return nil
-		}
-		other.cancel()
-		<-other.ended
+	if !rs.Take(client, 1) && !rs.endLingering(client, (*list.List).Back) {
+		return nil
 	}
 	r := &runningRead{client: client, cancel: cancel}
 	if cancel == nil {
@@ -69,7 +67,39 @@ func (rs *runningReads) begin(client string, cancel context.CancelFunc) *running
 	return r
 }
 
-func (rs *runningReads) takeLingering(client string) *runningRead {
+// endLarge has a large read make way for the sake of its memory, and reports whether there was one.
+func (rs *runningReads) endLarge(client string) bool {
+	ended := rs.endLingering(client, youngestLarge)
+	if ended {
+		rs.Return(client, 1)
+	}
+	return ended
+}
+
+// youngestLarge passes over the only one. Otherwise, while other clients leave little room, each would end the one before it.
+func youngestLarge(lingering *list.List) (youngest *list.Element) {
+	for e := lingering.Back(); e != nil; e = e.Prev() {
+		if !e.Value.(*runningRead).isLarge.Load() {
+			continue
+		} else if youngest != nil {
+			return youngest
+		}
+		youngest = e
+	}
+	return nil
+}
+
+// endLingering waits for the read that is chosen, if any, to end. The caller inherits its share.
+func (rs *runningReads) endLingering(client string, choose func(*list.List) *list.Element) bool {
+	other := rs.takeLingering(client, choose)
+	if other != nil {
+		other.cancel()
+		<-other.ended
+	}
+	return other != nil
+}
+
+func (rs *runningReads) takeLingering(client string, choose func(*list.List) *list.Element) *runningRead {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	c := rs.byClient[client]
@@ -80,10 +110,11 @@ func (rs *runningReads) takeLingering(client string) *runningRead {
 		r := c.young.Remove(c.young.Front()).(*runningRead)
 		r.in, r.place = &c.lingering, c.lingering.PushBack(r)
 	}
-	if c.lingering.Len() == 0 {
+	chosen := choose(&c.lingering)
+	if chosen == nil {
 		return nil
 	}
-	r := c.lingering.Back().Value.(*runningRead)
+	r := chosen.Value.(*runningRead)
 	rs.unlist(r)
 	r.ended = make(chan struct{})
 	return r

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -65,5 +66,39 @@ func TestASlowReadOutlastsOlderOnesThatWait(t *testing.T) {
 		}
 		close(stall)
 		posts.Wait()
+	})
+}
+
+func TestLargeReadsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, calls = 16 << 20, 200
+		s, stall := newServer(t, cluster.Limits{HeldBytes: limit}, nil), make(stalled)
+		if err := s.api.Reads.RegisterName("stalled", stall); err != nil {
+			t.Fatal(err)
+		}
+		text := strings.Repeat("a", 34_000)
+		var posts sync.WaitGroup
+		var replies [calls]string
+		for i := range calls {
+			posts.Go(func() {
+				_, replies[i] = post(s, "/", `{"jsonrpc":"2.0","id":1,"method":"stalled_wait","unused":"`+text+`"}`)
+			})
+			time.Sleep(50 * time.Millisecond)
+			if _, reply := post(s, "/", request(1, "test_echo", `"`+text+`"`)); gjson.Get(reply, "result").Str != text {
+				t.Errorf("after %d reads that wait, another gets %s", i+1, reply)
+				break
+			}
+		}
+		if taken := limit - s.heldBytes.Free(); taken > limit*2/5 {
+			t.Errorf("one client's reads have %d bytes", taken)
+		}
+		close(stall)
+		posts.Wait()
+		if !gjson.Get(replies[0], "result").Exists() || gjson.Get(replies[calls/2], "error.code").Int() != TimedOut {
+			t.Errorf("the first got %s, and a later one %s", replies[0], replies[calls/2])
+		}
+		if s.reads.Free() != s.limits.Reads || s.heldBytes.Free() != limit {
+			t.Errorf("%d reads and %d bytes are still counted", s.limits.Reads-s.reads.Free(), limit-s.heldBytes.Free())
+		}
 	})
 }

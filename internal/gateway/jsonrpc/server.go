@@ -68,6 +68,7 @@ type Server struct {
 	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
 	starting                      chan struct{}
 	batches                       *share.Turns // likewise, for the calls of batches
+	large                         *share.Turns // and for large requests. See awaitTurn
 	stall                         time.Duration
 	sends, sockets, subscriptions *share.Pool
 	reads                         *runningReads
@@ -103,6 +104,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		clients:        newClients(limits, api.Keys),
 		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
 		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
+		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),
@@ -219,7 +221,12 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 	setDeadline(w, time.Time{})
 	e := s.newExchange(name, from, nil).of(request)
 	defer e.held.release()
+	if err := e.awaitTurn(r.Context()); err != nil {
+		respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))
+		return
+	}
 	e.answer(r.Context(), e.parse(), func(reply []byte) {
+		e.endTurn()
 		setDeadline(w, time.Now().Add(s.stall))
 		if !e.pledges.any() {
 			respond(w, http.StatusOK, reply)

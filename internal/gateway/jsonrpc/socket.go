@@ -79,7 +79,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			return
 		}
 		e := s.newExchange(name, from, k).of(request)
-		if !k.calls.begin() {
+		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
+			e.endTurn()
 			e.held.release()
 			continue
 		}
@@ -98,9 +99,11 @@ func (e *exchange) start() {
 			k.calls.end()
 		})
 		<-e.starting
+		e.endTurn()
 		return
 	}
 	<-e.starting
+	e.endTurn()
 	defer k.calls.end()
 	defer e.held.release()
 	e.answer(k.ctx, parsed, func(reply []byte) {

@@ -27,7 +27,7 @@ func (s *Server) batchWeight(request []byte) int {
 }
 
 // holdDecoded counts what a read takes while it runs. The caller returns that to heldBytes.
-func (e *exchange) holdDecoded(c *call) (int, error) {
+func (e *exchange) holdDecoded(c *call, running *runningRead) (int, error) {
 	values := countValues(c.raw, maxDepth)
 	if most := max(e.limits.RequestBytes/leastValueBytes, fewValues); values > most {
 		e.limited.WithLabelValues("request size").Inc()
@@ -38,11 +38,16 @@ func (e *exchange) holdDecoded(c *call) (int, error) {
 		weight = 0
 	}
 	// A read may wait for a group that is down, and keeps its request meanwhile. That must leave its client room for sends (P5).
+	// Nor may it shut out the client's other large reads, so it makes way for them.
 	own := e.held.size()
-	if own+weight > smallCallBytes && !e.heldBytes.HasSpare(e.name, own) || weight > 0 && !e.heldBytes.Take(e.name, weight) {
-		e.limited.WithLabelValues("memory").Inc()
-		return 0, errNoRoom
+	isLarge := own+weight > smallCallBytes
+	for isLarge && !e.heldBytes.HasSpare(e.name, own) || weight > 0 && !e.heldBytes.Take(e.name, weight) {
+		if !e.reads.endLarge(e.name) {
+			e.limited.WithLabelValues("memory").Inc()
+			return 0, errNoRoom
+		}
 	}
+	running.isLarge.Store(weight > 0)
 	return weight, nil
 }
 

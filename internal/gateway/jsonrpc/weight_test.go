@@ -29,6 +29,7 @@ func (s stalled) Wait(ctx context.Context, _ *[]struct{ Room [200]byte }) error 
 func liveBytes() int {
 	var m runtime.MemStats
 	runtime.GC()
+	runtime.GC() // pools, and the stacks of goroutines that have ended, outlast one collection
 	runtime.ReadMemStats(&m)
 	return int(m.HeapAlloc + m.StackInuse)
 }
@@ -62,8 +63,13 @@ func TestWhatRequestsKeepWhileTheyWaitIsWithinTheLimit(t *testing.T) {
 				if kept := liveBytes() - before; kept > limit {
 					t.Errorf("they keep %d MiB", kept>>20)
 				}
-				if len(replies) == 0 || gjson.Get(<-replies, "error.code").Int() != LimitExceeded {
+				if len(replies) == 0 {
 					t.Error("none was told that there is no room")
+				}
+				for len(replies) > 0 { // other limits have the same code
+					if reply := <-replies; gjson.Get(reply, "error.code").Int() != LimitExceeded || gjson.Get(reply, "error.message").Str != errNoRoom.Message {
+						t.Errorf("one was told %s", reply)
+					}
 				}
 				if !s.heldBytes.Take("another", 1<<20) {
 					t.Fatal("another client has no room")

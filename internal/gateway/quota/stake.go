@@ -78,6 +78,13 @@ func (m *Meter) MayLead(client string, tx *evm.Tx, nonces uint64) bool {
 	return nonces < uint64(half/gas) // or else its run would be wasted, once those before it have been admitted
 }
 
+// Payer names the team that would pay for a transaction. A client has a stake with each.
+func (m *Meter) Payer(client string, tx *evm.Tx) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.payerOf(client, tx.To).Name
+}
+
 func (p payer) hasStakes() bool {
 	return p.Quota.GasPerSecond != cluster.Unlimited || p.Quota.StateBytes != cluster.Unlimited
 }

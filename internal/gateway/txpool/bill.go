@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 )
 
 // A bill is a job's dealings with its client's quota.
@@ -16,7 +17,7 @@ type bill struct {
 	admitted *protocol.Addition   // see protocol.Offered
 	needs    protocol.Addition    // the most that a lane has returned it for
 
-	wasPostponed bool // since its last admission
+	postponedIn *step.FIFO[jobRef] // from then until it passes its turn on
 
 	author author
 	logEnd entry.Position // as the gateway knew it when the job arrived
@@ -67,10 +68,7 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	}
 	j.settle(nil)
 	j.charge = charge
-	if j.wasPostponed {
-		j.wasPostponed = false
-		p.wakePostponed(j.client)
-	}
+	p.passTurn(j)
 	return nil
 }
 
@@ -78,33 +76,55 @@ func (p *Pool) mayLead(j *job) bool {
 	return j.exposure == saved || p.config.MayLead == nil || p.config.MayLead(j.client.name, j.tx, j.tx.Nonce-j.sender.next)
 }
 
-// postpone has a job wait until its client has less at stake. Each try costs a run, so such jobs don't poll: they queue, and the first
-// is woken when a job with a stake ends, or one from the queue is admitted. A stake also shrinks in other ways, so one tries at each tick.
+// postpone has a job wait until its client has less at stake. Each try costs a run, so such jobs don't poll: they queue for each payer, and the
+// first is woken when a job with a stake ends, or one from the queue passes its turn on. A stake also shrinks in other ways, so one tries at each tick.
 func (p *Pool) postpone(j *job) {
+	j.postponedIn = nil // the next would fare no better
 	p.setState(j, resting)
-	c := j.client
-	j.nature.restsFor, j.wasPostponed = forStake, true
-	if c.postponed.Push(j.ref()); !c.isRetrying {
-		p.retryPostponed(c)
+	c, payer := j.client, p.payerOf(j)
+	if c.postponed == nil {
+		c.postponed = map[string]*step.FIFO[jobRef]{}
 	}
+	if c.postponed[payer] == nil {
+		c.postponed[payer] = new(step.FIFO[jobRef])
+		p.retryPostponed(c, payer)
+	}
+	j.nature.restsFor, j.postponedIn = forStake, c.postponed[payer]
+	j.postponedIn.Push(j.ref())
 }
 
-func (p *Pool) retryPostponed(c *client) {
-	if c.isRetrying = c.postponed.Len() > 0; c.isRetrying {
-		p.clock.After(tickEvery, func() {
-			p.wakePostponed(c)
-			p.retryPostponed(c)
-		})
+func (p *Pool) payerOf(j *job) string {
+	if p.config.Payer == nil {
+		return ""
 	}
+	return p.config.Payer(j.client.name, j.tx)
 }
 
-func (p *Pool) wakePostponed(c *client) {
-	for c.postponed.Len() > 0 {
-		if j := c.postponed.Pop().job(); j != nil {
+func (p *Pool) retryPostponed(c *client, payer string) {
+	p.clock.After(tickEvery, func() {
+		if p.wakePostponed(c.postponed[payer]) {
+			p.retryPostponed(c, payer)
+		} else {
+			delete(c.postponed, payer)
+		}
+	})
+}
+
+// passTurn is called when a job is admitted, ends, or comes to wait for something else, such as a group that is down.
+func (p *Pool) passTurn(j *job) {
+	p.wakePostponed(j.postponedIn)
+	j.postponedIn = nil
+}
+
+// wakePostponed reports whether there was one to wake. The queue may be nil.
+func (p *Pool) wakePostponed(queue *step.FIFO[jobRef]) bool {
+	for queue != nil && queue.Len() > 0 {
+		if j := queue.Pop().job(); j != nil {
 			p.wake(j)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (b *bill) noteNeeds(needs protocol.Addition) {

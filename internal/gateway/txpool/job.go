@@ -157,6 +157,9 @@ func (p *Pool) setState(j *job, next state) {
 	if next.isWaiting() {
 		j.search = search{}
 	}
+	if next.isWaiting() || next == ended {
+		p.passTurn(j)
+	}
 	if next <= queued || next == checking || next == ended {
 		j.prepared = nil
 	}
@@ -295,8 +298,8 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
 	}
 	j.requests = nil
-	if j.charge != nil {
-		p.wakePostponed(j.client)
+	if j.charge != nil && len(j.client.postponed) > 0 {
+		p.wakePostponed(j.client.postponed[p.payerOf(j)])
 	}
 	j.settle(j.owedFor(place, outcome))
 	if p.age(j) > backlogAge {
@@ -315,9 +318,6 @@ func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
 	p.setState(j, ended)
 	j.settle(j.owedFor(nil, nil))
-	if j.wasPostponed { // it may have been woken, and passes its turn on
-		p.wakePostponed(j.client)
-	}
 	delete(p.jobs, j.tag)
 	p.freeRoom(j)
 	if j.sender != nil {

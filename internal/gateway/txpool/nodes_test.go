@@ -3,6 +3,7 @@ package txpool_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -234,8 +235,10 @@ type gateway struct {
 	worker  *txpool.Worker
 	quota   *protocol.Refusal
 	meter   *quota.Meter // if set, it is asked too
-	charged []*entry.Outcome
-	onTask  func(*txpool.Task) // if set, it sees each once that is done
+
+	sponsors map[common.Address]*sponsor // they are asked in its place
+	charged  []*entry.Outcome
+	onTask   func(*txpool.Task) // if set, it sees each once that is done
 }
 
 func (d *node) startGateway(waiting int) {
@@ -247,12 +250,16 @@ func (d *node) startGateway(waiting int) {
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
+		Payer: func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
 	}, &g.clock, g)
 	d.hearers, d.n.gateways = append(d.hearers, g.Hear), append(d.n.gateways, g)
 	g.adoptOrphans()
 }
 
 func (g *gateway) admit(client string, tx *evm.Tx, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+	if s := g.sponsorOf(tx); s != nil {
+		return s.admit()
+	}
 	if g.meter != nil && g.quota == nil {
 		return g.meter.Admit(client, tx, predicted)
 	}

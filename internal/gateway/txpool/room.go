@@ -64,8 +64,7 @@ type client struct {
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
 	lateUntil time.Duration
 
-	postponed  step.FIFO[jobRef] // see postpone
-	isRetrying bool              // a timer is set for those
+	postponed map[string]*step.FIFO[jobRef] // by payer, each with a timer. See postpone
 
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes

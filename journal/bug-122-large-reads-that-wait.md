@@ -1,0 +1,22 @@
+# Bug 122: large reads that waited shut out their client's other large reads
+
+## How it showed
+
+The author of the second fix of [bug 52](bug-52-waiting-sends-kept-their-bytes.md#review) suspected it, and a tester of that fix showed it. While a group was paused, one client made 2,500 calls of 17 KB to it.
+Of its 25 calls of that size to a healthy group, 15 were told that the gateway had no room.
+
+## Cause
+
+Large reads have a third of `heldBytes`, and kept it for all of the 30 s that they may wait. Since [bug 98](bug-98-waiting-reads-shut-out-others.md) a read makes way at the limit on reads, but not at the limit on bytes.
+
+## Fix
+
+It does so there too (`endLarge`, in `jsonrpc/running.go`). Large ones that have run for 250 ms get -32002 until the new one fits, from the middle of the client's reads by age, as in [bug 115](bug-115-a-slow-read-made-way.md). The oldest is never ended for its bytes.
+
+## Tests
+
+`TestLargeReadsThatWaitShutOutNoneOfTheirClientsOthers` in `internal/gateway/jsonrpc`, on a fake clock. On real processes all 25 calls are now answered.
+
+## Cost
+
+A client that has its share of bytes loses the work of the reads that make way.
