@@ -61,4 +61,5 @@ A second tester read the later changes. A shared request buffer is used again on
 The flood of large transactions also held up other clients, which is [bug 123](bug-123-many-large-requests.md).
 
 `TestWhatRequestsKeepWhileTheyWaitIsWithinTheLimit` had come to accept any -32005 on a batch's last call. Now every early reply must say that there is no room.
-Under the race detector it also measured 8 to 16 MiB against its limit of 16, and failed once, since one collection leaves pools and dead stacks behind. It now collects twice, before and after, and measures 6 to 11.
+Under the race detector it also measured 8 to 16 MiB against its limit of 16, and failed twice. Since bug 98 a read set its timer before it could be turned away, and thousands of stopped timers stayed in memory.
+Now only a read that runs has one. The test also collects twice, before and after, since pools and dead stacks outlast one collection.

@@ -283,7 +283,7 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	if err := ctx.Err(); err != nil { // the client has left, or the gateway is stopping
 		return nil, passing(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	isSubscription, makeWay := c.method == "eth_subscribe" || c.method == "eth_unsubscribe", cancel
 	if isSubscription { // its effect would outlast the error
@@ -307,6 +307,8 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 		defer e.heldBytes.Return(e.name, decoded)
 	}
 	e.calls.WithLabelValues("read").Inc()
+	ctx, stop := context.WithTimeout(ctx, readTimeout) // not sooner: the stopped timers of reads that were turned away would pile up
+	defer stop()
 	if isSubscription {
 		reply, err = e.subscription(ctx, c, appendReply(b, c.id, "result"))
 		return append(reply, '}'), err
