@@ -19,4 +19,4 @@ A copy leaves a source that still fails 10 s after a first failure, with no succ
 
 ## Cost
 
-A hanging source costs 42 s. If two segments in a row hang on the only source, what follows them is not copied. The node is then not ready, and a backup fails.
+A hanging source costs 42 s. If two segments in a row hang on the only source, what follows them is not copied. That is [bug 130](bug-130-two-segments-that-hang.md).

@@ -129,18 +129,59 @@ func (h *historian) lacks() string {
 	case h.relaysBegin > max(end+1, h.env.Cluster.History.DroppedBeforeBlock):
 		return fmt.Sprintf("its store ends at block %d, but the relays have pruned up to block %d: it waits for a copy of those", end, h.relaysBegin-1)
 	}
-	if h.shared || h.unindexedUpTo(h.relaysBegin-1) == 0 {
+	if source := h.mayGiveIndex(h.relaysBegin - 1); source != "" {
+		return fmt.Sprintf("it lacks an index of dropped blocks, and %s", awaitsCopy(source))
+	}
+	return ""
+}
+
+func awaitsCopy(source string) string {
+	return fmt.Sprintf("waits for a copy from %s: start that node if it is down or, if it is lost for good, remove it with --force", source)
+}
+
+// mayGive names another node whose last claim passes a test, or that has made none since this one started.
+// While there is one, what this store lacks is not known to be lost.
+func (h *historian) mayGive(has func(*protocol.SealedReply) bool) string {
+	if h.shared || h.env.Network == nil {
 		return ""
 	}
 	for _, m := range h.env.Network.Others(h.env.Network.History()) {
-		switch other := h.heard[m.Name]; {
-		case other == nil:
-			return fmt.Sprintf("it lacks an index of dropped blocks, and %s, which may have it, does not answer: start that node, or remove it with --force", m.Name)
-		case other.Unindexed < h.unindexedUpTo(min(other.EndBlock, max(end, h.relaysBegin-1))):
-			return fmt.Sprintf("it lacks an index of dropped blocks, and waits for a copy from %s", m.Name)
+		if claim, heard := h.heard.Load(m.Name); !heard || has(claim.(*protocol.SealedReply)) {
+			return m.Name
 		}
 	}
 	return ""
+}
+
+// mayGiveBlock is mayGive for a block.
+func (h *historian) mayGiveBlock(block uint64) string {
+	return h.mayGive(func(other *protocol.SealedReply) bool { return other.Block >= block })
+}
+
+// mayGiveIndex is mayGive for any index that this store lacks, if it lacks one of the blocks up to this.
+func (h *historian) mayGiveIndex(block uint64) string {
+	if h.unindexedUpTo(block) == 0 {
+		return ""
+	}
+	end := max(h.catalog.End().LastBlock, block)
+	return h.mayGive(func(other *protocol.SealedReply) bool {
+		return other.Unindexed < h.unindexedUpTo(min(other.EndBlock, end))
+	})
+}
+
+// unlessCopying keeps "pruned", which clients take to be for good, from being said of what another node may yet give.
+func (h *historian) unlessCopying(err error) error {
+	if rpc.CodeOf(err) != rpc.Pruned {
+		return err
+	}
+	source := h.mayGiveIndex(h.catalog.End().LastBlock)
+	if gaps := h.catalog.Gaps(); source == "" && len(gaps) > 0 {
+		source = h.mayGiveBlock(gaps[0].First)
+	}
+	if source == "" {
+		return err
+	}
+	return rpc.Errorf(rpc.NotReady, "%s waits for a copy from %s", h.env.Self.Name, source)
 }
 
 // unindexedUpTo counts the blocks in which no hash can be looked up, those beyond the store's end too.

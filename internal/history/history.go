@@ -80,13 +80,13 @@ type historian struct {
 
 	listed    atomic.Bool // the catalog knows the store
 	standing  standing
+	heard     sync.Map // from each other node's name to its last confirmed claim
 	ableUntil atomic.Pointer[time.Time]
 	merges    atomic.Bool
 
 	// The rest belongs to the loop.
-	relaysBegin uint64                           // the latest block at which a relay's archive was seen to begin; 0 until one has said
-	lacking     string                           // what keeps this store from standing in for the others', apart from gaps and damage
-	heard       map[string]*protocol.SealedReply // each other node's last confirmed claim
+	relaysBegin uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
+	lacking     string // what keeps this store from standing in for the others', apart from gaps and damage
 	writer      *running
 	failure     error // the last writer's, until something is sealed again
 	failedAt    time.Time
@@ -113,7 +113,6 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	h := &historian{env: env, shared: env.Cluster.History.Store != "", round: min(sealInterval(env.Cluster)/2, longestRound)}
-	h.heard = map[string]*protocol.SealedReply{}
 	store, err := OpenStore(env)
 	if err != nil {
 		return err
@@ -171,7 +170,7 @@ func (h *historian) step(ctx context.Context) error {
 	}
 	for name, claim := range others {
 		if claim.Confirmed {
-			h.heard[name] = claim
+			h.heard.Store(name, claim)
 		}
 	}
 	h.lacking = h.lacks()
@@ -397,6 +396,8 @@ func (h *historian) report(err error) {
 	switch gaps, damaged := h.catalog.Gaps(), h.catalog.Damaged(); {
 	case err != nil:
 		h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
+	case len(gaps) > 0 && h.mayGiveBlock(gaps[0].First) != "":
+		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d, and %s", gaps[0].First, gaps[0].Last, awaitsCopy(h.mayGiveBlock(gaps[0].First))))
 	case len(gaps) > 0:
 		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d, so nothing later is pruned: put their segments back, "+
 			"or give up those and all earlier blocks: set history.droppedBeforeBlock to %d",

@@ -1,6 +1,8 @@
 package history_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +66,33 @@ func TestANodeThatLacksAnIndexIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
 	if receipt, err := n.try("eth_getTransactionReceipt", common.Hash{9}); receipt != "null" {
 		t.Errorf("an unknown hash has %s %v", receipt, err)
 	}
+}
+
+// What the other node has is not lost, so neither clients nor the operator may be told that it is.
+func TestANodeThatAwaitsACopyDoesNotCallHistoryLost(t *testing.T) {
+	n := start(t, 2, cluster.HistorySettings{})
+	old := n.trade()
+	n.awaitPruning(old)
+	n.Stop("history-0")
+	n.Stop("history-1")
+	n.Stop("sequencer-0") // its memory has more of the log than its disk
+	n.run("sequencer-0")
+	n.SetFS("history-0", vfs.NewMem())
+	n.run("history-0")
+	n.awaitState("history-0", "lacks blocks 1 to")
+	if why := n.envs["history-0"].NotReady(); strings.Contains(why, "droppedBeforeBlock") || !strings.Contains(why, "history-1") {
+		t.Errorf("the operator is told: %s", why)
+	}
+	for method, param := range map[string]any{
+		"eth_getTransactionReceipt": old.Get("transactionHash").Str,
+		"eth_getLogs":               object{"fromBlock": "0x0", "toBlock": old.Get("blockNumber").Str},
+	} {
+		_, err := n.try(method, param)
+		if said := fmt.Sprint(err); !strings.Contains(said, "unavailable for now") || strings.Contains(said, "pruned") || strings.Contains(said, "fromBlock") {
+			t.Errorf("%s gives %v", method, err)
+		}
+	}
+	n.run("history-1")
+	n.awaitState("history-0", "")
+	n.askAgain()
 }

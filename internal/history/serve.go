@@ -102,7 +102,8 @@ func handle[Request, Reply any](h *historian, method *rpc.Method[Request, Reply]
 		}
 		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		defer cancel()
-		return answer(ctx, request)
+		reply, err := answer(ctx, request)
+		return reply, h.unlessCopying(err)
 	})
 }
 

@@ -44,6 +44,7 @@ type writer struct {
 	wanted *atomic.Uint64        // a block after which the draft is sealed at once
 
 	keepUnsealed func(context.Context, *running)
+	mayGive      func(block uint64) string // names another node that may have it
 }
 
 // write seals what the relays still have of each gap, and then the log from the catalog's end on, until that fails.
@@ -66,7 +67,7 @@ func (h *historian) newWriter(after uint64) *writer {
 		replayer: replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
 		comparer: h.comparer, log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
-		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed,
+		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
 	clear(w.comparer.unsettled)
@@ -142,7 +143,11 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 		return err
 	}
 	if b.Number != w.last+1 {
-		w.log.Error("history has a gap: these blocks can't be sealed", "first", w.last+1, "last", b.Number-1)
+		if w.mayGive(w.last+1) != "" {
+			w.log.Warn("these blocks can't be sealed here, and await a copy", "first", w.last+1, "last", b.Number-1)
+		} else {
+			w.log.Error("history has a gap: these blocks can't be sealed", "first", w.last+1, "last", b.Number-1)
+		}
 		if err := w.seal(ctx); err != nil {
 			return err
 		}

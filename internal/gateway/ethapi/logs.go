@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -120,7 +121,7 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	if errors.Is(err, chain.ErrTooMany) {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v: ask for a shorter range", err)
 	}
-	if rpc.CodeOf(err) == rpc.Pruned { // many tools start from block 0 unless they are told
+	if rpc.CodeOf(err) == rpc.Pruned && !peers.IsHistoryAway(err) { // many tools start from block 0 unless they are told
 		return nil, fmt.Errorf("%w; a later fromBlock may work", err)
 	}
 	return found, err

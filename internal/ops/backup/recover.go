@@ -238,7 +238,7 @@ func (p *plan) replaces(ctx context.Context, try identity) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if now.Entry.Hash == old.Entry.Hash && now.Entry.Ancestry == old.Entry.Ancestry {
+		if now.Entry.Hash == old.Entry.Hash && now.Entry.Ancestry == old.Entry.Ancestry && now.Verdict == old.Verdict { // other claims may void it
 			continue
 		}
 		if last, err := tried.Block(ctx, tried.End().LastBlock); at <= p.certain.Last || err == nil && p.remnants.hold(last.Seq, last.Hash) {

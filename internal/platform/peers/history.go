@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,10 +36,15 @@ func AskHistory[Request, Reply any](ctx context.Context, n *Network, method *rpc
 	// Ask gives the last node's reason when it notices the end of the context by itself.
 	reply, err := rpc.Wait(ctx, func(done func(*Reply, error)) { Go(asking, n.History(), method, request, historyPatience, done) })
 	if code := rpc.CodeOf(err); err != nil && code != rpc.Invalid && code != rpc.Pruned && ctx.Err() == nil {
-		err = rpc.Errorf(rpc.Pruned, "history is unavailable for now: %v", err)
+		err = rpc.Errorf(rpc.Pruned, "%s: %v", historyAway, err)
 	}
 	return reply, err
 }
+
+const historyAway = "history is unavailable for now"
+
+// IsHistoryAway tells the rpc.Pruned that will pass from the one that is for good.
+func IsHistoryAway(err error) bool { return err != nil && strings.Contains(err.Error(), historyAway) }
 
 // ReadThrough has one history node read some blocks from its store.
 // It returns the block up to which they were whole, which is before the last only with an error.
