@@ -21,3 +21,7 @@ The tester's `TestAuditALateSurvivorBringsItsTeams`, on real processes, and `Tes
 ## Cost
 
 None.
+
+## Review
+
+A tester read which drafts a repeated recovery takes over, and ran the test on real processes again. Only blocks that are certain to be in the log's past are taken. No new case was run.

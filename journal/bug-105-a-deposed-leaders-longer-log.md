@@ -23,3 +23,10 @@ The teams had the same flaw, since they went by the log's clock alone. They now 
 ## Cost
 
 A repeated recovery reads the last try's final blocks once more, and may have to be given the earlier survivors again.
+
+## Review
+
+A tester read each order in which the two sides can be given, and ran the test again. Two doubts came from reading, and were not tried:
+
+- The sides are compared by each entry's transaction and block. Two that differ only in their claims count as equal.
+- If the first try took a deposed leader's teams, and that leader's clock was ahead, a repeat keeps them, since it takes only teams with a later clock.

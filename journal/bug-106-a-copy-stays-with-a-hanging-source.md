@@ -20,3 +20,7 @@ A copy leaves a source that still fails 10 s after a first failure, with no succ
 ## Cost
 
 A hanging source costs 42 s. If two segments in a row hang on the only source, what follows them is not copied. That is [bug 130](bug-130-two-segments-that-hang.md).
+
+## Review
+
+A tester read the change, and ran the test again. Nothing is deleted on this path, so its cost is the only harm found. That cost lasts as long as the two segments hang, since each attempt begins at the gap's first block.
