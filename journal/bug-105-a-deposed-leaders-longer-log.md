@@ -26,7 +26,8 @@ A repeated recovery reads the last try's final blocks once more, and may have to
 
 ## Review
 
-A tester read each order in which the two sides can be given, and ran the test again. Two doubts came from reading, and were not tried:
+A tester read each order in which the two sides can be given, and ran the test again. Three doubts came from reading, and none was shown on real processes. The first two have been mended.
 
-- The sides are compared by each entry's transaction and block. Two that differ only in their claims count as equal.
-- If the first try took a deposed leader's teams, and that leader's clock was ahead, a repeat keeps them, since it takes only teams with a later clock.
+- Two sides with the same transaction in the same block counted as equal. Their verdicts are now compared too.
+- If the first try had taken a deposed leader's teams, and that leader's clock was ahead, a repeat kept them.
+- A survivor of the old log that ran beyond the recovered end may have a later clock than a new log that has just begun. Its teams would then be preferred in another recovery.
