@@ -1,4 +1,4 @@
-# Bugs 126 and 116: a filter's lease was broken after its reply had been written, and too late before that
+# Bug 126: a filter's lease was broken after its reply had been written
 
 ## How it showed
 The check of the promises saw a filter's events come twice (E3), in two runs of four. A gateway had written a poll's reply, and was cut off or paused before it could say so.
