@@ -14,3 +14,6 @@ The read of middle age makes way. The oldest half still get their answers, and a
 
 ## Cost
 A read that makes way has run for longer, so more work is lost with it. No format or message changed.
+
+## Review
+A tester who had not written the fix read it, and found nothing. If any of a client's reads has run for 250 ms, one still makes way, so bug 98 stays fixed. It was not run again on real processes.

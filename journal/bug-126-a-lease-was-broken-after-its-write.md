@@ -32,3 +32,18 @@ The test of bug 86 now calls `Finish` where it called `Check`, and the pledges i
 - A poll that has events makes three records in the Raft log in place of two, and waits for two of them. One whose reply is slow renews its lease every 0.4 s.
 - On one WebSocket those waits come one after another: 1,500 polls at once, each with an event, took 5.6 s on a busy machine, and 0.7 s before on a quieter one.
 - Formats: `FilterCursor` and `CursorChange` have two more fields, and so have the sequencers' snapshots. `KeepFilterRequest.Lease` is new. The golden files were recorded again.
+
+## Review
+A tester who had not written the fix polled 24 filters at three gateways at once, on real processes. Gateways were paused for 5 s, drained, killed and started again, killed while paused, and removed while paused.
+Each sequencer was killed in turn, and then all for 4 s. No event was skipped or repeated, and every filter moved again once its holder was back, dead or removed.
+A gateway that is wiped or replaced was only read: it keeps no lease on disk, so that is a restart or a removal.
+
+With no fault at all, overlapping polls had their connections closed: [bug 131](bug-131-overlapping-polls-close-a-connection.md).
+A firewall that refuses connections was not tried. It is now in bug 86's row of the README, and in `docs/events.md`.
+
+The changed tests are as strict as before. The cursors' test fails if time ends a finishing lease, or a late renewal unmarks it. The pledges' test fails if the last bytes are written unchecked.
+It passed if `Check` was called in place of `Finish`, so `TestNoCheckStandsInForFinish` was added. So was `TestALeaseEndsIfItsHolderIsNoMember`.
+
+The check of the promises now lets a poll wait for such a holder (`strandedFilters`). That excuses waits and errors, and never a skip or a repeat. It covers only a filter that was being polled at a gateway within 250 ms of that one's being paused or cut off.
+A client can't see whether the lease was finishing, so it is wider than the fix needs: it also covers a poll that had no events, and a cut from only the sequencers or only the gateways. And it lasts for the whole fault, even once the filter has moved again.
+`TestTheEventsOfAReplyThatWasNeverWrittenComeAgain` shows that a lease which is not finishing ends while its holder is still away.

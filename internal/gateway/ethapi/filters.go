@@ -126,21 +126,12 @@ func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, h
 	if wanted == 0 {
 		return hashes, nil
 	}
-	from, err := b.lease(ctx, f, f.Cursor+wanted)
-	if err != nil {
-		return nil, err
-	}
-	return hashes[from-f.Cursor : wanted], nil
-}
-
-// lease returns where this poll's part begins: it is to give what lies after that, up to the end.
-func (b *backend) lease(ctx context.Context, f *protocol.InstalledFilter, to uint64) (from uint64, _ error) {
-	lease, err := b.filters.Lease(ctx, f, to)
+	lease, err := b.filters.Lease(ctx, f, f.Cursor+wanted)
 	if lease == nil {
-		return to, err
+		return hashes[:0], err
 	}
 	jsonrpc.OnReply(ctx, lease)
-	return lease.From, nil
+	return hashes[lease.From-f.Cursor : wanted], nil
 }
 
 // The cursor of a filter for logs names an event, since a poll may end within a transaction. None has the gas for 2¹⁶.
@@ -179,11 +170,18 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	case n < len(found):
 		found, to = found[:n], cursorAt(&found[n-1])
 	}
-	from, err := b.lease(ctx, f, to)
-	if err != nil {
-		return nil, err
+	lease, err := b.filters.Lease(ctx, f, to)
+	if lease == nil {
+		return found[:0], err
 	}
-	return slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= from }), nil
+	found = slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= lease.From })
+	if len(found) == 0 { // other polls have given them
+		lease.Settle(false)
+		return found, nil
+	}
+	lease.BeginAt(cursorAt(&found[0]))
+	jsonrpc.OnReply(ctx, lease)
+	return found, nil
 }
 
 // fitting returns how many events have room beside those of the request's other polls. The request's first event always has.

@@ -155,6 +155,32 @@ func TestALeaseEndsIfItsHolderIsKnownToBeDead(t *testing.T) {
 	}
 }
 
+func TestALeaseHoldsUntilTheCursorReachesItsFirstEvent(t *testing.T) {
+	_, a, b := apart(t)
+	held := poll(t, a, 20, 10)
+	defer held.Settle(false)
+	held.BeginAt(15)
+	for _, given := range []uint64{14, 15} {
+		if _, err := b.change(t.Context(), protocol.CursorChange{ID: "f", Given: given}); err != nil {
+			t.Fatal(err)
+		}
+		if err := held.Finish(); (err == nil) != (given < 15) {
+			t.Errorf("with the cursor at %d, the lease says %v", given, err)
+		}
+	}
+}
+
+func TestALeaseEndsIfItsHolderIsNoMember(t *testing.T) {
+	c, _, b := apart(t)
+	removed := New("gateway-9", c.Dial("gateway-0"), 8)
+	held, err := removed.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 20)
+	if err != nil || held.Finish() != nil {
+		t.Fatal("setting up: ", err)
+	}
+	held.stopRenewing()
+	poll(t, b, 30, 10).Settle(true)
+}
+
 func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {
 	_, a, b := apart(t)
 	slow := poll(t, a, 20, 10)

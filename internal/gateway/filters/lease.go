@@ -50,6 +50,7 @@ type Lease struct {
 
 	mu        sync.Mutex
 	grantedAt time.Time // of the last grant
+	first     uint64    // its reply has nothing before this
 	settled   bool
 	given     uint64 // if its reply was written
 }
@@ -75,7 +76,7 @@ func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to ui
 		default:
 			var renewing context.Context
 			renewing, l.stopRenewing = context.WithCancel(context.Background())
-			l.From, l.grantedAt = cursor.Given, time.Now()
+			l.From, l.first, l.grantedAt = cursor.Given, cursor.Given+1, time.Now()
 			r.leases.Store(l.claim.Lease, l)
 			go l.keepRenewing(renewing)
 			return l, nil
@@ -139,6 +140,13 @@ func (r *Registry) inquire(ctx context.Context, held *protocol.FilterCursor, cla
 	return over, nil
 }
 
+// BeginAt says that nothing lies between From and first. Polls that find nothing may pass that stretch, and the lease still holds.
+func (l *Lease) BeginAt(first uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.first = first
+}
+
 func (l *Lease) keepRenewing(ctx context.Context) {
 	for wait.For(ctx, renewTime) && l.renew(ctx, false) != errOvertaken {
 	}
@@ -151,12 +159,12 @@ func (l *Lease) renew(ctx context.Context, finish bool) error {
 	if err != nil {
 		return err
 	}
-	// The lease may have been broken and granted again. It is then as good, unless something was given in between.
-	if cursor.Lease != l.claim.Lease || cursor.Given != l.From {
-		return errOvertaken
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// The lease may have been broken and granted again. It is then as good, unless some of its reply was given in between.
+	if cursor.Lease != l.claim.Lease || cursor.Given >= l.first {
+		return errOvertaken
+	}
 	l.grantedAt = time.Now()
 	return nil
 }

@@ -121,3 +121,23 @@ func TestAReplyIsNotFinishedOnceItsPledgeHasLapsed(t *testing.T) {
 		}
 	}
 }
+
+// An unfinishable pledge passes any number of checks.
+type unfinishable struct{ testPledge }
+
+func (unfinishable) Finish() error { return errors.New("lapsed") }
+
+func (p pledger) Balk(ctx context.Context) bool {
+	OnReply(ctx, unfinishable{testPledge{pledger: p}})
+	return true
+}
+
+func TestNoCheckStandsInForFinish(t *testing.T) {
+	s, p := newServer(t, cluster.Limits{}, nil), pledger{make(chan bool, 1)}
+	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
+		t.Fatal(err)
+	}
+	if _, reply := post(s, "/", request(1, "pledge_balk", "")); <-p.settled || gjson.Valid(reply) {
+		t.Errorf("the reply %s was finished", reply)
+	}
+}
