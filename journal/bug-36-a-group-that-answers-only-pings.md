@@ -19,7 +19,7 @@ At a gateway that time starts again whenever the lead answers an earlier request
 `TestAuditKnownALeadDoesNotWaitForEverForAnInputOfAHungGroup`, `TestAuditKnownASenderOfAHungGroupGetsItsReceipt` and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
 `TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`, and `TestAGroupThatWorksThroughABacklogIsNotOverdue` and `TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant`, in `internal/platform/peers`.
 
-`writePastAHungLead` chose its addresses by another order than claims have, so it left the lead to chance, and tried up to twenty times. It now uses the claims' order. What it checks has not changed.
+`writePastAHungLead` chose its addresses by another order than claims have, so it left the lead to chance, and tried up to twenty times. It now uses the claims' order, is called `writePastAHungGroup`, and runs both with the hung group as the lead and without (see the review of bug 76).
 
 ## Cost
 A group that is merely more than a second behind now has some of its entries run by other groups as well: those whose outputs their own entries need. A gateway that waits for only one of its outcomes can't see that it is working, and has that one run elsewhere too. That was not measured.

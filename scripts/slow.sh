@@ -11,7 +11,7 @@ cores_each=4
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-grep -rlx --include='*_test.go' --exclude-dir=node_modules '//go:build slow' . | sort | while read -r file; do
+grep -rlE --include='*_test.go' --exclude-dir=node_modules '^//go:build (.* )?slow( |$)' . | sort | while read -r file; do
 	sed -nE "/^func TestMain\(/d; s|^func (Test\w+)\(.*|$(dirname "$file") \1|p" "$file"
 done | grep -E "${1:-.}" >"$work/tests"
 
@@ -27,11 +27,14 @@ taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r first last; do
 
 run() {
 	local package=$1 name=$2 output="$work/$1/$2.out" began=$SECONDS verdict=passed note=
-	if ! (cd "$package" && taskset -c "$(sed -n "$((slot + 1))p" "$work/cores")" "$work/$package/test" -test.v -test.timeout=15m -test.run "^$name\$") >"$output" 2>&1; then
+	if ! (cd "$package" && taskset -c "$(sed -n "$((slot + 1))p" "$work/cores")" "$work/$package/test" -test.v -test.timeout=15m -test.run "^$name\$") >"$output" 2>&1 ||
+		! grep -qE -e "--- (PASS|SKIP): $name " "$output"; then # a process also ends well if it ran no test
 		verdict=failed
 		echo "$output" >>"$work/failures"
 	elif grep -q "^--- SKIP: $name " "$output"; then
 		verdict=skipped note=$(sed -nE '2s/^ *\S+: /: /p' "$output")
+	elif grep -q -e "--- SKIP: $name/" "$output"; then
+		note=", but skipped $(grep -c -e "--- SKIP: $name/" "$output") of its cases"
 	fi
 	echo "$verdict $package $name ($((SECONDS - began)) s)$note"
 }

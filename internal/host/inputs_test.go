@@ -28,16 +28,29 @@ func partGroups(r *hosttest.Rig) {
 	}
 }
 
-func TestGroupsThatCannotHearEachOtherStillCountEveryEntry(t *testing.T) {
+var leadsOfBothGroups = []string{first, "host-1-0"}
+
+// runParted returns a network of two groups that have gone on for a while without hearing each other.
+func runParted(t *testing.T) *hosttest.Rig {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	partGroups(r)
 	r.Run(100)
-	leads, replicas := []string{first, "host-1-0"}, []string{second, third, "host-1-1", "host-1-2"}
-	for _, lead := range leads {
+	for _, lead := range leadsOfBothGroups {
 		expectMore(r, lead, "settled", 5) // entries that the other group led
 	}
 	r.Run(200)
+	return r
+}
+
+// No host restarts here, since that could mend its state, and would end its cut.
+func TestGroupsThatCannotHearEachOtherStillCountEveryEntry(t *testing.T) {
+	runParted(t).Check() // each group has counted every entry once, those that the other led too
+}
+
+func TestGroupsThatCannotHearEachOtherRecomputeWhatIsNotSettled(t *testing.T) {
+	r := runParted(t)
+	leads, replicas := leadsOfBothGroups, []string{second, third, "host-1-1", "host-1-2"}
 
 	// A host needs the other group's writes only if neither a settlement nor a replica's result comes first.
 	for _, lead := range leads {
@@ -54,7 +67,7 @@ func TestGroupsThatCannotHearEachOtherStillCountEveryEntry(t *testing.T) {
 	for _, name := range replicas {
 		r.StartHost(name)
 	}
-	r.Check() // each group has counted every entry once, those that the other led too
+	r.Check()
 }
 
 func TestAHostWithoutSettlementsAsksTheLead(t *testing.T) {

@@ -109,8 +109,9 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 // An attempt is made from cached witnesses before anybody knows of the trouble, and the group is to lead it.
 // It is heavy, so the gateway leaves it to its hosts, and does not settle it from a run of its own.
 func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
+	writePastAHungGroup(t, 1_000_000, false)
 	for range 20 {
-		if writePastAHungLead(t, 1_000_000) {
+		if writePastAHungGroup(t, 1_000_000, true) {
 			return
 		}
 	}
@@ -119,18 +120,19 @@ func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
 
 // The gateway settles a light attempt itself, so it need not come to wait for the group at all.
 func TestAKeyIsNotHeldUpByALightWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
-	writePastAHungLead(t, 0)
+	writePastAHungGroup(t, 0, false)
+	writePastAHungGroup(t, 0, true)
 }
 
-// writePastAHungLead reports whether an attempt that uses so much memory had to wait for that group.
+// writePastAHungGroup reports whether an attempt that uses so much memory had to wait for that group, which leads it or only takes part.
 // It uses a new network, since a key's chain keeps its lead.
-func writePastAHungLead(t *testing.T, memory int) bool {
+func writePastAHungGroup(t *testing.T, memory int, leads bool) bool {
 	increment := func(p *program.Program) []byte {
 		return p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()
 	}
 	counter, app := addressIn(0), addressIn(1)
 	rank := func(address common.Address) uint64 { return binary.LittleEndian.Uint64(address[12:]) } // as in predict.Run.Order
-	for rank(app) > rank(counter) {                                                                 // the group of the first claim leads
+	for (rank(app) < rank(counter)) != leads {                                                      // the group of the first claim leads
 		counter, app = addressIn(0), addressIn(1)
 	}
 	ctx, c, p := start(t, map[common.Address]cluster.Account{
@@ -150,6 +152,9 @@ func writePastAHungLead(t *testing.T, memory int) bool {
 	status, _ := p.Status()
 	if _, err := p.Send(ctx, call(counter, nil)); err != nil {
 		t.Fatalf("a transaction that needs only group 0: %v", err)
+	}
+	if !leads {
+		return false
 	}
 	if status.InState["outcome"] == 1 && (<-ended).Place.Groups[0] == 1 {
 		return true
