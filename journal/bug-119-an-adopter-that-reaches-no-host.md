@@ -25,4 +25,5 @@ No format changes, and no batch comes out differently: the list of orphans is on
 
 ## Review
 
-Nobody but its author has yet tried to break it.
+Another tester cut all three surviving gateways off from the hosts, on real processes, and killed the fourth. After 22 s each had adopted the same 17 orphans. Two were let through at once, and the third stayed cut off.
+All orphans ended within a second, and each of the 952 calls had run exactly once. By reading only: the turn is never negative, and every gateway asks many times in a turn. Nothing was found.

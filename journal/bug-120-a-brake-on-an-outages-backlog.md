@@ -28,4 +28,8 @@ A gateway that has given the group no work during the outage knows nothing of it
 
 ## Review
 
-Nobody but its author has yet tried to break it.
+What "Cost" says of an idle gateway and of a short stall is still open. On the scripted network, first transactions then wait for 9 s: `TestNoGatewayTakesADearBacklogForAnOverload` is marked as expected to fail.
+
+Another tester ran the first case on real processes, with the cheap calls at the gateway that had seen the outage, and at one that had not. The longest waits were 46 and 56 ms, in one run each.
+So the remainder did not show there, and those runs say little about the fix. By reading only: one failed question before a quiet time passes for an outage, which spares only what is in the log already.
+A flood that outlasts an outage is unbraked for a time that grows with both its rate and the outage's length.

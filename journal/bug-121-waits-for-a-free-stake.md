@@ -23,3 +23,8 @@ Both are in `internal/gateway/txpool/stakes_test.go`. On real processes the 40 c
 ## Cost
 
 While a client has such a queue, each of its transactions takes the meter's lock once more.
+
+## Review
+
+Another tester found nothing, by reading only. A queue is dropped only when it is empty, and each has its timer, so a turn that is lost costs one tick. A job that is postponed again wakes nobody, so two can't wake each other for ever.
+The changes to `nodes_test.go` only add sponsors, and leave the other tests as they were.

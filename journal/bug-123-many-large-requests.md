@@ -22,3 +22,11 @@ The turn ends before the call waits for anything.
 ## Cost
 
 One client's large requests are taken apart on half of the cores at most, and its WebSocket is not read while one of them waits for its turn. The effect on honest work was not measured.
+
+## Review
+
+Another tester sent transactions from 3,000 callers on 300 WebSockets, on real processes, in one run each. With requests of 34 KB a bystander usually waited 5 ms, and at most 0.14 s.
+With 31 KB, which take no turn, it usually waited 0.3 s, and at most 1 s. That did not grow. It is still open: `TestRequestsJustShortOfLargeDoNotAllStartAtOnce` is marked as expected to fail.
+A lower threshold would help, but ordinary batches would then stop their WebSocket, which has not been measured.
+
+By reading only: each path ends its turn before it waits for a group, for the pool or for its client.

@@ -24,4 +24,4 @@ None. After a stall of the leader they are all worked out again, once.
 
 ## Review
 
-Nobody but its author has yet tried to break it.
+Another tester found nothing, by reading: a block is kept only if its time and all blocks before it are as they would be worked out anew. A far aim was not tried on real processes.

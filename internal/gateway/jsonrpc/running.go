@@ -49,7 +49,7 @@ func newRunningReads(limit int) *runningReads {
 
 // begin returns nil if there is no room. cancel must make the read end soon, or be nil if it is never to make way.
 func (rs *runningReads) begin(client string, cancel context.CancelFunc) *runningRead {
-	if !rs.Take(client, 1) && !rs.endLingering(client, (*list.List).Back) {
+	if !rs.Take(client, 1) && !rs.endLingering(client, middle) {
 		return nil
 	}
 	r := &runningRead{client: client, cancel: cancel}
@@ -69,28 +69,40 @@ func (rs *runningReads) begin(client string, cancel context.CancelFunc) *running
 
 // endLarge has a large read make way for the sake of its memory, and reports whether there was one.
 func (rs *runningReads) endLarge(client string) bool {
-	ended := rs.endLingering(client, youngestLarge)
+	ended := rs.endLingering(client, largeNearMiddle)
 	if ended {
 		rs.Return(client, 1)
 	}
 	return ended
 }
 
-// youngestLarge passes over the only one. Otherwise, while other clients leave little room, each would end the one before it.
-func youngestLarge(lingering *list.List) (youngest *list.Element) {
-	for e := lingering.Back(); e != nil; e = e.Prev() {
+func middle(c *clientReads) *list.Element { return c.lingering.Back() }
+
+// largeNearMiddle passes over the oldest. Otherwise, while other clients leave little room, each would end the one before it.
+// It takes one of the younger half only if the older has no other, as when small reads have waited longer.
+func largeNearMiddle(c *clientReads) *list.Element {
+	var found *list.Element
+	for e := c.lingering.Back(); e != nil; e = e.Prev() {
 		if !e.Value.(*runningRead).isLarge.Load() {
 			continue
-		} else if youngest != nil {
-			return youngest
+		} else if found != nil {
+			return found
 		}
-		youngest = e
+		found = e
+	}
+	for e := c.young.Front(); e != nil && time.Since(e.Value.(*runningRead).began) >= lingerAge; e = e.Next() {
+		if !e.Value.(*runningRead).isLarge.Load() {
+			continue
+		} else if found != nil {
+			return e
+		}
+		found = e
 	}
 	return nil
 }
 
 // endLingering waits for the read that is chosen, if any, to end. The caller inherits its share.
-func (rs *runningReads) endLingering(client string, choose func(*list.List) *list.Element) bool {
+func (rs *runningReads) endLingering(client string, choose func(*clientReads) *list.Element) bool {
 	other := rs.takeLingering(client, choose)
 	if other != nil {
 		other.cancel()
@@ -99,7 +111,7 @@ func (rs *runningReads) endLingering(client string, choose func(*list.List) *lis
 	return other != nil
 }
 
-func (rs *runningReads) takeLingering(client string, choose func(*list.List) *list.Element) *runningRead {
+func (rs *runningReads) takeLingering(client string, choose func(*clientReads) *list.Element) *runningRead {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	c := rs.byClient[client]
@@ -110,7 +122,7 @@ func (rs *runningReads) takeLingering(client string, choose func(*list.List) *li
 		r := c.young.Remove(c.young.Front()).(*runningRead)
 		r.in, r.place = &c.lingering, c.lingering.PushBack(r)
 	}
-	chosen := choose(&c.lingering)
+	chosen := choose(c)
 	if chosen == nil {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 func TestReadsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
@@ -101,4 +102,45 @@ func TestLargeReadsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 			t.Errorf("%d reads and %d bytes are still counted", s.limits.Reads-s.reads.Free(), limit-s.heldBytes.Free())
 		}
 	})
+}
+
+// refusalAmid has a client send small reads that wait, and then requests that wait. After each of those it sends one that needn't.
+func refusalAmid(t *testing.T, small int, waits, needNotWait string) (refusal string) {
+	synctest.Test(t, func(t *testing.T) {
+		s, stall := newServer(t, cluster.Limits{HeldBytes: 16 << 20}, nil), make(stalled)
+		if err := s.api.Reads.RegisterName("stalled", stall); err != nil {
+			t.Fatal(err)
+		}
+		var posts sync.WaitGroup
+		for range small {
+			posts.Go(func() { post(s, "/", request(1, "stalled_wait", "")) })
+		}
+		synctest.Wait()
+		for i := 0; i < 200 && refusal == ""; i++ {
+			posts.Go(func() { post(s, "/", waits) })
+			time.Sleep(50 * time.Millisecond)
+			if _, reply := post(s, "/", needNotWait); strings.Contains(reply, `"error"`) {
+				refusal = reply
+			}
+		}
+		close(stall)
+		posts.Wait()
+	})
+	return refusal
+}
+
+func TestLargeReadsMakeWayThoughSmallOnesHaveWaitedLonger(t *testing.T) {
+	text := `"` + strings.Repeat("a", 34_000) + `"`
+	if refusal := refusalAmid(t, 300, `{"jsonrpc":"2.0","id":1,"method":"stalled_wait","unused":`+text+`}`, request(1, "test_echo", text)); refusal != "" {
+		t.Errorf("another gets %s", refusal)
+	}
+}
+
+func TestBatchesThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
+	known.Bug(t, 137)
+	echo := request(1, "test_echo", `"`+strings.Repeat("a", 1000)+`"`)
+	most := "[" + strings.Repeat(echo+",", 49)
+	if refusal := refusalAmid(t, 0, most+request(1, "stalled_wait", "")+"]", most+echo+"]"); refusal != "" {
+		t.Errorf("another gets %.200s", refusal)
+	}
 }

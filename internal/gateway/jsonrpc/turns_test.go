@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 // The start of each send stands for the time that it takes to decode and hash a large transaction.
@@ -94,4 +95,28 @@ func TestOneClientsLargeMessagesDoNotAllStartAtOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestRequestsJustShortOfLargeDoNotAllStartAtOnce(t *testing.T) {
+	known.Bug(t, 123)
+	synctest.Test(t, func(t *testing.T) {
+		var started atomic.Int64
+		decoded := make(chan struct{})
+		s := newServer(t, cluster.Limits{}, map[string]Send{
+			"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+				started.Add(1)
+				<-decoded
+				done(raw("1"), nil)
+			},
+		})
+		var posts sync.WaitGroup
+		for range 4 * runtime.GOMAXPROCS(0) {
+			posts.Go(func() { post(s, "/", request(1, "send", `"`+strings.Repeat("a", 31_000)+`"`)) })
+		}
+		if synctest.Wait(); started.Load() > int64(runtime.GOMAXPROCS(0)) {
+			t.Errorf("%d are being decoded at once", started.Load())
+		}
+		close(decoded)
+		posts.Wait()
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 // quiet is a contract that writes a slot of the caller's, so none of its keys is ever busy.
@@ -103,4 +104,34 @@ func TestAFloodIsHeldBackAgainAfterAnOutage(t *testing.T) {
 	stall()
 	n.until("the hosts have caught up", 2*time.Minute, func() bool { return n.hostsFreeAt-n.now < 1500*ms })
 	t.Log(n.now)
+}
+
+// As above, but the gateway that takes the cheap ones has not seen the hosts stand still for long.
+func TestNoGatewayTakesADearBacklogForAnOverload(t *testing.T) {
+	known.Bug(t, 120)
+	for name, c := range map[string]struct {
+		stall   time.Duration
+		gateway int
+	}{"a short stall": {2 * time.Second, 0}, "a gateway that was idle": {6 * time.Second, 1}} {
+		t.Run(name, func(t *testing.T) {
+			to := addressIn(0, "contract")
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{to: {Code: program.New().Op(vm.STOP).Bytes()}}})
+			for _, g := range n.gateways {
+				g.take(n.newAccount().call(0, to, nil)).runs(promptly)
+			}
+			n.hostsNeed, n.hostsFreeAt, n.vouchAhead = 12*ms, n.now+c.stall, true
+			var dear, cheap []*submission
+			for range 1000 {
+				dear = append(dear, n.gateways[0].takeFrom("earlier", n.newAccount().call(0, to, nil)))
+			}
+			longestOf(dear)
+			n.pass(c.stall)
+			n.hostsNeed = ms / 2
+			for range 1000 {
+				cheap = append(cheap, n.gateways[c.gateway].takeFrom("later", n.newAccount().call(0, to, nil)))
+				n.pass(5 * ms)
+			}
+			atMost(n, "the longest wait", longestOf(cheap), promptly)
+		})
+	}
 }
