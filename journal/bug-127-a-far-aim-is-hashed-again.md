@@ -24,4 +24,5 @@ None. After a stall of the leader they are all worked out again, once.
 
 ## Review
 
-Another tester found nothing, by reading: a block is kept only if its time and all blocks before it are as they would be worked out anew. A far aim was not tried on real processes.
+Another tester found nothing, by reading: a block is kept only if its time and all blocks before it are as they would be worked out anew.
+On real processes, 300 dear calls of one busy contract each logged their own block and that of the call before, rightly. A far aim was not tried there.
