@@ -18,4 +18,5 @@ So a file that lacks only a change of address is still taken, and that address h
 None.
 
 ## Review
-Only by reading. A folder that has learned no list of that version has nothing to compare, so a node with an empty disk still takes such a file.
+Only by reading. A folder that has learned no list of that version has nothing to compare, so a node with an empty disk still takes such a file,
+and keeps its list when it hears the log's. That is open, with `TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion`, which is expected to fail. No fix has been tried.

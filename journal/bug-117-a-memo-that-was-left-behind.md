@@ -33,4 +33,12 @@ With real processes: `TestTwoSequencersThatMoveBackDoNotVouchForEachOther` and `
 unless the voters were changing as they stopped: then they wait as after a loss of power.
 
 ## What the proof still assumes
-That a majority does not move at once and then return to the disks that it left. That is a majority of old disks, which is [bug 96](bug-96-a-log-goes-on-unheard.md)'s ground, as is a lone voter with one learner that does so.
+That a majority does not move at once and then return to the disks that it left. That is [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.
+
+## Review
+A tester who had not written the fix attacked it.
+- One mover passed the proof on an old disk, after a voter had come and gone: [bug 133](bug-133-a-voter-came-and-went.md).
+- The assumption above loses transactions with real processes, where the code before bug 49's fix waited. It now has its own number and test.
+- With six and seven voters, all free to move, 150 random runs of the simulation lost nothing. They were not kept.
+- By reading: a crash between the stamp and the memo leaves them different, so the next start has no lineage. With fixed voters, up to seven, a circle of vouchers is wrong only if a majority was elsewhere at once.
+- The changed tests are as strict as before. Unless all may move, `tormentWithMemos` draws the same numbers and swaps the same disk and memo. The wire golden gained only `Vouchers`.

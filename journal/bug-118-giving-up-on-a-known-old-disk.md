@@ -15,3 +15,7 @@ It runs whoever is named.
 
 ## Cost
 None.
+
+## Review
+A tester who had not written the fix read it, and reran its two tests. The check only refuses more than before, and a refusal gives up nobody at that sequencer.
+A peer that has not answered counts as whole at first, but the count is made again before the survey ends. Nothing was found.

@@ -26,6 +26,7 @@ which the promises allow. Asking the hosts does not settle it: the only other no
 
 So that takes the operator's word. `weft node give-up NAME` says what it assumes, and has each waiting sequencer count the others as all. It lasts for that life, or until the named one is heard.
 It is refused unless a majority is left whose disks are not known to be empty or old. This remainder stays in the README's known issues, with `TestAMajorityCarriesOnByItselfAfterALossOfPower`.
+So does the wait of a process that restarts amid a change of voters, with `TestRestartedProcessesGoOnAmidAChangeOfVoters`.
 
 ## Tests
 - The case that first showed it: `TestAuditAMajorityWithIntactDisksCarriesOn`.
@@ -42,7 +43,7 @@ One small write to memory after each sync of the Raft log, and a message a secon
 
 ## What the proof assumes
 - No machine's memory is put back. A running process that is put back was never safe either.
-- No majority runs elsewhere at once, and then returns to machines that have not been restarted, with the disks that it left there. See [bug 117](bug-117-a-memo-that-was-left-behind.md).
+- No majority runs elsewhere at once, and then returns to machines that have not been restarted, with the disks that it left there. See [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.
 
 ## Attempts that failed
 The checksum of the last record of the Raft log's files was rejected as the memo. It would pass a folder whose snapshot had been put back, and the simulation could not cover it.
@@ -57,3 +58,5 @@ A tester who had not written the fix attacked the proof and the command.
 - With one of three dead, and two of five, any of the rest were killed and restarted at random, some sixty times under load. The log went on each time, and the counter was right.
 - By reading: the Raft log is synced as it is read, so the memo never names a write that a loss of power could take; and a start that can't open the memo ends its lineage.
 - The changed tests are as strict as before. Without memos the simulation draws what it drew. Deleting the memo in `TestDeadSequencerIsMovedByHand` and in the lab's loss of power keeps the wait that they tested, and the check of the promises has become stricter.
+
+A second tester looked for losses where the code before this fix would have waited, and found two: [bug 133](bug-133-a-voter-came-and-went.md), which is fixed, and [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.

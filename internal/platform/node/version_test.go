@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/lab/known"
 )
 
 func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
@@ -34,5 +35,18 @@ func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
 	}
 	if err := start(rest); err != nil {
 		t.Errorf("with the log's own list: %v", err)
+	}
+}
+
+// An empty folder has no list to compare the file with, and the log's list is then no newer than the file's.
+func TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion(t *testing.T) {
+	known.Bug(t, 112)
+	c := nodetest.New(t, cluster.Shape{Gateways: 2})
+	c.File.Version = 1
+	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-1" })
+	env := c.Start("sequencer-0", idle)
+	err := env.Learn(&protocol.Roster{Log: 1, Version: 1, Nodes: rest})
+	if roster, _ := env.Roster(); err == nil && len(roster.Nodes) != len(rest) {
+		t.Error("it has heard the log's list, and keeps the removed gateway on its own")
 	}
 }

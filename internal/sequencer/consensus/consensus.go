@@ -158,7 +158,8 @@ func (n *Node) Tick() {
 	if n.recovery.surveyed {
 		n.tickElection()
 	}
-	if n.ticks%announceTicks == 0 {
+	if n.ticks%announceTicks == 0 || n.continuity.due {
+		n.continuity.due = false
 		n.announce()
 	}
 }

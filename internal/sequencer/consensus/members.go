@@ -81,7 +81,10 @@ func (n *Node) changesVoters() bool {
 func (n *Node) applyChange(encoded []byte) []byte {
 	var change pb.ConfChange
 	must(proto.Unmarshal(encoded, &change))
-	n.setMembers(n.raft.ApplyConfChange(&change))
+	before := slices.Sorted(slices.Values(n.members.Voters))
+	if n.setMembers(n.raft.ApplyConfChange(&change)); !slices.Equal(before, slices.Sorted(slices.Values(n.members.Voters))) {
+		n.forgetLineages()
+	}
 	return change.Context
 }
 

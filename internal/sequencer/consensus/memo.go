@@ -20,7 +20,7 @@ const announceTicks = 100
 // But the node may have run on another machine since, and have come back to the disk that it left here. So the lives on one machine
 // share a Lineage, and a quorum must vouch for that. A life elsewhere has made promises only if it was surveyed or vouched
 // for. Either takes so many peers that one of them is in this quorum, and each of them has stopped vouching for any other lineage.
-// That peer may have left its memo behind too, and the voters may have changed: see vouchedFor.
+// That peer may have left its memo behind too, and the voters may have changed: see vouchedFor and forgetLineages.
 // The caller must not give a Lineage with a disk that has been used elsewhere since.
 type Memo struct {
 	// Lineage is set once the disk has all that earlier lives promised.
@@ -38,13 +38,14 @@ type continuity struct {
 	Memo
 	kept    Memo // as Output last gave it
 	settled bool // this life has recovered, durably
+	due     bool // a challenge is new, this node's or a peer's, so it announces at the next tick
 
 	heard      map[uint64]bool      // the peers whose lineage this life has heard itself
 	challenges map[uint64]challenge // for each peer that was not vouched for
 	echoes     map[uint64]uint64    // each peer's last challenge to this node
 }
 
-// A challenge is a number that a peer can know only if it was running after a survey of one of its lives.
+// A challenge is a number that a peer can know only if it was running after a survey of one of its lives, or a change of voters.
 type challenge struct{ life, number uint64 }
 
 // recall takes the memo of the last life, if the disk bears it out.
@@ -133,14 +134,34 @@ func (n *Node) vouch(peer uint64, survey *protocol.Survey) bool {
 		return !n.changesVoters()
 	}
 	c.setLineage(peer, 0)
-	if last := c.challenges[peer]; last.life != survey.Life {
-		c.challenges[peer] = challenge{survey.Life, cmp.Or(last.number, n.recovery.life) + 1}
+	if c.challenges[peer].life != survey.Life {
+		n.drawChallenge(peer, survey.Life)
 	}
 	return false
 }
 
+func (n *Node) drawChallenge(peer, life uint64) {
+	challenges := n.continuity.challenges
+	challenges[peer] = challenge{life, cmp.Or(challenges[peer].number, n.recovery.life) + 1}
+}
+
+// forgetLineages ends all vouching until the peers have been heard again. Among other voters a life elsewhere
+// may have done without this node, and a later change may bring back the voters that its old disk names.
+func (n *Node) forgetLineages() {
+	c := &n.continuity
+	if c.challenges == nil { // the node is reading its disk, and the memo has allowed for all that is there
+		return
+	}
+	c.Peers = nil
+	for peer := range n.known {
+		n.drawChallenge(peer, c.challenges[peer].life)
+	}
+	c.due = true
+}
+
 // hearLineage takes a peer's announcement, unless that may have left before the survey of another life.
 func (c *continuity) hearLineage(peer uint64, report *protocol.Report) {
+	c.due = c.due || c.echoes[peer] != report.Challenge
 	c.echoes[peer] = report.Challenge
 	if wanted := c.challenges[peer].number; report.Lineage != 0 && (wanted == 0 || report.Echo == wanted) {
 		c.setLineage(peer, report.Lineage)

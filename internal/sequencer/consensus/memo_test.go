@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/lab/known"
 )
 
 // withMemos returns a settled world whose machines keep their memos.
@@ -386,4 +388,68 @@ func TestADiskThatIsKnownToBeOldGivesUpNoLearner(t *testing.T) {
 		t.Error("it was not refused")
 	}
 	w.stall(first)
+}
+
+// A survey among the voters after the change need not have met a quorum of those before it, so nobody vouches.
+func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
+	known.Bug(t, 49)
+	w, leader, others := withMemos(t, 1, 3)
+	added := w.add()
+	if _, err := leader.ProposeChange(pb.ConfChangeAddLearnerNode, added.id, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.progress(w.machines...)
+	if _, err := leader.ProposeChange(pb.ConfChangeAddNode, added.id, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.serve(leader)
+	leader.Node = nil
+	w.tick() // the others save the change, and never hear that it is committed
+	w.start(others[0])
+	w.progress(added, others[0], others[1])
+}
+
+// While there were four voters, a life elsewhere did not need the laggard. Now there are the same three again.
+func TestNobodyVouchesAcrossAChangeThatWasUndone(t *testing.T) {
+	for _, bySnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("by a snapshot: ", bySnapshot), func(t *testing.T) {
+			w, holder, others := withMemos(t, 1, 3)
+			mover, laggard, added := others[0], others[1], w.add()
+			change := func(kind pb.ConfChangeType, quorum ...*machine) {
+				if _, err := holder.ProposeChange(kind, added.id, nil); err != nil {
+					t.Fatal(err)
+				}
+				w.progress(quorum...)
+			}
+			change(pb.ConfChangeAddLearnerNode, w.machines...)
+			left, late := machine{disk: mover.disk, memo: mover.memo}, Message{From: mover.id, Report: mover.report(laggard.id)}
+			if bySnapshot {
+				w.isolate(laggard)
+				change(pb.ConfChangeAddNode, holder, mover, added)
+			} else {
+				mover.Node = nil
+				change(pb.ConfChangeAddNode, holder, laggard, added)
+				w.isolate(laggard)
+			}
+			w.move(mover)
+			change(pb.ConfChangeRemoveNode, holder, mover)
+			if added.Node = nil; bySnapshot {
+				for range 5 {
+					w.tick()
+				}
+				holder.compact()
+			}
+			w.cut[[2]uint64{holder.id, laggard.id}], w.cut[[2]uint64{laggard.id, holder.id}] = false, false
+			w.progress(holder, laggard)
+			laggard.Step(late)
+			w.isolate(laggard)
+			w.progress(holder, mover)
+
+			w.part(mover, laggard)
+			w.moveBack(mover, left)
+			w.stall(mover)
+			w.heal()
+			w.progress(holder, mover, laggard)
+		})
+	}
 }

@@ -46,7 +46,9 @@ func (n *Node) remember(s Stored) error {
 			return err
 		}
 		n.handed = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
-		n.setMembers(meta.ConfState)
+		if n.setMembers(meta.ConfState); meta.GetIndex() > 1 { // it may stand for any changes
+			n.forgetLineages()
+		}
 		n.out.Committed = append(n.out.Committed, Record{n.handed, Restored, s.Snapshot.Data, n.members})
 	}
 	if s.State != nil {

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/known"
 )
 
 // announced is long enough for sequencers to have told each other their lineages.
@@ -117,4 +118,51 @@ func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
 	n.do(launch.Start, "sequencer-1", "sequencer-2")
 	saved.bump(n, 1)
 	saved.check(n, 0)
+}
+
+// Two of three move at once, and return to the machines and disks that they left. Their memos fit each other, and know nothing of the move.
+func TestAMajorityThatMovesBackDoesNotVouchForItself(t *testing.T) {
+	known.Bug(t, 132)
+	n := logStart(t, devnet.Config{Shape: logTiny})
+	var saved logSaved
+	saved.bump(n, 2)
+	time.Sleep(announced)
+	holder, others := n.roles()
+	forgetful, laggard := others[0], others[1]
+	forgetfulBack, laggardBack := n.leave(forgetful), n.leave(laggard)
+	n.rejoin(others...)
+	laggardBack(true) // its disk lacks no transaction that it has saved
+	saved.bump(n, 4)
+
+	n.do(launch.Pause, holder)
+	forgetfulBack(true)
+	n.do(launch.Start, others...)
+	n.keepsWaiting(forgetful, holder, &saved)
+}
+
+// One of three moves while there is a fourth voter, which is then removed again. The laggard never runs at the same time as it does.
+func TestNobodyVouchesOnceASequencerHasComeAndGone(t *testing.T) {
+	n := logStart(t, devnet.Config{Shape: logTiny})
+	var saved logSaved
+	saved.bump(n, 2)
+	time.Sleep(announced)
+	holder, others := n.roles()
+	mover, laggard := others[0], others[1]
+	back := n.leave(mover)
+	n.weft("node", "add", "sequencer-3", "--role", "sequencer")
+	n.do(launch.Kill, laggard)
+	n.rejoin(mover)
+	saved.bump(n, 1)
+	n.do(launch.Pause, mover)
+	n.rejoin(laggard)
+	n.weft("node", "remove", "sequencer-3")
+	saved.bump(n, 1)
+	n.do(launch.Kill, laggard)
+	n.do(launch.Resume, mover)
+	saved.bump(n, 4)
+
+	n.do(launch.Pause, holder)
+	back(true)
+	n.do(launch.Start, others...)
+	n.keepsWaiting(mover, holder, &saved)
 }

@@ -1,0 +1,26 @@
+# Bug 132: a majority of sequencers that moves at once, and returns to the disks that it left, vouches for itself
+
+**Open.** The fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md) brought it in: before that, they waited.
+
+## How it shows
+A tester of the fix of [bug 117](bug-117-a-memo-that-was-left-behind.md) showed it with real processes, twice in two runs, with the memos' files swapped as a move would.
+Two of three sequencers ran on other machines at the same time, and transactions were saved. Then the third was paused, and the two were started on their first machines, which had not been restarted, with the disks left there.
+They elected a leader that lacked those transactions, and a host's proof stopped the log. With no such node in reach it would go on, as in [bug 96](bug-96-a-log-goes-on-unheard.md).
+By reading, a lone voter with one learner can do the same.
+
+That is a majority of disks put back, which is more than the promises cover. But it is not bug 96 alone, since here a sequencer that has everything could have been waited for.
+
+## What it costs a user
+In three more runs, with the host and the gateway up, a read of the counter got an error and never an old value, both before and after the third sequencer was resumed. The log stayed stopped.
+`weft recover --log` then brought back all four transactions with the same receipts: from the third sequencer's folder alone, from the moved disk alone, and from all four folders together. Those runs were not kept as a test.
+
+## Why it is not fixed
+The two have the same disks and memos as if their processes had only been stopped for that time, and so must do the same in both cases.
+The proof could demand a voucher that has kept running. That would bring back bug 49 wherever all the remaining processes restart together, as four of five do in `TestAuditAMajorityWithIntactDisksCarriesOn`.
+By reading it is not enough either: a voucher that was surveyed elsewhere, and promised nothing there, passes its own proof at home and keeps its stale memo. Only switching the proof off closes it.
+
+So the proof stays, because the old bug was worse. Bug 49 stopped the network for good after one death and one restart of a process. This takes a majority of old disks,
+the log stops once it hears a node that knows better, and the transactions can be had back. A bound on how long a memo counts would narrow it, and has not been tried.
+
+## Test
+`TestAMajorityThatMovesBackDoesNotVouchForItself`, which is expected to fail. With one of the two bringing its own disk, it is `TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody`, which passes.
