@@ -31,3 +31,5 @@ A tester read each order in which the two sides can be given, and ran the test a
 - Two sides with the same transaction in the same block counted as equal. Their verdicts are now compared too.
 - If the first try had taken a deposed leader's teams, and that leader's clock was ahead, a repeat kept them.
 - A survivor of the old log that ran beyond the recovered end may have a later clock than a new log that has just begun. Its teams would then be preferred in another recovery.
+
+Another tester showed the third on real processes. It is [bug 134](bug-134-an-old-logs-teams.md), and mended.

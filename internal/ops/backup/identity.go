@@ -64,6 +64,14 @@ func (id identity) knows(log uint64) bool {
 	return before || log == id.Log
 }
 
+// rank is higher for a log that ran later, up to this one. It is 0 for any other.
+func (id identity) rank(log uint64) uint64 {
+	if log == id.Log {
+		return math.MaxUint64
+	}
+	return id.Past[log]
+}
+
 func (b *Backup) settings() common.Hash {
 	facts, _ := json.Marshal([]any{b.Cluster.ChainID, b.Cluster.Groups, b.Cluster.Genesis}) // they came from JSON
 	return crypto.Keccak256Hash(facts)

@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -118,7 +119,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err != nil {
 		return nil, err
 	}
-	teams, err := p.newestTeams()
+	teams, err := p.newestTeams(former)
 	if err != nil {
 		return nil, err
 	}
@@ -265,22 +266,26 @@ func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
 }
 
 // newestTeams returns the backup's teams, or a surviving sequencer's if those are newer.
-// Each log's clock goes on from the one before, so a survivor counts whichever of them it has.
-func (p *plan) newestTeams() (savedTeams, error) {
+// former is the last log that is known to have run. A survivor of one before it counts too.
+func (p *plan) newestTeams(former identity) (savedTeams, error) {
 	teams, err := p.loadTeams()
 	for _, r := range p.survivors {
 		beaten := slices.ContainsFunc(p.survivors, func(o *remnant) bool { return o.log == r.log && isFurther(o.raft.End, r.raft.End) }) // a deposed leader's clock may be ahead
-		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || teams.yieldTo(r)) {
+		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || teams.yieldTo(r, former)) {
 			teams, err = savedTeams{time.Unix(int64(r.raft.Head.Time), 0), export, r.log, r.raft.End}, nil
 		}
 	}
 	return teams, err
 }
 
-// yieldTo reports whether a survivor's teams are newer.
-func (teams savedTeams) yieldTo(r *remnant) bool {
-	if teams.Log == r.log {
+// yieldTo reports whether a survivor's teams are newer. Clocks don't tell which of two logs is the later:
+// a recovered log's goes on from the teams that it was given, and a survivor of the old one may have run far beyond those.
+func (teams savedTeams) yieldTo(r *remnant, former identity) bool {
+	switch saved, offered := former.rank(teams.Log), former.rank(r.log); {
+	case teams.Log == r.log && teams.End != protocol.LogEnd{}:
 		return isFurther(r.raft.End, teams.End)
+	case teams.Log != 0 && saved != offered:
+		return offered > saved
 	}
 	return r.raft.Teams.ClockMs > teams.Export.ClockMs
 }

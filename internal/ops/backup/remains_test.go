@@ -73,7 +73,7 @@ func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
 	deposed.log, deposed.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 300}
 	best.log, best.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 200}
 	p := &plan{recovery: &recovery{Backup: &Backup{FS: vfs.NewMem(), Dir: "/"}, survivors: remnants{deposed, best}}}
-	if teams, err := p.newestTeams(); err != nil || teams.Export != best.raft.Teams {
+	if teams, err := p.newestTeams(identity{Log: 7}); err != nil || teams.Export != best.raft.Teams {
 		t.Errorf("got %+v, %v", teams.Export, err)
 	}
 	for _, order := range []remnants{{deposed, best}, {best, deposed}} { // each in a recovery of its own
@@ -82,7 +82,7 @@ func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
 		for i := range order {
 			var err error
 			p.survivors = order[i : i+1]
-			if teams, err = p.newestTeams(); err == nil {
+			if teams, err = p.newestTeams(identity{Log: 7}); err == nil {
 				err = p.root().in(teamsFile).writeChecked(teams)
 			}
 			if err != nil {
@@ -91,6 +91,24 @@ func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
 		}
 		if teams.Export.ClockMs != best.raft.Teams.ClockMs {
 			t.Errorf("after two recoveries: %+v", teams.Export)
+		}
+	}
+}
+
+func TestTheTeamsComeFromTheLatestLogThatRan(t *testing.T) {
+	former := identity{Log: 9, Past: map[uint64]uint64{7: 100, 8: 200, 5: 0}} // 5 was a try that never ran
+	for _, c := range []struct {
+		saved, offered uint64
+		clockMs        int64 // the survivor's; the backup's is 200
+		yields         bool
+	}{
+		{9, 7, 300, false}, {8, 7, 300, false}, {7, 5, 300, false}, {9, 9, 100, false}, {0, 9, 100, false},
+		{7, 9, 100, true}, {7, 8, 100, true}, {9, 9, 300, true}, {0, 9, 300, true},
+	} {
+		survivor := raftRemnant(t, 1, 1, 10)
+		survivor.log, survivor.raft.Teams = c.offered, &protocol.TeamsExport{ClockMs: c.clockMs}
+		if teams := (savedTeams{Export: &protocol.TeamsExport{ClockMs: 200}, Log: c.saved}); teams.yieldTo(survivor, former) != c.yields {
+			t.Errorf("%+v does not hold", c)
 		}
 	}
 }

@@ -21,7 +21,7 @@ const teamsFile = "teams"
 type savedTeams struct {
 	Time   time.Time
 	Export *protocol.TeamsExport
-	// Log and End say from which survivor's Raft log a recovery took them. They are zero if the leader gave them.
+	// Log is whose they are, or 0 in an old file. End is that of the survivor's Raft log from which a recovery took them, or zero if the leader gave them.
 	Log uint64
 	End protocol.LogEnd
 }
@@ -47,7 +47,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	if err := k.root().in(cluster.FileName).writeJSON(&file); err != nil {
 		return err
 	}
-	teams := savedTeams{Time: time.Now()}
+	teams := savedTeams{Time: time.Now(), Log: k.id.Log}
 	if teams.Export, _, err = peers.AskLeader(ctx, k.net, protocol.ExportTeams, &protocol.None{}); err != nil {
 		return fmt.Errorf("asking for the teams: %w", err)
 	}
