@@ -28,3 +28,8 @@ The same tester found [bug 124](bug-124-a-store-given-up-for-read-errors.md). Re
 
 The changed tests are as strict as before. `TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage` has the same steps, some now in a function. `TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` only waits for more pruning.
 In `lab/checker`, `NoGroup` excuses nobody, and `Gateways` is empty for every older fault. The chaos tests of hanging disks, partial cuts and a long outage passed nine runs of nine, on cores that other tests were using too.
+
+A second tester ran the test, which showed [bug 136](bug-136-damage-among-a-last-stores-keys.md). Its three older cases were as strict as before: they have the same faults and demands, and only wait for one more segment to be sealed.
+
+One doubt is from reading. History claims all before a damaged segment, but a page of `Replay` that reaches into that segment fails as a whole. If the log still has the rest, a host might give up its store and then stop a page short.
+One try on real processes, with rot in the newest segment, did not show it: the host kept its store.

@@ -20,3 +20,8 @@ It runs them on all its cores (`resultPage`, in `history/serve.go`). The node mu
 ## Cost
 
 While a host is built, history's writer and its answers share the cores with it.
+
+## Review
+
+A tester read `resultPage`: each record that is taken is finished, a failure fails the whole page, and a short page ends at its last result. No hole was found.
+On real processes, only the rebuilding of an archive host in `TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap` was run, and its old values were right.

@@ -19,3 +19,7 @@ It reads the file again each time. If that can't be read, or names another netwo
 ## Cost
 
 The file is read every 20 s.
+
+## Review
+
+A tester ran the test again. The rest was by reading only: a file that is half written, of another network or with another store leaves the last good settings, and the teams are still saved. No hole was found.

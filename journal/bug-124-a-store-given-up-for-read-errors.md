@@ -18,3 +18,8 @@ The case with `strace` was run again, and the host came back with its state. The
 
 ## Cost
 `StockReply` has a new field.
+
+## Review
+
+A tester started a group's only host under `strace` for eight seconds, with history away. It failed the reads of the tables, of the manifest, of the `.log` files or of all files with `EIO`; the opening or `stat` of the tables with `EIO`;
+and reads with `EUCLEAN` or `ETIMEDOUT`. In all eight cases the host kept its store, by waiting or by exiting, and then came back with its state. Real damage at the start did cost a last store: [bug 136](bug-136-damage-among-a-last-stores-keys.md).

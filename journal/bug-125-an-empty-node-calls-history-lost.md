@@ -21,3 +21,8 @@ so clients get "history is unavailable for now", with no advice to skip blocks. 
 ## Cost
 
 Such a read takes 5 s to fail. If the other node is lost for good, the answer stays the same until that node is removed.
+
+## Review
+
+By reading only: the fix changes nothing but an error's code and text, and no claim on which others prune. No loss or wrong answer was found.
+While a node awaits a copy, blocks that were dropped on purpose are also called "unavailable for now", until the copy arrives or the other node is removed.

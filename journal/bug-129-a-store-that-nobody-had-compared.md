@@ -15,3 +15,7 @@ After it opens a store, a host asks up to six times while some replica is too sl
 
 ## Cost
 A host starts up to 2.5 s later if a replica is paused or cut off, and no other is as far as itself. After that it goes on alone, as it must: it may be its group's last.
+
+## Review
+
+By reading only: the tries end after six, and at once when the host stops. Only the first comparison of an open store is repeated. One replica that is as far as the host is enough, since a difference from it stops the host's answers. No hole was found.

@@ -46,13 +46,21 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 			return err
 		}
 	}
+	unfiltered := h.retrying || scrubber.Damage() != nil
 	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
 		Log:          h.env.Log,
 		Group:        h.env.Self.Group,
 		Contradicted: h.contradicted,
+		Unfiltered:   unfiltered,
 	})
-	if errors.Is(err, store.ErrCorrupt) && errors.Is(err, syscall.EIO) && !(&replica{host: h}).canReplaceUnopened(ctx) {
-		return fmt.Errorf("%w: %v", errLastCopy, err) // the disk may yet come back, and the store be whole
+	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
+	unread := errors.Is(err, syscall.EIO)
+	h.retrying = errors.Is(err, store.ErrCorrupt) && (!unfiltered || unread) && !(&replica{host: h}).canReplaceUnopened(ctx)
+	if h.retrying {
+		if !unread {
+			h.damage = err
+		}
+		return fmt.Errorf("%w: %v", errLastCopy, err)
 	} else if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type host struct {
 	misled bool
 	// damage is what broke a store that is to be opened again.
 	damage error
+	// retrying says that the store has just failed to open, and nothing could replace it.
+	retrying bool
 }
 
 // Run is the host's role.

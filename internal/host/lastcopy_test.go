@@ -1,7 +1,9 @@
 package host_test
 
 import (
+	"crypto/rand"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -19,7 +22,9 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
@@ -188,4 +193,43 @@ func TestAStoreIsNotGivenUpForADamagedOne(t *testing.T) {
 			t.Fatal("it has set its store aside, and can get no other")
 		}
 	}
+}
+
+// A store's keys are all read when it opens, but only to make later reads quicker.
+func TestTheLastStoreOutlivesDamageAmongItsKeys(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	disk := r.FS(first)
+	options := database.Options(disk, slog.New(slog.DiscardHandler), func(error) {})
+	options.DisableAutomaticCompactions = true
+	db, err := database.Open(stateDir, compat.Store, options)
+	noError(t, err)
+	before, err := disk.List(stateDir)
+	noError(t, err)
+	for range 1000 { // that nobody uses
+		noError(t, db.Set([]byte("n\xff\xff\xff\xff"+rand.Text()), []byte(rand.Text()), pebble.NoSync))
+	}
+	noError(t, db.Flush())
+	noError(t, db.Close())
+	after, err := disk.List(stateDir)
+	noError(t, err)
+	fresh := after[slices.IndexFunc(after, func(file string) bool { return strings.HasSuffix(file, ".sst") && !slices.Contains(before, file) })]
+	file, err := disk.OpenReadWrite(stateDir+"/"+fresh, vfs.WriteCategoryUnspecified)
+	noError(t, err)
+	_, err = file.WriteAt([]byte("rotten"), 20_000)
+	noError(t, err)
+	noError(t, file.Close())
+
+	r.StartHost(first)
+	goal := r.Last() + 200
+	r.Until("it serves on", func() bool {
+		if _, err := disk.Stat(nodetest.Dir + "/" + host.AsideFolder); err == nil {
+			t.Fatal("it has set its group's last store aside")
+		}
+		return r.Last() >= goal && strings.Contains(r.Env(first).NotReady(), "serves what it can")
+	})
 }

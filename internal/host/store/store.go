@@ -47,6 +47,8 @@ type Options struct {
 	// CacheBytes bounds the memory for cached blocks and unflushed writes.
 	// It is taken only as it is used.
 	CacheBytes int64
+	// Unfiltered is for a store that may be damaged. It does without the filter, for which all keys are read.
+	Unfiltered bool
 }
 
 // A Store is an open folder.
@@ -93,7 +95,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, classify(err)
 	}
-	s.db = db
+	s.db, s.buffer.filter.full = db, options.Unfiltered
 	h := &head{epochs: []entry.Position{0}}
 	s.reached.Store(new(protocol.Proof))
 	if _, err = s.lookup(headKey, h.decode); err == nil {

@@ -82,10 +82,9 @@ func TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 
 			n.do(launch.Kill, "archive-0")
 			dir := launch.NodeFolder(n.dir, "archive-0")
-			tables, _ := filepath.Glob(filepath.Join(dir, "state", "*.sst"))
-			blobs, _ := filepath.Glob(filepath.Join(dir, "state", "*.blob"))
+			blobs, _ := filepath.Glob(filepath.Join(dir, "state", "*.blob")) // they have that code; in a table, the bit could hit the counter itself
 			size := func(path string) int { info, _ := os.Stat(path); return int(info.Size()) }
-			largest := slices.MaxFunc(append(tables, blobs...), func(a, b string) int { return size(a) - size(b) })
+			largest := slices.MaxFunc(blobs, func(a, b string) int { return size(a) - size(b) })
 			data, err := os.ReadFile(largest)
 			n.must(err)
 			data[len(data)/3] ^= 1

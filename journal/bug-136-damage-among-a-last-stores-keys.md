@@ -1,0 +1,19 @@
+# Bug 136: one flipped bit among its keys cost a last store
+
+## How it showed
+A tester of the fix of [bug 124](bug-124-a-store-given-up-for-read-errors.md) ran the case `UnnoticedRot` of `TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap` on a busy machine, and it failed six times in thirteen.
+The test flips a bit in the archive host's largest file. In the five failures whose files were kept, that was a table, and not a file of code. The host moved its store to `state.aside` as it started, and history could not build another.
+
+## Cause
+A store reads its keys when it opens, to fill a filter that only makes reads quicker. One damaged block among them kept it from opening, and a store that did not open was given up unasked, unless the error was `EIO`.
+
+## Fix
+If nothing can replace a store that does not open, the host opens it again without that filter, and it serves what it can (`useStore`, in `host/disk.go`). So does any store with known damage. Only one that still does not open is set aside.
+
+## Tests
+`TestTheLastStoreOutlivesDamageAmongItsKeys` fails without the fix. Three of the networks that had failed were started again with their damaged stores, and each host kept its store.
+
+The test that showed it now flips its bit in the largest file of code, as it meant to. In a table the bit may hit the very counter that the test reads, which no host could then give.
+
+## Cost
+Such a store reads more slowly until it is replaced or its host restarts. A store that does not open may wait for one reading of history before it is set aside.
