@@ -8,7 +8,7 @@ The test flips a bit in the archive host's largest file. In the five failures wh
 A store reads its keys when it opens, to fill a filter that only makes reads quicker. One damaged block among them kept it from opening, and a store that did not open was given up unasked, unless the error was `EIO`.
 
 ## Fix
-If nothing can replace a store that does not open, the host opens it again without that filter, and it serves what it can (`useStore`, in `host/disk.go`). So does any store with known damage. Only one that still does not open is set aside.
+If nothing can replace a store that does not open, the host opens it again without that filter and without compactions, and it serves what it can (`useStore`, in `host/disk.go`). Any store with known damage does without the filter. Only one that still does not open is set aside.
 
 ## Tests
 `TestTheLastStoreOutlivesDamageAmongItsKeys` fails without the fix. Three of the networks that had failed were started again with their damaged stores, and each host kept its store.
@@ -16,4 +16,10 @@ If nothing can replace a store that does not open, the host opens it again witho
 The test that showed it now flips its bit in the largest file of code, as it meant to. In a table the bit may hit the very counter that the test reads, which no host could then give.
 
 ## Cost
-Such a store reads more slowly until it is replaced or its host restarts. A store that does not open may wait for one reading of history before it is set aside.
+Such a store grows, and reads more and more slowly, until it is replaced or its host restarts. A store that does not open may wait for one reading of history before it is set aside.
+
+## Attempts that failed
+Leaving out only the filter was not enough: in one run of the test a compaction was due, and met the damage while the store opened.
+
+## Review
+One doubt is from reading: a last store whose damage is met by a compaction only after it has opened is opened again each second, with compactions, and may get little done.

@@ -46,16 +46,18 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 			return err
 		}
 	}
-	unfiltered := h.retrying || scrubber.Damage() != nil
+	damaged := scrubber.Damage() != nil
+	lastTry := h.retrying && damaged
 	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
 		Log:          h.env.Log,
 		Group:        h.env.Self.Group,
 		Contradicted: h.contradicted,
-		Unfiltered:   unfiltered,
+		Unfiltered:   h.retrying || damaged,
+		Uncompacted:  lastTry,
 	})
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
 	unread := errors.Is(err, syscall.EIO)
-	h.retrying = errors.Is(err, store.ErrCorrupt) && (!unfiltered || unread) && !(&replica{host: h}).canReplaceUnopened(ctx)
+	h.retrying = errors.Is(err, store.ErrCorrupt) && (!lastTry || unread) && !(&replica{host: h}).canReplaceUnopened(ctx)
 	if h.retrying {
 		if !unread {
 			h.damage = err

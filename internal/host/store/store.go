@@ -49,6 +49,8 @@ type Options struct {
 	CacheBytes int64
 	// Unfiltered is for a store that may be damaged. It does without the filter, for which all keys are read.
 	Unfiltered bool
+	// Uncompacted is for one whose damage has kept it from opening. A compaction that met the damage would break it again.
+	Uncompacted bool
 }
 
 // A Store is an open folder.
@@ -90,6 +92,9 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	tuned := tune(fs, options, func(err error) { s.corrupt(err) })
 	defer tuned.Cache.Unref()
+	if options.Uncompacted {
+		tuned.DisableAutomaticCompactions, tuned.L0StopWritesThreshold = true, 1<<30
+	}
 	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/8)
 	db, err := database.Open(dir, compat.Store, tuned)
 	if err != nil {
