@@ -15,7 +15,7 @@ To find the block of a position, a relay likewise decoded the whole entry, uncha
 - The sequencers admit no gap, so a sender's first attempts are in the order of their nonces. The relay bisects for the first nonce that was untried at the position, and walks back from there, over only those that were then under way.
 - It finds a position's block by bisecting the blocks.
 - It counts nonces on half its cores at most, and says how long each took.
-- The gateway makes both requests at the client's turn, and charges them: a relay's answer to the account of lookups, and history's, by its time, to that of searches.
+- The gateway makes both requests at the client's turn, and charges them: a relay's answer to the account of lookups, and history's, by [the time that it reports](bug-135-a-wait-is-charged-as-work.md), to that of searches.
 
 ## Tests
 

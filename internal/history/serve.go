@@ -68,9 +68,10 @@ func (h *historian) serve() {
 	})
 	firstNonces := h.env.Cluster.GenesisNonces()
 	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
+		began := time.Now()
 		sent, err := h.catalog.Sent(ctx, request.Address, request.At)
 		sent = max(sent, firstNonces[request.Address]) // no segment has those
-		return &protocol.SenderReply{Nonce: sent, Pending: sent}, err
+		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
 	handle(h, protocol.Entries, h.entries)
 	handle(h, protocol.Replay, inTurn(semaphore.NewWeighted(replaysAtOnce), h.replayGroup))

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // The relay here answers at once, but says that each count has taken an hour.
@@ -50,5 +51,43 @@ func TestNoncesAndPointsAreChargedToTheirClient(t *testing.T) {
 			}
 			cancel()
 		}
+	}
+}
+
+// History here is slow to answer, as after a pause, and says what little work it has done, or how much.
+func TestAClientPaysForHistorysWorkAndNotForItsSilence(t *testing.T) {
+	const silence = 2 * time.Second
+	nodes := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1})
+	nodes.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
+		protocol.Sender.Handle(env.Server, func(context.Context, *protocol.SenderRequest) (*protocol.SenderReply, error) {
+			return nil, rpc.Errorf(rpc.Pruned, "ask history")
+		})
+		<-ctx.Done()
+		return nil
+	})
+	dear := common.Address{2}
+	nodes.StartAll(cluster.History, func(ctx context.Context, env *node.Env) error {
+		protocol.Sender.Handle(env.Server, func(_ context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
+			if request.Address == dear {
+				return &protocol.SenderReply{WorkMicros: time.Hour.Microseconds()}, nil
+			}
+			time.Sleep(silence)
+			return &protocol.SenderReply{WorkMicros: 1}, nil
+		})
+		<-ctx.Done()
+		return nil
+	})
+	work := share.NewWork(1)
+	c := New(nodes.Dial("gateway-0"), work)
+	for address, owes := range map[common.Address]bool{{1}: false, dear: true} {
+		client := address.Hex()
+		if _, err := c.countSent(identity.With(t.Context(), client), &protocol.SenderRequest{Address: address, At: 5}); err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), silence/2)
+		if err := work.Pay(ctx, client, 0); (err != nil) != owes {
+			t.Errorf("the next read of the client that asked for %v got %v", address, err)
+		}
+		cancel()
 	}
 }

@@ -26,6 +26,8 @@ const (
 	byteCost  = 2 * time.Nanosecond
 	// claimCost is the same for one claim of an entry that is looked up. An entry may have thousands.
 	claimCost = 500 * time.Nanosecond
+	// oldLookupCost is the least that a lookup in history is charged, since it may have to read and unpack a part of a segment.
+	oldLookupCost = time.Millisecond
 	// lookupsAtOnce allows a client thousands of receipts a second.
 	lookupsAtOnce = 64
 	// An entry that can use no more than smallOutcomeGas can emit no more than 64 KiB. Its outcome counts as an ordinary call.
@@ -120,7 +122,8 @@ func (c *Chain) blockAt(ctx context.Context, request *protocol.BlockRequest) (*p
 }
 
 // askLogInTurn is peers.AskLog for a client. A relay's reply is charged as a lookup, so that a client's
-// sends, which need its nonce, don't wait for its searches. History's is charged as a search, by the time that it takes.
+// sends, which need its nonce, don't wait for its searches. History's is charged as a search.
+// Neither is charged by the gateway's clock, which would also count the wait for a node that is paused.
 func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc.Method[Request, Reply], request *Request,
 	patience time.Duration, costOf func(*Reply) time.Duration) (reply *Reply, old bool, err error) {
 	reply, err = inTurn(ctx, c.lookups, method, func(ctx context.Context) (*Reply, time.Duration, error) {
@@ -134,12 +137,11 @@ func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc
 		return reply, false, err
 	}
 	reply, err = inTurn(ctx, c.work, method, func(ctx context.Context) (*Reply, time.Duration, error) {
-		began := time.Now()
 		reply, err := peers.AskHistory(ctx, c.network, method, request)
 		if err != nil { // history may be down, and then has done no work
 			return nil, RequestCost, err
 		}
-		return reply, time.Since(began), nil
+		return reply, max(costOf(reply), oldLookupCost), nil
 	})
 	return reply, true, err
 }

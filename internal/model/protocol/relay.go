@@ -211,7 +211,7 @@ type SenderReply struct {
 	Nonce      uint64
 	Unsettled  []Summary
 	Pending    uint64 // the first nonce that has no attempt at all in the relay's log
-	WorkMicros int64  // that a relay took to find this
+	WorkMicros int64  // that a relay or history took to find this
 }
 
 // A CodeRequest names code.
