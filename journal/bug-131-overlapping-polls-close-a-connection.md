@@ -19,3 +19,8 @@ The tester's case then had no error in 7,082 polls.
 
 ## Cost
 None. No format or message changed.
+
+## Review
+
+A tester who had not written the fix attacked it, by reading only, and found nothing. A poll that finds nothing can't move the cursor to the lease's first event, since it would have found that.
+A lease that was broken is not granted again while another is finishing, so a reply that has been written is never overlooked. A poll that is left with no event gives its lease back without moving the cursor.

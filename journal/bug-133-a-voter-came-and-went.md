@@ -22,4 +22,6 @@ After a change of voters, or a snapshot from the leader, a sequencer vouches for
 At first the voters were compared in the order given, and a new challenge waited for the next announcement, a second later. `TestAuditAMajorityWithIntactDisksCarriesOn` then failed, as it restarts sequencers just after the founding.
 
 ## Review
-Nobody but its author has attacked this fix.
+A tester who had not written the fix attacked it, by reading and in the simulation only.
+- One mover still passed the proof on an old disk, in two ways, and a committed record was replaced: [bug 139](bug-139-vouched-for-among-other-voters.md).
+- By reading: the lineages are forgotten in the memo before the change or the snapshot reaches the disk, so a restart just after either does not bring one back.

@@ -21,3 +21,8 @@ Nothing else in `gateway/chain` charges by the gateway's clock. A node that stal
 ## Cost
 
 The millisecond is an estimate, and was not measured. On a distant bucket, finding an old position's block takes longer than it is charged. No format changed.
+
+## Review
+
+A tester who had not written the fix attacked it, by reading only, and found nothing beyond what is said above. History that reports no time, as an older release does, costs the millisecond.
+History times the count by its own clock, so a wait for a slow bucket within it is charged too. That was not tried.

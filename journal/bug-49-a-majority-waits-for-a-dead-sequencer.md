@@ -60,3 +60,4 @@ A tester who had not written the fix attacked the proof and the command.
 - The changed tests are as strict as before. Without memos the simulation draws what it drew. Deleting the memo in `TestDeadSequencerIsMovedByHand` and in the lab's loss of power keeps the wait that they tested, and the check of the promises has become stricter.
 
 A second tester looked for losses where the code before this fix would have waited, and found two: [bug 133](bug-133-a-voter-came-and-went.md), which is fixed, and [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.
+A third found [bug 139](bug-139-vouched-for-among-other-voters.md) in the simulation, which is fixed.

@@ -38,6 +38,7 @@ type continuity struct {
 	Memo
 	kept    Memo // as Output last gave it
 	settled bool // this life has recovered, durably
+	changed bool // the voters may have changed in this life, so they are not those of the disk that it began with
 	due     bool // a challenge is new, this node's or a peer's, so it announces at the next tick
 
 	heard      map[uint64]bool      // the peers whose lineage this life has heard itself
@@ -152,7 +153,7 @@ func (n *Node) forgetLineages() {
 	if c.challenges == nil { // the node is reading its disk, and the memo has allowed for all that is there
 		return
 	}
-	c.Peers = nil
+	c.Peers, c.changed = nil, true
 	for peer := range n.known {
 		n.drawChallenge(peer, c.challenges[peer].life)
 	}
@@ -175,7 +176,7 @@ func (c *continuity) hearLineage(peer uint64, report *protocol.Report) {
 // then none of them has run elsewhere, since the first to do so has surveyed one of the others at home.
 // And a survey among other voters may have missed this quorum, so they must be those of the disk, with no change under way.
 func (n *Node) vouchedFor(voters []uint64) bool {
-	if n.continuity.Lineage == 0 || !slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(n.members.Voters))) {
+	if n.continuity.Lineage == 0 || n.continuity.changed || !slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(n.members.Voters))) {
 		return false
 	}
 	missing := len(voters)/2 + 1

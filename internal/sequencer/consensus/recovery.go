@@ -120,8 +120,10 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 
 func (n *Node) report(peer uint64) *protocol.Report {
 	r, last, s := &n.recovery, n.last(), n.raft.BasicStatus()
+	// A leader that is changing the voters can't say who they are: an earlier life of the peer may have seen that change committed.
+	leads := s.Lead == n.ID && !n.changesVoters()
 	report := &protocol.Report{
-		OwnLife: r.life, Term: s.GetTerm(), Leads: s.Lead == n.ID, Last: last, Commit: max(s.GetCommit(), r.commit),
+		OwnLife: r.life, Term: s.GetTerm(), Leads: leads, Last: last, Commit: max(s.GetCommit(), r.commit),
 		Surveyed: r.surveyed, Floor: r.floor, Members: *n.members, Forgot: n.continuity.Forgot,
 		Challenge: n.continuity.challenges[peer].number, Echo: n.continuity.echoes[peer],
 	}

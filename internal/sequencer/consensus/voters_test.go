@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// quiet lets what is under way arrive, and proposes nothing.
+func (w *world) quiet(ticks int) {
+	for range ticks {
+		w.tick()
+	}
+}
+
+// Only the mover knew that a fourth voter had been removed. Elsewhere, on an empty disk, it would survey two of the four, and miss the laggard.
+func TestASurveyDoesNotRelyOnALeaderThatIsChangingTheVoters(t *testing.T) {
+	w, mover, others := withMemos(t, 1, 4)
+	holder, removed, laggard := others[0], others[1], others[2]
+	w.isolate(laggard)
+	end, err := mover.ProposeChange(pb.ConfChangeRemoveNode, removed.id, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.serve(mover)
+	for _, message := range w.flight {
+		w.deliver(message)
+	}
+	w.flight, w.cut[[2]uint64{mover.id, holder.id}], w.cut[[2]uint64{mover.id, removed.id}] = nil, true, true
+	w.quiet(3)
+	if mover.applied.Index < end.Index || holder.applied.Index >= end.Index {
+		t.Fatal("setting up: the mover alone should know of the removal")
+	}
+	left := machine{disk: mover.disk, memo: mover.memo}
+	mover.Node, w.flight = nil, nil
+
+	// The laggard votes, and is cut off again before it gets a record.
+	w.heal()
+	holder.Step(Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &mover.id, Term: new(holder.Status().Term)}})
+	for holder.Status().Leader != holder.id {
+		for _, m := range others {
+			w.serve(m)
+		}
+		flight := w.flight
+		w.flight = nil
+		for _, message := range flight {
+			w.deliver(message)
+		}
+	}
+	w.isolate(laggard)
+	mover.disk, mover.memo = Stored{}, nil
+	w.start(mover)
+	w.run(200)
+
+	w.part(mover, laggard)
+	w.moveBack(mover, left)
+	w.run(500) // the world fails the test if the two replace a committed record
+	w.heal()
+	w.progress(holder, mover, laggard)
+}
+
+// The laggard's word was no quorum among the four voters of the mover's disk. It is none either once that has caught up to a removal.
+func TestAVoucherDoesNotCountAmongLaterVoters(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 4)
+	mover, removed, laggard := others[0], others[1], others[2]
+	w.isolate(laggard)
+	left := w.move(mover)
+	if _, err := holder.ProposeChange(pb.ConfChangeRemoveNode, removed.id, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.progress(holder, mover)
+	removed.Node = nil
+	w.quiet(5)
+	last, _ := holder.Propose([]byte("saved by two"))
+	w.serve(holder)
+	w.serve(holder)
+	holder.compact()
+	if w.quiet(5); w.end != last.Index || holder.disk.State.GetCommit() != last.Index-1 {
+		t.Fatal("setting up: the holder's disk should not say that its last record is committed")
+	}
+
+	w.flight, w.seeds = nil, holder.members.Voters
+	w.start(holder)
+	w.moveBack(mover, left)
+	survey(holder, mover, laggard)
+	w.cut[[2]uint64{mover.id, laggard.id}], w.cut[[2]uint64{laggard.id, mover.id}] = false, false
+	for i := 0; mover.last().Index < last.Index-1; i++ { // it gets the snapshot, and not the record after that
+		if i > 2000 {
+			t.Fatal("setting up: no snapshot came")
+		}
+		holder.Tick()
+		mover.Tick()
+		w.serve(holder)
+		w.serve(mover)
+		w.serve(laggard)
+		flight := w.flight
+		w.flight = nil
+		for _, message := range flight {
+			w.deliver(message)
+		}
+	}
+	w.flight = nil
+	w.part(mover, laggard)
+	w.run(500) // the world fails the test if the two replace that record
+	w.heal()
+	w.progress(holder, mover, laggard)
+}
+
+// One node moves among three machines, with its disk or to what is there, while voters come and go. No other disk is ever old.
+// Besides the world's checks, the mover must never pass its proof where it has missed a life that took part elsewhere.
+func TestRandomMovesWhileVotersChange(t *testing.T) {
+	for seed := range *seeds / 15 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, _, _ := withMemos(t, seed, 3+int(seed%3))
+			for len(w.machines) < 6 {
+				w.add()
+			}
+			w.loss, w.delay = 0.1*w.rand.Float64(), 0.7*w.rand.Float64()
+			mover, at, left, missed := w.machines[0], 0, [3]machine{}, [3]bool{}
+			for range 300 {
+				m := w.machines[w.rand.IntN(len(w.machines))]
+				switch fault := w.rand.IntN(20); {
+				case m.Node == nil || fault == 0:
+					w.start(m)
+				case fault == 1:
+					m.Node = nil
+				case fault == 2:
+					w.isolate(m)
+				case fault <= 4:
+					w.cut[[2]uint64{m.id, uint64(1 + w.rand.IntN(len(w.machines)))}] = true
+				case fault <= 6:
+					for _, m := range w.machines {
+						if m.Node != nil {
+							m.compact()
+						}
+					}
+				case fault == 7:
+					m.Resign()
+				case fault <= 10:
+					left[at] = machine{disk: mover.disk, memo: mover.memo}
+					at = (at + 1 + w.rand.IntN(2)) % 3
+					if w.rand.IntN(3) == 0 { // the stamp then ends the lineage
+						left[at] = machine{disk: mover.disk}
+					}
+					w.moveBack(mover, left[at])
+				case fault <= 16:
+					w.changeAtRandom(m)
+				default:
+					w.heal()
+				}
+				for range w.rand.IntN(1 << w.rand.IntN(9)) {
+					snapshot := m.disk.Snapshot
+					if w.run(1); mover.Node != nil {
+						if missed[at] && mover.vouchedFor(mover.newestMembers().Voters) {
+							t.Fatalf("the mover is vouched for by %v on an old disk: %+v", mover.vouchers(), mover.members)
+						}
+						if mover.recovery.surveyed {
+							here := missed[at] && !mover.continuity.settled
+							missed = [3]bool{true, true, true}
+							missed[at] = here
+						}
+					}
+					if m.disk.Snapshot != snapshot && w.rand.IntN(2) == 0 {
+						w.start(m)
+					}
+				}
+			}
+			t.Log(w.end, "records,", w.counts)
+		})
+	}
+}
+
+// changeAtRandom has each leader propose to add, promote or remove m. At least three voters stay, and one who is removed may come again.
+func (w *world) changeAtRandom(m *machine) {
+	for _, leader := range w.machines {
+		if leader.Node == nil || !leader.Leading() {
+			continue
+		}
+		kind := pb.ConfChangeAddLearnerNode
+		if slices.Contains(leader.members.Learners, m.id) {
+			kind = pb.ConfChangeAddNode
+		} else if slices.Contains(leader.members.Voters, m.id) {
+			if kind = pb.ConfChangeRemoveNode; len(leader.members.Voters) <= 3 || m.id == 1 {
+				continue
+			}
+		}
+		if _, err := leader.ProposeChange(kind, m.id, nil); err == nil {
+			w.counts["changes"]++
+		}
+	}
+}
