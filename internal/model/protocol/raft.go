@@ -66,7 +66,7 @@ type Report struct {
 	Round    uint64 // likewise
 	OwnLife  uint64 // the sender's
 	Term     uint64
-	Leads    bool
+	Leads    bool // and has no change of voters under way
 	Last     LogEnd
 	Commit   uint64 // the highest index that the sender knows, or was told, to be committed
 	Surveyed bool   // the sender has finished its own survey

@@ -111,7 +111,7 @@ func TestAVoucherDoesNotCountAmongLaterVoters(t *testing.T) {
 // One node moves among three machines, with its disk or to what is there, while voters come and go. No other disk is ever old.
 // Besides the world's checks, the mover must never pass its proof where it has missed a life that took part elsewhere.
 func TestRandomMovesWhileVotersChange(t *testing.T) {
-	for seed := range *seeds / 15 {
+	for seed := uint64(20); seed < 20+*seeds/15; seed++ { // 23 showed bug 139
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, _, _ := withMemos(t, seed, 3+int(seed%3))
