@@ -15,3 +15,6 @@ The backup's teams always say whose they are, and those of a log that ran later 
 
 ## Cost
 None. Teams that an earlier release saved name no log, and are compared by the clock until the backup next saves them.
+
+## Review
+A tester who had not written the fix read the change, ran nothing, and found nothing. `TestTheTeamsComeFromTheBestRaftLog` only has a new argument, and is as strict as before.

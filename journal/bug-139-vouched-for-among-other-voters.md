@@ -17,11 +17,12 @@ In the first case the life elsewhere counted among earlier voters than those of 
 - Once a sequencer has applied a change of voters, or taken a snapshot from the leader, it is not vouched for in that life.
 
 Why that should be enough: take the first life elsewhere that took part, and the voters of the disk at home. If it counted among those, it met a voucher. If among later ones, a quorum without the mover had saved the next change,
-so one of the vouchers has that in its log or has applied it, and does not vouch. If among earlier ones, no leader could speak for them, so it heard everybody. This is an argument, and the third that was thought whole.
+so one of the vouchers has that in its log or has applied it, and does not vouch. If among earlier ones, no leader could speak for them, so it heard everybody. The argument assumes that no majority is elsewhere at once, which is [bug 132](bug-132-a-majority-moves-and-returns.md).
 
 ## Tests
 `TestASurveyDoesNotRelyOnALeaderThatIsChangingTheVoters` and `TestAVoucherDoesNotCountAmongLaterVoters`. In each, a committed record was replaced before the fix.
 `TestRandomMovesWhileVotersChange` moves one sequencer among three machines, amid changes of voters, one-way cuts and restarts just after a snapshot. It also fails if a proof passes wrongly and nothing happens to be lost.
+Before the fix it showed the second case in one seed of 100, and never the first, so it is a weak search. After it, 300 seeds passed, and 120 with two movers among five to seven voters, which were not kept.
 
 ## Cost
 A sequencer that starts amid a change of voters waits for its commit, or to hear all. One that has taken a snapshot while it recovers, and then loses the only holder of its floor, waits for that one,
