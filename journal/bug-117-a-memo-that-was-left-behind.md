@@ -33,7 +33,7 @@ With real processes: `TestTwoSequencersThatMoveBackDoNotVouchForEachOther` and `
 unless the voters were changing as they stopped: then they wait as after a loss of power.
 
 ## What the proof still assumes
-That a majority does not move at once and then return to the disks that it left. That is [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.
+That a majority does not move at once and then return to the disks that it left. That is [bug 132](bug-132-a-majority-moves-and-returns.md), for which the proof is now off.
 
 ## Review
 A tester who had not written the fix attacked it.

@@ -1,5 +1,8 @@
 # Bug 49: a majority of sequencers with whole disks waited for a dead one for ever
 
+**Open.** The proof that is described below has been switched off, because it could lose saved records: see [bug 132](bug-132-a-majority-moves-and-returns.md). `weft node give-up` remains.
+`TestAuditAMajorityWithIntactDisksCarriesOn` and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` are expected to fail, and the check of the promises reports this wait as a limit.
+
 ## How it showed
 A reviewer of the log found it, and the documents admitted it. Of three sequencers one was dead, and another's process restarted. Nothing was saved again. So too with four of five up.
 
@@ -43,7 +46,7 @@ One small write to memory after each sync of the Raft log, and a message a secon
 
 ## What the proof assumes
 - No machine's memory is put back. A running process that is put back was never safe either.
-- No majority runs elsewhere at once, and then returns to machines that have not been restarted, with the disks that it left there. See [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.
+- No majority runs elsewhere at once, and then returns to machines that have not been restarted, with the disks that it left there. See [bug 132](bug-132-a-majority-moves-and-returns.md), for which the proof is now off.
 
 ## Attempts that failed
 The checksum of the last record of the Raft log's files was rejected as the memo. It would pass a folder whose snapshot had been put back, and the simulation could not cover it.
@@ -59,5 +62,5 @@ A tester who had not written the fix attacked the proof and the command.
 - By reading: the Raft log is synced as it is read, so the memo never names a write that a loss of power could take; and a start that can't open the memo ends its lineage.
 - The changed tests are as strict as before. Without memos the simulation draws what it drew. Deleting the memo in `TestDeadSequencerIsMovedByHand` and in the lab's loss of power keeps the wait that they tested, and the check of the promises has become stricter.
 
-A second tester looked for losses where the code before this fix would have waited, and found two: [bug 133](bug-133-a-voter-came-and-went.md), which is fixed, and [bug 132](bug-132-a-majority-moves-and-returns.md), which is open.
+A second tester looked for losses where the code before this fix would have waited, and found two: [bug 133](bug-133-a-voter-came-and-went.md), which is fixed, and [bug 132](bug-132-a-majority-moves-and-returns.md), for which the proof is now off.
 A third found [bug 139](bug-139-vouched-for-among-other-voters.md) in the simulation, which is fixed.

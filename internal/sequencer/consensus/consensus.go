@@ -38,6 +38,9 @@ type Config struct {
 	Committed uint64
 	// Memo is the last that Output gave on this machine, or nil. An earlier one must never be given.
 	Memo *Memo
+	// TrustMemo lets a node go on with only a quorum, on the proof that Memo describes. No sequencer sets it, because that
+	// proof is wrong if a majority has been on other machines at once (bug 132). Without it a memo only tells a disk that is old.
+	TrustMemo bool
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
 

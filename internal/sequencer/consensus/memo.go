@@ -13,6 +13,7 @@ import (
 const announceTicks = 100
 
 // A Memo lets a node prove, after a restart of its process, that it has forgotten nothing. Then it needs to hear only a quorum.
+// That proof is switched off: see Config.TrustMemo.
 //
 // The caller keeps it where no copy of the disk reaches, and where it ends with the machine's power. It is brought up to date
 // before anything leaves the node. So it covers every promise that was made on this machine, and a disk that has End has kept them all.
@@ -57,7 +58,7 @@ func (n *Node) recall(memo *Memo, stored Stored) {
 	case memo == nil:
 	case !n.has(memo.End):
 		c.Forgot = true
-	case memo.Lineage == 0:
+	case memo.Lineage == 0 || !n.TrustMemo:
 		c.Forgot = c.Forgot || memo.Forgot
 	default:
 		c.Lineage, c.Peers = memo.Lineage, memo.Peers

@@ -192,3 +192,25 @@ func (w *world) changeAtRandom(m *machine) {
 		}
 	}
 }
+
+// The laggard runs elsewhere only long enough to answer the mover's survey, so the disk that it returns to lacks nothing.
+func TestALaggardThatAnsweredFromElsewhereVouchesForNobody(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 3)
+	w.wary = true // without this a committed record is replaced
+	mover, laggard := others[0], others[1]
+	leftMover, leftLaggard := machine{disk: mover.disk, memo: mover.memo}, machine{disk: laggard.disk, memo: laggard.memo}
+	w.flight, w.cut[[2]uint64{laggard.id, holder.id}], w.cut[[2]uint64{holder.id, laggard.id}] = nil, true, true
+	mover.memo, laggard.memo = nil, nil
+	w.start(mover)
+	w.start(laggard)
+	w.progress(holder, mover)
+	if laggard.recovery.surveyed {
+		t.Fatal("setting up: the laggard has taken part")
+	}
+
+	w.flight = nil
+	w.part(holder)
+	w.moveBack(laggard, leftLaggard)
+	w.moveBack(mover, leftMover)
+	w.stall(mover)
+}

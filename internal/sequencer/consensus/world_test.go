@@ -33,6 +33,7 @@ type world struct {
 	trace  uint32
 	counts map[string]int
 	memos  bool // the machines keep them; otherwise each start follows a loss of power
+	wary   bool // the nodes that start do not trust them, as no sequencer does
 }
 
 type machine struct {
@@ -64,7 +65,7 @@ func (w *world) add() *machine {
 }
 
 func (w *world) start(m *machine) {
-	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
+	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, TrustMemo: !w.wary, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -9,11 +9,13 @@ import (
 
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/known"
 )
 
 // README.md: with "a minority of the sequencers" lost, "the network carries on". In each case here a majority
 // runs, and no disk has forgotten anything.
 func TestAuditAMajorityWithIntactDisksCarriesOn(t *testing.T) {
+	known.Bug(t, 49)
 	for _, c := range []struct{ sequencers, dead, restarted int }{
 		{3, 1, 0}, // the control
 		{3, 1, 1},

@@ -4,6 +4,7 @@ package log_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/known"
 )
 
 // announced is long enough for sequencers to have told each other their lineages.
@@ -39,6 +39,19 @@ func (n *logNet) rejoin(names ...string) {
 	n.do(launch.Start, names...)
 	for _, name := range names {
 		if !n.ready(name, 30*time.Second) {
+			n.t.Fatalf("%s did not rejoin", name)
+		}
+	}
+}
+
+// rejoinWithout is rejoin where the leader has lost its quorum, and may resign before the sequencer has heard it.
+func (n *logNet) rejoinWithout(name, absent string) {
+	n.t.Helper()
+	n.do(launch.Start, name)
+	for deadline := time.Now().Add(30 * time.Second); !n.ready(name, time.Second); {
+		if strings.HasPrefix(n.readyz(n.do(launch.Status, name)[0]), "waiting to hear from") {
+			n.weft("node", "give-up", absent)
+		} else if time.Now().After(deadline) {
 			n.t.Fatalf("%s did not rejoin", name)
 		}
 	}
@@ -122,7 +135,6 @@ func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
 
 // Two of three move at once, and return to the machines and disks that they left. Their memos fit each other, and know nothing of the move.
 func TestAMajorityThatMovesBackDoesNotVouchForItself(t *testing.T) {
-	known.Bug(t, 132)
 	n := logStart(t, devnet.Config{Shape: logTiny})
 	var saved logSaved
 	saved.bump(n, 2)
@@ -151,10 +163,10 @@ func TestNobodyVouchesOnceASequencerHasComeAndGone(t *testing.T) {
 	back := n.leave(mover)
 	n.weft("node", "add", "sequencer-3", "--role", "sequencer")
 	n.do(launch.Kill, laggard)
-	n.rejoin(mover)
+	n.rejoinWithout(mover, laggard)
 	saved.bump(n, 1)
 	n.do(launch.Pause, mover)
-	n.rejoin(laggard)
+	n.rejoinWithout(laggard, mover)
 	n.weft("node", "remove", "sequencer-3")
 	saved.bump(n, 1)
 	n.do(launch.Kill, laggard)

@@ -116,6 +116,7 @@ func TestGivingUpASequencerAfterALossOfPower(t *testing.T) {
 
 // Until it is removed, which takes a leader, a sequencer that was added may have been given a vote.
 func TestASequencerThatWasAddedAndNeverRanStopsNoRestart(t *testing.T) {
+	known.Bug(t, 49)
 	shape := logTiny
 	shape.Sequencers = 1
 	n := logStart(t, devnet.Config{Shape: shape})
@@ -125,7 +126,15 @@ func TestASequencerThatWasAddedAndNeverRanStopsNoRestart(t *testing.T) {
 	n.do(launch.Kill, "sequencer-0")
 	n.do(launch.Start, "sequencer-0")
 	saved.bump(n, 1)
+}
 
+func TestGivingUpASequencerThatWasAddedAndNeverRan(t *testing.T) {
+	shape := logTiny
+	shape.Sequencers = 1
+	n := logStart(t, devnet.Config{Shape: shape})
+	var saved logSaved
+	saved.bump(n, 2)
+	n.addAbsent("sequencer-1")
 	n.powerOff("sequencer-0")
 	n.do(launch.Start, "sequencer-0")
 	n.waitsFor("sequencer-0", "sequencer-1")
