@@ -30,7 +30,7 @@ func (e *Env) OpenMemo() *Memo {
 	}
 	m, err := openMemo(e.memoPath, e.Dir)
 	if err != nil {
-		e.Log.Warn("this node can keep nothing in its machine's memory, so it will treat each restart as a loss of power", "err", err)
+		e.Log.Warn("this node can keep nothing in its machine's memory, so it can't notice that its disk is old", "err", err)
 	}
 	return m
 }

@@ -15,7 +15,6 @@ import (
 // README.md: with "a minority of the sequencers" lost, "the network carries on". In each case here a majority
 // runs, and no disk has forgotten anything.
 func TestAuditAMajorityWithIntactDisksCarriesOn(t *testing.T) {
-	known.Bug(t, 49)
 	for _, c := range []struct{ sequencers, dead, restarted int }{
 		{3, 1, 0}, // the control
 		{3, 1, 1},
@@ -24,6 +23,9 @@ func TestAuditAMajorityWithIntactDisksCarriesOn(t *testing.T) {
 		{5, 1, 4}, // only their processes: for a loss of power, see TestGivingUpASequencerAfterALossOfPower
 	} {
 		t.Run(fmt.Sprintf("of %d, %d dead, %d restarted", c.sequencers, c.dead, c.restarted), func(t *testing.T) {
+			if c.restarted > 0 {
+				known.Bug(t, 49)
+			}
 			shape := logSmall
 			shape.Sequencers, shape.Replicas = c.sequencers, 1
 			n := logStart(t, devnet.Config{Shape: shape})

@@ -49,10 +49,11 @@ func (n *logNet) rejoinWithout(name, absent string) {
 	n.t.Helper()
 	n.do(launch.Start, name)
 	for deadline := time.Now().Add(30 * time.Second); !n.ready(name, time.Second); {
+		if time.Now().After(deadline) {
+			n.t.Fatalf("%s did not rejoin", name)
+		}
 		if strings.HasPrefix(n.readyz(n.do(launch.Status, name)[0]), "waiting to hear from") {
 			n.weft("node", "give-up", absent)
-		} else if time.Now().After(deadline) {
-			n.t.Fatalf("%s did not rejoin", name)
 		}
 	}
 }
