@@ -33,3 +33,4 @@ Bug 49 is open again for restarts of a process: they wait as after a loss of pow
 
 Two tests changed with it. `TestNobodyVouchesOnceASequencerHasComeAndGone` now gives up the absent sequencer if the leader has resigned before a restarted one heard it, which was a race.
 The half of `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` that still holds is `TestGivingUpASequencerThatWasAddedAndNeverRan`.
+And `TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog`, of bug 105, restarts two sequencers while the third is dead. It now gives that one up, as an operator would; its assertions are the same.

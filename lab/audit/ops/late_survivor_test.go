@@ -87,6 +87,12 @@ func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
 	n.do(launch.Kill, deposed+",role:gateway")
 	senders.Wait()
 	n.do(launch.Start, strings.Join(others, ",")+",role:gateway")
+	for _, name := range others { // they have restarted, so they wait for the third
+		if !n.within(time.Minute, func() bool { return strings.Contains(n.says(name), "waiting to hear from") }) {
+			t.Fatalf("%s says %q", name, n.says(name))
+		}
+	}
+	n.weft("node", "give-up", deposed, "--cluster", n.ClusterFile)
 	receipt := n.count(counter)
 	n.do(launch.Kill, launch.All)
 
