@@ -1,0 +1,240 @@
+// Package testnet runs a network of real processes for one test, with the means to break it and to be its client and its operator.
+//
+//	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2}}, testnet.WithLinks)
+//	mend := n.Links.Part(n.Role(cluster.Lane), n.Role(cluster.Host))
+//	n.Client(0).Call("eth_sendRawTransactionSync", testnet.Call(contract, nil))
+//
+// A step that goes wrong while a test sets its scene ends the test. Methods named Try return the error instead.
+// Everything that is started here ends with the test. The tests that use it are in lab/cases.
+package testnet
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/fault"
+)
+
+// Patience bounds the waits that are not what a test is about.
+const Patience = time.Minute
+
+// A Net is a running network. After Stop, Launch makes it another.
+type Net struct {
+	*devnet.Network
+	T        *testing.T
+	Dir      string
+	Operator *peers.Network // calls nodes with the operator's certificate
+	Links    *Links         // nil without WithLinks
+	Disks    *Disks         // nil without WithDisks
+	Crashes  atomic.Int64   // how often a node has ended by itself
+
+	Binary   func() string // the path of weft, which is built at the first call
+	nodes    string        // the program that the nodes run
+	env      []string
+	mayExit  bool
+	machines map[string]*launch.Control // only in a network from Init
+}
+
+// An Option is a way in which a network differs from that of weft dev.
+type Option func(*Net)
+
+// WithLinks runs every link between nodes through Net.Links.
+func WithLinks(n *Net) {
+	var err error
+	n.nodes, err = devnet.BuildLab(n.T.Context(), n.T.TempDir())
+	n.Must(err)
+	n.Links = newLinks(n.T)
+	n.env = append(n.env, fault.Variable+"="+n.Links.listener.Addr().String())
+}
+
+// Distant is WithLinks, and delays each way of the connections that one node makes.
+func Distant(name string, delay time.Duration) Option {
+	return func(n *Net) {
+		WithLinks(n)
+		n.Links.change(func() { n.Links.delays[name] = delay })
+	}
+}
+
+// NodesMayExit is for tests that damage nodes or give them cause to stop. Otherwise a node that ends by itself fails the test.
+func NodesMayExit(n *Net) { n.mayExit = true }
+
+func newNet(t *testing.T) *Net {
+	n := &Net{T: t}
+	n.Binary = sync.OnceValue(func() string {
+		path, err := devnet.Build(t.Context(), t.TempDir())
+		n.Must(err)
+		return path
+	})
+	return n
+}
+
+// Start launches a dev network, in a folder of the test's unless the config names one, and waits until every node is ready.
+func Start(t *testing.T, config devnet.Config, options ...Option) *Net {
+	t.Helper()
+	n := newNet(t)
+	for _, option := range options {
+		option(n)
+	}
+	if n.nodes == "" {
+		n.nodes = n.Binary()
+	}
+	if config.Dir == "" {
+		config.Dir = t.TempDir()
+	}
+	n.Launch(config)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
+	defer cancel()
+	n.Must(n.WaitReady(ctx, launch.All))
+	return n
+}
+
+// Launch is weft dev without its wait.
+func (n *Net) Launch(config devnet.Config) {
+	n.T.Helper()
+	config.Binary, config.Env = n.nodes, slices.Concat(config.Env, n.env)
+	config.OnCrash = func(p launch.Process) {
+		if n.Crashes.Add(1) <= 3 && !n.mayExit {
+			n.T.Errorf("%s crashed (%s):\n%s", p.Name, p.Exit, p.LogTail(30))
+		}
+	}
+	network, err := devnet.Launch(config)
+	n.Must(err)
+	n.T.Cleanup(func() {
+		if n.T.Failed() && n.Network == network {
+			n.describe()
+		}
+		_, _ = network.Do(context.Background(), launch.Kill, launch.All) // a node whose disk hangs would not stop gently
+		network.Stop()
+	})
+	n.Network, n.Dir = network, config.Dir
+	if n.Links != nil {
+		n.Links.introduce(network.File.Nodes)
+	}
+	n.Operator = n.Dial()
+}
+
+// describe logs why nodes are not ready.
+func (n *Net) describe() {
+	processes, _ := n.Network.Do(context.Background(), launch.Status, launch.All)
+	for _, p := range processes {
+		if why := notReady(p.Ops); why != "" {
+			n.T.Logf("  %-12s %s: %.200s", p.Name, p.State, why)
+		}
+	}
+}
+
+// Dial returns an operator who goes by the cluster file as it is now.
+func (n *Net) Dial() *peers.Network {
+	n.T.Helper()
+	operator, err := node.Dial(n.ClusterFile)
+	n.Must(err)
+	n.T.Cleanup(operator.Close)
+	return operator
+}
+
+// Must ends the test if a step of its setting has failed.
+func (n *Net) Must(err error) {
+	n.T.Helper()
+	if err != nil {
+		n.T.Fatalf("setting up: %v", err)
+	}
+}
+
+// Do acts on some targets, as weft dev's subcommands do. In a network from Init, the target is one node's name.
+func (n *Net) Do(action launch.Action, targets ...string) []launch.Process {
+	n.T.Helper()
+	control := n.Control
+	if n.machines != nil {
+		control = n.machines[n.Node(targets[0]).Machine()]
+	}
+	processes, err := control.Do(context.Background(), action, strings.Join(targets, ","))
+	n.Must(err)
+	return processes
+}
+
+// Restart gives some nodes a cold start, so that they answer from their disks.
+func (n *Net) Restart(target string) {
+	n.T.Helper()
+	n.Do(launch.Kill, target)
+	n.Do(launch.Start, target)
+	n.AwaitReady(target)
+}
+
+// AwaitReady waits until every node of a target is ready.
+func (n *Net) AwaitReady(target string) {
+	n.T.Helper()
+	if n.machines != nil {
+		n.Until(target+" is ready", func() bool { return notReady(n.Node(target).Ops) == "" })
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.T.Context(), Patience)
+	defer cancel()
+	n.Must(n.WaitReady(ctx, target))
+}
+
+// Process returns a node's process, which may have ended.
+func (n *Net) Process(name string) launch.Process {
+	n.T.Helper()
+	return n.Do(launch.Status, name)[0]
+}
+
+// Node returns what File says of a node.
+func (n *Net) Node(name string) cluster.Node {
+	n.T.Helper()
+	found, err := n.File.Node(name)
+	n.Must(err)
+	return found
+}
+
+// Role returns the names of File's nodes of a role.
+func (n *Net) Role(role cluster.Role) (names []string) {
+	for _, member := range n.File.WithRole(role) {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+// Hosts returns the names of File's hosts of a group.
+func (n *Net) Hosts(g entry.Group) []string {
+	return slices.DeleteFunc(n.Role(cluster.Host), func(name string) bool { return n.Node(name).Group != g })
+}
+
+// Log returns what a node has logged, in all its starts.
+func (n *Net) Log(name string) string {
+	text, _ := os.ReadFile(n.Process(name).Log)
+	return string(text)
+}
+
+// Within reports whether something comes to hold in time.
+func Within(limit time.Duration, holds func() bool) bool {
+	return poll(limit, 50*time.Millisecond, holds)
+}
+
+func poll(limit, every time.Duration, holds func() bool) bool {
+	for deadline := time.Now().Add(limit); !holds(); time.Sleep(every) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// Until waits for something that the test needs.
+func (n *Net) Until(what string, holds func() bool) {
+	n.T.Helper()
+	if !Within(Patience, holds) {
+		n.T.Fatalf("setting up: waited in vain until %s", what)
+	}
+}
