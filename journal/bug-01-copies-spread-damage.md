@@ -28,7 +28,7 @@ the promises ask for one whole copy.
 
 ## Tests
 
-- With real processes: `TestAuditOneFlippedBitSpreadsToEveryRelay` in `lab/audit/log`; `TestAuditOneFlippedBitIsNotCopiedToEveryRelay` and `…EveryReplica` in `lab/audit/hosts`.
+- With real processes: `TestOneFlippedBitDoesNotSpreadAsSequencersAreReplaced` in `lab/cases/log`; `TestOneFlippedBitIsNotCopiedToEveryRelay` and `…EveryReplica` in `lab/cases/hosts`.
 - `internal/platform/database`: `TestVerifyFindsAFlippedBitAnywhere`, `TestAScrubFindsDamageAndRemembersItUntilItIsGone`.
 - `internal/platform/snapshot`: `TestADamagedSourceIsToldAndLeft`, `TestLeavesNoFolderIfEverySourceIsDamaged`.
 - `internal/relay`: `TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives`, `TestADamagedArchiveIsNotGivenUpForOneThatHasLess`.

@@ -24,7 +24,7 @@ Such a sequencer still votes. Its Raft log is whole, and without its vote the lo
 
 ## Tests
 
-- With real processes, in `lab/audit/log`: `TestAuditReplacingEachSequencersDiskInTurn`, `TestAuditCrashJustAfterReplacingTheSequencer`.
+- With real processes, in `lab/cases/log`: `TestReplacingEachSequencersDiskInTurnLosesNothing`, `TestACrashJustAfterReplacingTheSequencerLosesNothing`.
 - `TestEachDiskMayBeReplacedOnceTheLastIsReady` in `internal/sequencer`, `TestARelayIsReadyOnlyWithADurableLog` in `internal/relay`, and
   `TestAHostIsReadyOnlyOnceItsPeersResultsAreDurable` in `internal/host`.
 

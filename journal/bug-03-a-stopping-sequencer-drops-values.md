@@ -19,7 +19,7 @@ return at the first value that they drop. The rest are wake-up signals, or tell 
 
 ## Tests
 Exact: `TestNothingIsPutOnceTheContextHasEnded`, `TestTheApplierSkipsNoRecord`, `TestAWriteThatWouldLeaveAHoleIsRefused`.
-The cases that first showed it, which depend on timing: `TestAuditACleanStopKeepsTheLog`, `TestAuditAFailingLeaderGivesNoWrongPosition`.
+The cases that first showed it, which depend on timing: `TestACleanStopKeepsTheLog`, `TestAFailingLeaderGivesNoWrongPosition`.
 
 The second of those failed twice on starved cores. The run whose output was kept had another cause: a node that was started again found its own port in use,
 because `rpc.Server.Serve` returned while another goroutine was still closing the listener. It now waits (`TestThePortIsFreeWhenServeReturns`). The test was not changed.

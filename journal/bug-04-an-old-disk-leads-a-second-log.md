@@ -22,7 +22,7 @@ that list had changed, or show more time without blocks. If neither can be told,
 
 ## Tests
 `TestALearnerIsHeardBeforeALoneVoterLeads`, `TestNoVoteForALogThatEndsBeforeTheCommit`, `TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn`, `TestAWholeFirstMachineThatGoesBackCatchesUp`, and the cases that first showed it:
-`TestAuditOldDiskFromBeforeGrowthLeadsASecondLog`, `TestAuditOldDiskAndFirstFileLeadASecondLog`, `TestAuditOldDisksFromBeforeGrowthToFive`.
+`TestAnOldDiskFromBeforeGrowthLeadsNoSecondLog`, `TestAnOldDiskAndTheFirstFileLeadNoSecondLog`, `TestOldDisksFromBeforeGrowthToFiveLoseNothing`.
 
 ## Cost
 A start without a running leader takes at least 0.3 s, and up to a second while some node neither answers nor refuses; those are the constants, not measurements.

@@ -15,7 +15,7 @@ And even with a token, a sequencer first asks all nodes, and founds nothing if o
 A sequencer that may not found says so on `/readyz`. It takes a newer list of nodes from any host, relay or history node that has one, and then catches up.
 
 ## Tests
-`TestALogIsFoundedOnlyOnce`, and `TestAuditTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn`.
+`TestALogIsFoundedOnlyOnce`, and `TestTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn`.
 
 `TestNewLogIsNotMistakenForTheOld` and `TestABackupBelongsToOneLog` relied on wiped sequencers' beginning anew. They now give them new tokens, and keep
 the old log's nodes out of earshot until the log is founded. All their checks are unchanged, and the first also demands that nothing is founded before.

@@ -22,8 +22,8 @@ have the same number, block and time, they stem from one record and two binaries
 
 ## Tests
 `TestAnyOneNodeStopsALogThatHasGoneBack` (a host, a relay, a gateway or history alone; then a restart; then newer disks), `TestAHostThatReturnsLateStopsALogThatDiffers`
-(within and beyond the retention), `TestAMissingRecordIsRememberedAcrossRestarts`, `TestRestartsRaiseNoAlarm`, and with real processes `TestALogThatHasGoneBackIsReportedAndRecovered`. The cases that first showed it: `TestAuditAllSequencersGoBack`,
-`TestAuditMajorityWipedBesideALaggard`, `TestAuditRestartForgetsThatRecordsAreMissing`, `TestAuditSequencersThatAllGoBackAreNoticed`.
+(within and beyond the retention), `TestAMissingRecordIsRememberedAcrossRestarts`, `TestRestartsRaiseNoAlarm`, and with real processes `TestALogThatHasGoneBackIsReportedAndRecovered`. The cases that first showed it: `TestSequencersThatAllGoBackGiveNoWrongAnswer`,
+`TestAMajorityWipedBesideALaggardGivesNoWrongAnswer`, `TestARestartDoesNotForgetThatRecordsAreMissing`, `TestSequencersThatAllGoBackAreNoticed`.
 The planted bug for P7 in `lab/chaos` now also takes out the proofs, which would hide it.
 
 ## Cost

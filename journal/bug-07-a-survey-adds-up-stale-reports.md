@@ -17,7 +17,7 @@ A commit index is kept from whichever round it was heard in.
 The shorter way, with a running leader among enough voters, is unchanged: that leader's report has all that it may still commit.
 
 ## Tests
-`TestASurveyAddsUpOnlyAnswersOfLivesThatOverlap` and `TestAuditSurveyMissesARecordCommittedMeanwhile`; `TestRandomFaults` passed with 3,000 seeds.
+`TestASurveyAddsUpOnlyAnswersOfLivesThatOverlap` and `TestASurveyMissesNoRecordCommittedMeanwhile`; `TestRandomFaults` passed with 3,000 seeds.
 The helper `survey` in `consensus_test.go` now gives two rounds, so that the four tests which stop a node just after its survey still reach that state.
 `TestLostProposalDoesNotHoldTheFloor` now also checks the floor, and `TestForgottenRecordIsWaitedFor` waits for the end of the survey itself.
 

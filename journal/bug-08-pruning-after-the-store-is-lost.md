@@ -18,7 +18,7 @@ What history calls sealed is now a claim that expires.
   but for a reading that another relay asked for within the last eighth of the retention.
 
 ## Tests
-`TestAuditNothingIsPrunedOnceTheStoreIsKnownToBeLost`; `TestNothingIsPrunedWhenHistoryDiesWithItsStore`, with real processes; `TestASealRestsOnlyOnPresentClaims`.
+`TestNothingIsPrunedOnceTheStoreIsKnownToBeLost`; `TestNothingIsPrunedWhenHistoryDiesWithItsStore`, with real processes; `TestASealRestsOnlyOnPresentClaims`.
 
 ## Cost
 While too few history nodes answer, pruning stops at once, and not a retention later. So relays' and hosts' disks grow by up to one more retention's worth during an outage.

@@ -17,7 +17,7 @@ Looking further showed worse: only a merge of indexes ever read a new segment ba
 The writer does not replace a damaged segment from the relays by itself: the operator deletes it first. With stores of their own, the nodes mend it from one another.
 
 ## Tests
-`TestAuditNothingIsPrunedOverKnownDamageInASharedStore`; `TestNothingIsPrunedOverDamageThatNobodyHasMet`, with real processes;
+`TestNothingIsPrunedOverKnownDamageInASharedStore`; `TestNothingIsPrunedOverDamageThatNobodyHasMet`, with real processes;
 `TestDamageIsKnownToAllWhoUseTheStoreUntilItIsPutRight`; `TestASealRestsOnlyOnPresentClaims`.
 
 ## Cost

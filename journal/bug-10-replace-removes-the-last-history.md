@@ -13,7 +13,7 @@ The leader went by the *end* of the other node's store. And even a store without
   That node must also lack no index that the leaving one may have, since an index can be the only record of dropped blocks. `--force` skips all this, and a shared store needs none of it.
 
 ## Tests
-`TestAuditReplaceKeepsTheLastCopyOfHistory`; `TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough`, with real processes.
+`TestReplaceKeepsTheLastCopyOfHistory`; `TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough`, with real processes.
 `TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast` now also runs a real node on an empty disk, and asks for the removal every 20 ms from that node's start.
 
 ## Cost

@@ -16,7 +16,7 @@ The teams come from any survivor, whichever log it has. And a plan on the first 
 
 ## Tests
 
-The tester's `TestAuditALateSurvivorBringsItsTeams`, on real processes, and `TestALateSurvivorFillsAGap`. Both fail without the fix.
+The tester's `TestALateSurvivorBringsItsTeams`, on real processes, and `TestALateSurvivorFillsAGap`. Both fail without the fix.
 
 ## Cost
 

@@ -19,7 +19,7 @@ So 200 waiting calls of 35 ms took three and a half cores for nothing. The lane'
 ## Tests
 
 `TestAnOfferThatChecksSignaturesIsNotRunAheadEachTimeThatItIsRepeated`, in `gateway/txpool`, fails without the fix. `TestRunsOutsideTheFairQueueTakeFewCoresAndFormNoQueue`, in `lane`, is of the bound.
-`TestAuditKnownCallsThatReadTheBlockDoNotStopARealLane` on two cores left 107 and 115 batches unanswered without the fix, and none with it. Its light calls still waited for 5.5 s.
+`TestCallsThatReadTheBlockDoNotStopARealLane` on two cores left 107 and 115 batches unanswered without the fix, and none with it. Its light calls still waited for 5.5 s.
 
 ## Cost
 

@@ -11,7 +11,7 @@ History counted as whole if its first page could be replayed. That page ends at 
 A history node must claim all from the genesis up to where the log takes over (`historyIsWhole`, in `host/damage.go`). A claim passes over what the operator has dropped, so it now says whether anything has been. If so, history is not whole.
 
 ## Tests
-`TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap`, in `lab/audit/ops`, with two controls. `TestTheLastStoreIsNotGivenUpForAHistoryWithAGap`, in `internal/host`.
+`TestADamagedArchiveHostIsKeptWhileHistoryHasAGap`, in `lab/cases/operator`, with two controls. `TestTheLastStoreIsNotGivenUpForAHistoryWithAGap`, in `internal/host`.
 
 ## Cost
 `SealedReply` has a new field. Once any history has been dropped, a damaged host waits for a replica's copy, even if the dropped blocks are all still there.

@@ -24,4 +24,4 @@ While a host is built, history's writer and its answers share the cores with it.
 ## Review
 
 A tester read `resultPage`: each record that is taken is finished, a failure fails the whole page, and a short page ends at its last result. No hole was found.
-On real processes, only the rebuilding of an archive host in `TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap` was run, and its old values were right.
+On real processes, only the rebuilding of an archive host in `TestADamagedArchiveHostIsKeptWhileHistoryHasAGap` was run, and its old values were right.

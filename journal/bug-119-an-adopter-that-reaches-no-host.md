@@ -16,7 +16,7 @@ The gateways take turns. For each 5 s of an orphan's age, its sender goes to the
 
 ## Tests
 
-`sequencer/order/testdata/adopters`, and on real processes `TestOrphansEndThoughAGatewayIsCutOffFromTheHosts`, in `lab/audit/core`. That fails without the fix, and with it all end after about 5 s.
+`sequencer/order/testdata/adopters`, and on real processes `TestOrphansEndThoughAGatewayIsCutOffFromTheHosts`, in `lab/cases/pool`. That fails without the fix, and with it all end after about 5 s.
 
 ## Cost
 

@@ -12,7 +12,7 @@ Only a new network gets that default. A resumed one keeps its history nodes, wha
 The others' folders are left as they are.
 
 ## Tests
-`TestAuditDevResumesWithItsHistory`, `TestAResumedNetworkKeepsItsHistorysStores`.
+`TestDevResumesWithItsHistory`, `TestAResumedNetworkKeepsItsHistorysStores`.
 
 ## Cost
 A resume with fewer history nodes first copies what is missing. Not measured.

@@ -19,7 +19,7 @@ No clock decides any more whether an event comes twice. Bug 86 keeps what no nod
 A firewall that answers for a running gateway by refusing connections looks the same as that.
 
 ## Tests
-- `TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites`, on real processes, in `lab/audit/reads`. Without the fix four filters of 64 repeated an event.
+- `TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites`, on real processes, in `lab/cases/reads`. Without the fix four filters of 64 repeated an event.
 - `TestNoPollOvertakesAHolderThatMayHaveWritten` and `TestALeaseEndsIfItsHolderIsKnownToBeDead`, in `internal/gateway/filters`.
 - Three more steps in `TestCursorsKeepTheirLeasesAcrossASnapshotAndAreSwept`.
 

@@ -18,7 +18,7 @@ A fresh copy of the backup, taken before any restore, has no such record. No fil
 
 ## Tests
 
-`TestAuditSequencersAreNotSeededTwiceUnderOneName`, on real processes, and `TestASequencerIsSeededOnlyOnce`, which also interrupts the restore and loses power. `TestASecondSeedFromAFreshCopyOfTheBackupIsStopped` shows the other case, on real processes.
+`TestSequencersAreNotSeededTwiceUnderOneName`, on real processes, and `TestASequencerIsSeededOnlyOnce`, which also interrupts the restore and loses power. `TestASecondSeedFromAFreshCopyOfTheBackupIsStopped` shows the other case, on real processes.
 
 ## Cost
 

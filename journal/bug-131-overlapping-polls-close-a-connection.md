@@ -12,7 +12,7 @@ That had been so since bug 84. It seldom showed, because a quick reply was not c
 A lease knows its reply's first event, and holds until the cursor reaches that. A poll whose events have all been given by others gives its lease back before it answers.
 
 ## Tests
-- `TestPollsThatOverlapCloseNoConnection`, on real processes, in `lab/audit/reads`. Without the fix it failed in four runs of four.
+- `TestPollsThatOverlapCloseNoConnection`, on real processes, in `lab/cases/reads`. Without the fix it failed in four runs of four.
 - `TestALeaseHoldsUntilTheCursorReachesItsFirstEvent`, in `internal/gateway/filters`.
 
 The tester's case then had no error in 7,082 polls.

@@ -16,7 +16,7 @@ In three more runs, with the host and the gateway up, a read of the counter got 
 
 ## Why the proof could not be mended
 The two have the same disks and memos as if their processes had only been stopped for that time, and so must do the same in both cases.
-The proof could demand a voucher that has kept running. That would bring back bug 49 wherever all the remaining processes restart together, as four of five do in `TestAuditAMajorityWithIntactDisksCarriesOn`.
+The proof could demand a voucher that has kept running. That would bring back bug 49 wherever all the remaining processes restart together, as four of five do in `TestAMajorityWithIntactDisksCarriesOn`.
 By reading it is not enough either: a voucher that was surveyed elsewhere, and promised nothing there, passes its own proof at home and keeps its stale memo. Only switching the proof off closes it.
 
 At first the proof stayed, since this seemed to take a majority of old disks. Then a tester of the fix of [bug 133](bug-133-a-voter-came-and-went.md) showed that last case in the simulation.

@@ -19,7 +19,7 @@ It also draws new challenges, so an announcement that has been waiting in a sock
 After a change of voters, or a snapshot from the leader, a sequencer vouches for a peer only once that has echoed the new challenge. Both announce at their next tick. A peer whose process stops in that time may have to wait as after a loss of power.
 
 ## Attempts that failed
-At first the voters were compared in the order given, and a new challenge waited for the next announcement, a second later. `TestAuditAMajorityWithIntactDisksCarriesOn` then failed, as it restarts sequencers just after the founding.
+At first the voters were compared in the order given, and a new challenge waited for the next announcement, a second later. `TestAMajorityWithIntactDisksCarriesOn` then failed, as it restarts sequencers just after the founding.
 
 ## Review
 A tester who had not written the fix attacked it, by reading and in the simulation only.

@@ -1,7 +1,7 @@
 # Bug 136: one flipped bit among its keys cost a last store
 
 ## How it showed
-A tester of the fix of [bug 124](bug-124-a-store-given-up-for-read-errors.md) ran the case `UnnoticedRot` of `TestAuditADamagedArchiveHostIsKeptWhileHistoryHasAGap` on a busy machine, and it failed six times in thirteen.
+A tester of the fix of [bug 124](bug-124-a-store-given-up-for-read-errors.md) ran the case `UnnoticedRot` of `TestADamagedArchiveHostIsKeptWhileHistoryHasAGap` on a busy machine, and it failed six times in thirteen.
 The test flips a bit in the archive host's largest file. In the five failures whose files were kept, that was a table, and not a file of code. The host moved its store to `state.aside` as it started, and history could not build another.
 
 ## Cause

@@ -17,7 +17,7 @@ An index that has both dropped blocks and lost ones is the only record of the fo
 
 ## Tests
 
-`TestAuditRecoveryLeavesNoIndexOfLostBlocks`, on real processes; `TestObjectsBeyondTheEndOfTheirLogDoNotCount`; and `TestAnIndexOfBothDroppedAndLostBlocksIsCut`.
+`TestRecoveryLeavesNoIndexOfLostBlocks`, on real processes; `TestObjectsBeyondTheEndOfTheirLogDoNotCount`; and `TestAnIndexOfBothDroppedAndLostBlocksIsCut`.
 
 ## Cost
 

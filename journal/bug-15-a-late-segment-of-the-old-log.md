@@ -14,7 +14,7 @@ As for [bug 14](bug-14-an-index-of-lost-blocks.md): the segment names the old lo
 
 ## Tests
 
-`TestAuditALateSegmentOfTheOldLogIsNotTakenForTheNew`, on real processes, and `TestObjectsBeyondTheEndOfTheirLogDoNotCount`.
+`TestALateSegmentOfTheOldLogIsNotTakenForTheNew`, on real processes, and `TestObjectsBeyondTheEndOfTheirLogDoNotCount`.
 
 ## Cost
 

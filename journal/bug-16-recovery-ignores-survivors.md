@@ -21,7 +21,7 @@ Hosts alone can't help: they keep no signed transactions. A relay that crashed l
 
 ## Tests
 
-- `TestAuditRecoveryKeepsWhatTheSurvivorsHave`, on real processes, without the flag.
+- `TestRecoveryKeepsWhatTheSurvivorsHave`, on real processes, without the flag.
 - `TestOneSurvivingLogKeepsEveryReceipt`, on real processes with history down: from a relay, and from two sequencers that were killed right after the last receipt.
 - `TestACrashedSequencersDiskHasAllThatHistoryLacks`: a loss of power, and the recovery repeated with and without the survivor.
 - `TestTheDraftIsSealedWhenTheLogOrTheNodeStops`.

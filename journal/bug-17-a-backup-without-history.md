@@ -16,7 +16,7 @@ A backup that keeps running makes the same check, and logs an error.
 
 ## Tests
 
-`TestAuditABackupThatGotNoHistoryFails`, on real processes, and `TestABackupFailsIfItsHistoryTrails`, in which a node that has its store lists nothing.
+`TestABackupThatGotNoHistoryFails`, on real processes, and `TestABackupFailsIfItsHistoryTrails`, in which a node that has its store lists nothing.
 
 ## Cost
 

@@ -15,7 +15,7 @@ A running backup now looks every 20 s for groups that have no snapshot, or whose
 
 ## Tests
 
-`TestAuditANewGroupDoesNotKeepTheNetworkFromBeingRecovered`, on real processes.
+`TestANewGroupDoesNotKeepTheNetworkFromBeingRecovered`, on real processes.
 
 ## Cost
 

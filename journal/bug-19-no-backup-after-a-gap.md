@@ -18,7 +18,7 @@ If the network is destroyed between such a gap and the next round, the backup re
 
 ## Tests
 
-`TestAuditANewBackupRecoversANetworkThatHasDroppedHistory`, on real processes; `TestALedgerIsTakenFromTheSequencersUnderLoad`, which compares nonces with the state; and `TestScanGivesEveryKeyOnceWithItsNewestValue`.
+`TestANewBackupRecoversANetworkThatHasDroppedHistory`, on real processes; `TestALedgerIsTakenFromTheSequencersUnderLoad`, which compares nonces with the state; and `TestScanGivesEveryKeyOnceWithItsNewestValue`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ An `--out` that was left half-written is written again. `--until-gap` replaces t
 
 ## Tests
 
-- The five reproducers in `lab/audit/ops/audit_ops_recover_test.go`, on real processes.
+- The five reproducers in `lab/cases/operator/recover_test.go`, on real processes.
 - `TestARecoveryMayBeKilledAtAnyWrite` fails the backup's disk from each rename or removal on, loses power, and runs it again.
 - `TestABackupMendsWhatEarlierRoundsCopied` and `TestARecoveryGivesUpDamagedBlocksOnlyIfToldTo`.
 

@@ -15,7 +15,7 @@ The other users of the placement were read for the same cause. Calls, witnesses 
 Subscriptions read only up to a head.
 
 ## Tests
-`TestEventsFollowAMoveThatCameAfterTheHead` in `internal/gateway/chain` is exact. `TestAuditGetLogsOfTheLatestBlockFollowsAMove` first showed the bug.
+`TestEventsFollowAMoveThatCameAfterTheHead` in `internal/gateway/chain` is exact. `TestGetLogsOfTheLatestBlockFollowsAMove` first showed the bug.
 
 ## Cost
 A read that ends in the open block may take one more question to the leader, which all of a gateway's reads share. That was not measured. No format changed.

@@ -23,8 +23,8 @@ A node that can reach no source that follows the log still can't hear of a chang
 ## Tests
 - `TestTheLeaderTakesNothingThatRestsOnAnOldList`, in `internal/sequencer`.
 - `TestASourceThatIsBehindHidesNoChange`, in `internal/platform/node`.
-- `TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns`, with real processes, in `lab/audit/reads`.
-- `TestAuditGetLogsCoversAGroupThatWasAdded` and `TestAuditARemovedGatewayCannotSpendOthersFunds` first showed the bug.
+- `TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns`, with real processes, in `lab/cases/reads`.
+- `TestGetLogsCoversAGroupThatWasAdded` and `TestARemovedGatewayCannotSpendOthersFunds` first showed the bug.
 
 ## Cost
 - Protocol: `Head.Roster`, `SubmitRequest.Trust`, the method `LatestRoster` and the code `Outdated`. `Head` is in snapshots and ledgers, so those formats changed too.

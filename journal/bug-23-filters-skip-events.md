@@ -31,8 +31,8 @@ can't be one step. We chose to repeat, which a client can notice by `position` a
 - `TestAPledgeHoldsOnlyIfItsResultIsWritten`, in `internal/gateway/jsonrpc`.
 - `TestTheEventsOfAGatewayThatDiedComeAgain` and `TestNoPollOvertakesOneWhoseReplyIsSlow`, in `internal/gateway/filters`.
 - `TestCursorsKeepTheirLeasesAcrossASnapshotAndAreSwept`, in `internal/sequencer/order`.
-- `TestTheEventsOfAReplyThatWasNeverWrittenComeAgain`, with real processes, in `lab/audit/reads`: a gateway is killed, paused or cut off while a batch holds its reply.
-- The three tests in `lab/audit/reads` that first showed the bug.
+- `TestTheEventsOfAReplyThatWasNeverWrittenComeAgain`, with real processes, in `lab/cases/reads`: a gateway is killed, paused or cut off while a batch holds its reply.
+- The three tests in `lab/cases/reads` that first showed the bug.
 
 ## Cost
 - A poll asks the leader once more. One with events makes two small records in the Raft log, and waits for the first. So does each change of filters, once.

@@ -15,8 +15,8 @@ Any one keeper could move a cursor, and one keeper's "I don't have it" outweighe
 - A gateway that starts goes on asking a silent gateway for its copies, until it has them.
 
 ## Tests
-`TestGatewaysThatAreApartAgreeOnTheCursor` and `TestAFilterIsGoneOnlyIfNobodyCanHaveIt`, in `internal/gateway/filters`. The two tests of filters in each of `lab/audit/reads`
-and `lab/audit/known` first showed the bug.
+`TestGatewaysThatAreApartAgreeOnTheCursor` and `TestAFilterIsGoneOnlyIfNobodyCanHaveIt`, in `internal/gateway/filters`. The two tests of filters in each of `lab/cases/reads`
+and `lab/cases/pool` first showed the bug.
 
 ## Cost
 That of bug 23. Besides, a filter whose every copy is lost says "try again", and not "not found", for as long as any gateway on the list is down. Uninstalling needs the sequencers.

@@ -10,7 +10,7 @@ History counted only the transactions in its segments, and said 0. The gateway t
 History answers with the genesis's nonce if that is greater, as relays do. `prestateTracer` and `eth_simulateV1` ask the same question.
 
 ## Tests
-`TestAuditAnOldNonceOfAGenesisAccountNeverChanges`, in `lab/audit/reads`.
+`TestAnOldNonceOfAGenesisAccountNeverChanges`, in `lab/cases/reads`.
 
 ## Cost
 A history node keeps the genesis's nonces in memory. No format or message changed.

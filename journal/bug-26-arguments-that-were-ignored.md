@@ -27,7 +27,7 @@ A run that uses the nonce of a sender with overridden code is made again with th
 before the code creates anything, as in go-ethereum; no signed transaction reaches that branch. `latest` takes number, time and ancestry from one block.
 
 ## Tests
-`internal/gateway/arguments_test.go`, and the three tests in `lab/audit/reads` that first showed the bug.
+`internal/gateway/arguments_test.go`, and the three tests in `lab/cases/reads` that first showed the bug.
 One row of `TestAccesses`, "a call from a contract", pinned the nonce that was too low. It now demands 2, for the call and the creation, in place of 1.
 
 ## Cost

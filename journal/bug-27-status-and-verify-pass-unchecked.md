@@ -14,7 +14,7 @@ Status judged groups by the operator's own links, and transactions only once the
 - `weft status` also exits 1 while any node on that list is down. That is not marked as severe in the report, since the network works.
 
 ## Tests
-`TestAuditStatusFailsWhileNoTransactionGetsThrough`, `TestAuditVerifyAndStatusSeeNodesThatWereAdded`, `TestStatusFailsWhileANodeIsDownAndSaysWhenSealingTrails`, `TestWhatWaitsForAGroupIsHeldUpButNotWhatWaitsForItsSender`.
+`TestStatusFailsWhileNoTransactionGetsThrough`, `TestVerifyAndStatusSeeNodesThatWereAdded`, `TestStatusFailsWhileANodeIsDownAndSaysWhenSealingTrails`, `TestWhatWaitsForAGroupIsHeldUpButNotWhatWaitsForItsSender`.
 
 ## Cost
 A script that runs `weft status` now sees a failure for one dead replica, and for an overload that keeps transactions for over 5 s. With no leader, the command takes 3 s longer.

@@ -11,7 +11,7 @@ A relay never changes an entry whose settlement states its inputs. It has no nee
 An entry that it does change has a settlement without such a list, so there is none to compare. The comparison itself stays byte for byte.
 
 ## Tests
-`TestAuditASparedEntryRaisesNoAlarm`, in `internal/host`, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
+`TestASparedEntryRaisesNoAlarm`, in `internal/host`, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
 
 ## Cost
 None beyond that of bug 31. Hosts now compare the settlements of spared entries too, which they mostly could not get before.

@@ -25,8 +25,8 @@ Three ways out were thought through, and none was built.
 - A settlement could bring the code that its entry took from a writer, and then state its inputs like any other. That is the way to mend it, and it changes the sequencers' rules.
 
 ## Tests
-`TestAuditAGroupRestartsAfterTheRetention` and `TestAuditADeadGroupDoesNotKeepAPoolsWholeLog`, at the default retention, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
-`TestAuditAGroupReturnsAfterTheRetention`, in `lab/audit/hosts`, has real processes.
+`TestAGroupRestartsAfterTheRetention` and `TestADeadGroupDoesNotKeepAPoolsWholeLog`, at the default retention, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
+`TestAGroupReturnsAfterTheRetention`, in `lab/cases/hosts`, has real processes.
 
 It was also shown once at the default retention of ten minutes, on six groups. After 190 s of `hot-pool` at 500 tx/s the pool's group was killed. It was started 13 minutes later, with history stopped,
 when another group's host had pruned all of the load. Within six seconds the host that was watched had run its last 1,152 entries, and recomputed none. `weft verify` found no mismatch.

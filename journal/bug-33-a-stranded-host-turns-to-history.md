@@ -17,7 +17,7 @@ To keep them only while a host is away does not cover an old copy of a disk, and
 
 ## Tests
 `TestAGroupThatTheLogNoLongerReachesTurnsToHistory` and `TestAStrandedHostSaysWhyHistoryIsOfNoHelp`, in `internal/host`. With real processes,
-`TestAuditAGroupOutlivesAllButOneOfItsDisks` and `TestAuditTwoHostsThatKeptTheirDisksBringTheGroupBack`.
+`TestAGroupOutlivesAllButOneOfItsDisks` and `TestTwoHostsThatKeptTheirDisksBringTheGroupBack`.
 
 The tests of `internal/ops/backup` waited for a group without disks to say that it is down, which it now would not. Their `loseGroup` has history refuse to replay, so that only the backup can bring the group back, as before. Nothing that they check has changed.
 

@@ -16,7 +16,7 @@ A question to members that the caller has picked stays with those, since `weft v
 
 ## Tests
 
-`TestAnOpenQuestionReachesNodesThatAreListedLater` in `internal/platform/peers`, for each kind of list, with dead and hung nodes. The reproducer is in `lab/audit/core`.
+`TestAnOpenQuestionReachesNodesThatAreListedLater` in `internal/platform/peers`, for each kind of list, with dead and hung nodes. The reproducer is in `lab/cases/pool`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The guard then lists it all the same, so that a read of it gets to the guard, an
 
 ## Tests
 
-`TestAuditAHostThatLacksABlobFileRebuilds` and `TestAuditASequencerThatLacksABlobFileGoesOn` in `lab/audit/hosts`; `TestAMissingBlobFileIsReportedAndTheRestCanBeRead` in `internal/platform/database`;
+`TestAHostThatLacksABlobFileRebuilds` and `TestASequencerThatLacksABlobFileGoesOn` in `lab/cases/hosts`; `TestAMissingBlobFileIsReportedAndTheRestCanBeRead` in `internal/platform/database`;
 the case `missing` of `TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives` in `internal/relay`.
 
 ## Cost

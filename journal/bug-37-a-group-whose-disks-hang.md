@@ -11,7 +11,7 @@ That of bug 36: the wait has a deadline, whatever the group's pings and witnesse
 And a host whose store has not moved for ten seconds, while entries wait, is no longer ready, and says so (`host/ready.go`).
 
 ## Tests
-`TestAuditAGroupWhoseDisksHangHoldsUpNobodyElse`, in `lab/audit/gaps`, and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`. `TestAHostThatStandsStillSaysSo`, in `internal/host`.
+`TestAGroupWhoseDisksHangHoldsUpNobodyElse`, in `lab/cases/disks`, and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`. `TestAHostThatStandsStillSaysSo`, in `internal/host`.
 
 ## Cost
 See bug 36.

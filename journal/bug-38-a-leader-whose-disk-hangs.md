@@ -11,7 +11,7 @@ A sequencer counts as hung once one write of its Raft log, or one task of its ap
 Every message between sequencers says whether its sender hangs. A leader that does hands over to a voter that does not, and tries again each second. If all hang, it stays.
 
 ## Tests
-`TestALeaderWhoseDiskHangsHandsOverAndSaysSo`, for the writer and the applier; `TestAuditALeaderWhoseDiskHangsDoesNotStopTheLog`; `TestAuditASequencerWhoseDiskHangsIsNotCalledHealthy`.
+`TestALeaderWhoseDiskHangsHandsOverAndSaysSo`, for the writer and the applier; `TestALeaderWhoseDiskHangsDoesNotStopTheLog`; `TestASequencerWhoseDiskHangsIsNotCalledHealthy`.
 
 ## Cost
 Three more bytes in each message between sequencers, and a reading of the clock for each task; not measured. A leader that stalls for over 3 s now costs an election, even if the others had kept the log going.

@@ -15,7 +15,7 @@ Hosts, relays and backups all copy through that one function. A sequencer's own 
 
 ## Tests
 
-`TestAuditARebuildLeavesASourceWhoseDiskHangs` and `TestAuditABackupLeavesASourceWhoseDiskHangs` in `lab/audit/gaps`; `TestLeavesASourceWhoseDiskHangs` in `internal/platform/snapshot`.
+`TestARebuildLeavesASourceWhoseDiskHangs` and `TestABackupLeavesASourceWhoseDiskHangs` in `lab/cases/disks`; `TestLeavesASourceWhoseDiskHangs` in `internal/platform/snapshot`.
 
 ## Cost
 

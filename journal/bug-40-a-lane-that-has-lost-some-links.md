@@ -21,7 +21,7 @@ When that has gone on for 0.6 s, the gateway uses its own lane for 8 s, and then
 ## Tests
 
 In `gateway/txpool`: `TestALaneThatHasLostSomeLinksIsPassed`, `TestAnOutcomeThatTheLaneCannotGetComesThroughTheGateway`, and the control `TestALaneIsNotPassedForAGroupThatIsDown`.
-On real processes, the reviewers' `TestAuditALaneThatIsCutOffFromTheHostsIsPassed`, `TestAuditALaneWhoseReportsDoNotArriveIsPassed` and `TestAuditMintsGoOnWhileTheLaneCannotReachTheHosts`.
+On real processes, the reviewers' `TestALaneThatIsCutOffFromTheHostsIsPassed`, `TestALaneWhoseReportsDoNotArriveIsPassed` and `TestMintsGoOnWhileTheLaneCannotReachTheHosts`.
 
 ## Cost
 

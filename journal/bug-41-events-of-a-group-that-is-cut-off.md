@@ -11,7 +11,7 @@ It also does so once a search has gone unanswered for 0.75 s. It remembers that 
 The group's own answer still wins if it comes first. The time counts from when the search was sent, and the work is charged to the client, so this is no way round a client's share.
 
 ## Tests
-`TestEventsDoNotWaitForAGroupThatAnswersOnlyPings`, in `internal/gateway/chain`. `TestAuditEventsGoOnWhileAGroupIsCutOffFromTheLog` first showed the bug.
+`TestEventsDoNotWaitForAGroupThatAnswersOnlyPings`, in `internal/gateway/chain`. `TestEventsGoOnWhileAGroupIsCutOffFromTheLog` first showed the bug.
 
 ## Cost
 A group that is merely slow has its events computed twice, by other groups too. That was not measured. No format or message changed.

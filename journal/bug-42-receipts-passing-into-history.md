@@ -11,7 +11,7 @@ Only the entry's lead could send the search on to history. When another particip
 A recomputing host that can't fetch a pruned entry has said so since the fix of bug 31.
 
 ## Tests
-`TestAuditReceiptsOutliveTheirGroupWhileTheyArePruned`.
+`TestReceiptsOutliveTheirGroupWhileTheyArePruned`.
 
 ## Cost
 Such a search asks history again and again until one of them answers. Not measured.

@@ -12,7 +12,7 @@ Some calls on the store had no deadline, and a folder heeds none. "Able" was a f
 - The store is checked apart from the loop, so `/readyz` says that it does not answer. No node copies from one whose store is not confirmed.
 
 ## Tests
-`TestAuditHistoryOutlastsOneStalledReplyOfItsBucket`, `TestAuditAnotherNodeWritesWhileTheFirstOnesStoreHangs`.
+`TestHistoryOutlastsOneStalledReplyOfItsBucket`, `TestAnotherNodeWritesWhileTheFirstOnesStoreHangs`.
 
 ## Cost
 A goroutine and a timer for each call on the store. A whole listing that takes over 8 s, as of a very large bucket, lets the next node write meanwhile. Not measured.

@@ -12,7 +12,7 @@ And a writer that gives way seals its draft first, so nodes that take turns, for
 A node whose writer fails again and again for another reason, as when only its uploads hang, rests twice as long each time, up to about eight minutes, while another is able.
 
 ## Tests
-`TestAuditAHistoryNodeThatIsCutOffLetsAnotherFinishASegment`, `TestAWriterThatGivesWaySealsItsDraft`, `TestANodeThatKeepsFailingLeavesTheLeadForLonger`.
+`TestAHistoryNodeThatIsCutOffLetsAnotherFinishASegment`, `TestAWriterThatGivesWaySealsItsDraft`, `TestANodeThatKeepsFailingLeavesTheLeadForLonger`.
 
 ## Cost
 A change of writer leaves a short segment. Not measured.

@@ -10,7 +10,7 @@ Its first search for the original reached only as far as it had heard of the log
 The first search asks only the relays. The second, which reaches as far as the leader's word on the nonce, goes on to history. So does a last one if the leader does not answer.
 
 ## Tests
-`TestAuditANewTransactionAtSeveralGatewaysNeedsNoHistory`, which depends on timing, and `TestADuplicateOfANewTransactionNeedsNoHistory`, which is exact.
+`TestANewTransactionAtSeveralGatewaysNeedsNoHistory`, which depends on timing, and `TestADuplicateOfANewTransactionNeedsNoHistory`, which is exact.
 
 ## Cost
 A duplicate that is older than the retention takes a round trip to the leader and one to a relay more. While no sequencer leads, it is answered only after the question to the leader has failed. Not measured.

@@ -11,7 +11,7 @@ Every message between sequencers says whether its sender has room (`fitness.go`)
 The same cause had an opposite effect: a leader with room went on while a majority's disks filled up, until those exited. It now refuses once no quorum has room, and the status says whose is lacking.
 
 ## Tests
-`TestTheLogIsFullOnlyIfNoQuorumHasRoom`, `TestAuditOneNearlyFullDiskDoesNotStopTheLog`.
+`TestTheLogIsFullOnlyIfNoQuorumHasRoom`, `TestOneNearlyFullDiskDoesNotStopTheLog`.
 
 ## Cost
 One election. The sequencer without room goes on as a follower, and exits if its disk fills up, as a follower always did.

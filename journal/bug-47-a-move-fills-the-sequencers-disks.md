@@ -10,7 +10,7 @@ The leader's mover did not ask whether the log was full.
 It is off duty while the log is, for lack of room at the leader or at a quorum ([bug 46](bug-46-a-full-leader-keeps-the-lead.md)), and looks again before each page. The move goes on by itself once there is room.
 
 ## Tests
-`TestAuditAMoveDoesNotFillTheSequencersDisks`.
+`TestAMoveDoesNotFillTheSequencersDisks`.
 
 ## Cost
 A move waits while the log is full. No rule or format changed.

@@ -16,7 +16,7 @@ and a leader refuses new transactions. Either still votes, and serves the record
 
 ## Tests
 
-In `internal/sequencer`: `TestAuditALeaderWithAGapStrandsItsFollower`, and for the bound `TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords`.
+In `internal/sequencer`: `TestALeaderWithAGapDoesNotStrandItsFollower`, and for the bound `TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords`.
 
 ## Cost
 

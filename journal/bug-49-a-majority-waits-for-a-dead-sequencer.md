@@ -1,7 +1,7 @@
 # Bug 49: a majority of sequencers with whole disks waited for a dead one for ever
 
 **Open.** The proof that is described below has been switched off, because it could lose saved records: see [bug 132](bug-132-a-majority-moves-and-returns.md). `weft node give-up` remains.
-`TestAuditAMajorityWithIntactDisksCarriesOn` and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` are expected to fail, and the check of the promises reports this wait as a limit.
+`TestAMajorityWithIntactDisksCarriesOn` and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` are expected to fail, and the check of the promises reports this wait as a limit.
 
 ## How it showed
 A reviewer of the log found it, and the documents admitted it. Of three sequencers one was dead, and another's process restarted. Nothing was saved again. So too with four of five up.
@@ -32,7 +32,7 @@ It is refused unless a majority is left whose disks are not known to be empty or
 So does the wait of a process that restarts amid a change of voters, with `TestRestartedProcessesGoOnAmidAChangeOfVoters`.
 
 ## Tests
-- The case that first showed it: `TestAuditAMajorityWithIntactDisksCarriesOn`.
+- The case that first showed it: `TestAMajorityWithIntactDisksCarriesOn`.
 - In the simulation of consensus: `TestAMajorityOfRestartedProcessesGoesOn`, `TestAMemoProvesNothingOfADiskThatHasForgotten`, `TestARestartedLeaderNeverLeadsItsTermAgain`, `TestAnIntactNodeDoesNotWaitForALearner`,
   `TestGivingUpAfterALossOfPower`, and `TestRandomFaultsWithMemos`, which mixes restarts, losses of power, old disks and moves between two machines. It passed with 1,500 seeds.
   With any one of four rules taken out (the check of the disk, the vouching, the term, the echo), one of these tests fails.

@@ -17,7 +17,7 @@ So it is right from the first reply, and follows any lasting change within two s
 ## Tests
 
 `TestCallsThatReadTheBlockGoOnWhateverTheLogsDelayBecomes`, in `gateway/txpool`, at a gateway and in the lane, with a delay that is there from the start, grows or shrinks.
-The reviewers' `TestAuditATransactionThatReadsTheBlockNumberRunsWhenTheLogIsFarAway` and, on real processes, `TestAuditATransactionThatReadsTheBlockNumberRunsAtADistantGateway`.
+The reviewers' `TestATransactionThatReadsTheBlockNumberRunsWhenTheLogIsFarAway` and, on real processes, `TestATransactionThatReadsTheBlockNumberRunsAtADistantGateway`.
 
 ## Cost
 

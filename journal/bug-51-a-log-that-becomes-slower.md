@@ -16,7 +16,7 @@ A congested node soon has nothing in flight, so it learns the new delay within t
 
 ## Tests
 
-`TestCallsThatReadTheBlockGoOnWhateverTheLogsDelayBecomes` and the reviewers' `TestAuditTransactionsGoOnWhenTheLogBecomesSlower`, both in `gateway/txpool`.
+`TestCallsThatReadTheBlockGoOnWhateverTheLogsDelayBecomes` and the reviewers' `TestTransactionsGoOnWhenTheLogBecomesSlower`, both in `gateway/txpool`.
 
 ## Cost
 

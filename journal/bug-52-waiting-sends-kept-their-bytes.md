@@ -15,7 +15,7 @@ Nothing refers to the text from then on, and a resend drops its own copy of the 
 
 ## Tests
 
-`TestASendThatHasBeenHandedOverNeitherCountsNorKeepsItsRequest` in `internal/gateway/jsonrpc` checks the count and the live heap, for lone sends and batches, on both transports. The reproducer is in `lab/audit/core`.
+`TestASendThatHasBeenHandedOverNeitherCountsNorKeepsItsRequest` in `internal/gateway/jsonrpc` checks the count and the live heap, for lone sends and batches, on both transports. The reproducer is in `lab/cases/pool`.
 
 ## Cost
 

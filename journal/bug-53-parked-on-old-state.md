@@ -18,7 +18,7 @@ A change of route that comes after the job was parked is still found only when a
 ## Tests
 
 In `gateway/txpool`: `TestACallIsNotParkedOnTheStateBeforeItsSendersEarlierNonce`, where the earlier nonce comes later and through another gateway, and
-the reviewers' `TestAuditACallThatFollowsItsSendersChangeOfRouteDoesNotWaitForTheGroup`. Both fail without the fix.
+the reviewers' `TestACallThatFollowsItsSendersChangeOfRouteDoesNotWaitForTheGroup`. Both fail without the fix.
 
 ## Cost
 

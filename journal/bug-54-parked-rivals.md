@@ -15,7 +15,7 @@ and not saved is dropped, with an answer that promises nothing (`trimRivals`, in
 
 ## Tests
 
-In `gateway/txpool`: `TestParkedRivalsMakeWayAndStayBounded` and the reviewers' `TestAuditRivalsThatWaitForAGroupDoNotKeepOutOneThatAvoidsIt`. Both fail without the fix.
+In `gateway/txpool`: `TestParkedRivalsMakeWayAndStayBounded` and the reviewers' `TestRivalsThatWaitForAGroupDoNotKeepOutOneThatAvoidsIt`. Both fail without the fix.
 
 ## Cost
 

@@ -11,7 +11,7 @@ A read of state at `latest` or `pending` that is told "pruned" begins again at t
 between its start and its end. It holds for calls, estimates, access lists, simulations, traces of calls, balances, slots, code and nonces. Each try has its own copy of the overrides.
 
 ## Tests
-`TestOnlyAReadOfTheLatestStateBeginsAgainWhenItIsPruned`, in `internal/gateway/ethapi`. `TestAuditKnownACallAtLatestIsNotToldThatItIsPruned` first showed the bug.
+`TestOnlyAReadOfTheLatestStateBeginsAgainWhenItIsPruned`, in `internal/gateway/ethapi`. `TestACallAtLatestIsNotToldThatItIsPruned` first showed the bug.
 
 ## Cost
 Such a read is run, and charged, again. No format or message changed.

@@ -11,7 +11,7 @@ Every request for a change writes them, also when the change is in effect alread
 And a certificate appears whole or not at all, since an empty one would never have been made again.
 
 ## Tests
-`TestAuditAnInterruptedNodeAddCanBeRunAgain`, `TestARemovalOrReplacementThatHasTakenEffectCanBeRunAgain`.
+`TestAnInterruptedNodeAddCanBeRunAgain`, `TestARemovalOrReplacementThatHasTakenEffectCanBeRunAgain`.
 
 ## Cost
 None.

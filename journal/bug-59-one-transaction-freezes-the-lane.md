@@ -55,8 +55,8 @@ To bound them would leave such a saved transaction without an end. Only an attem
 - `gateway/txpool/long_search_test.go`: a search of 500 links that follows the block, with near and distant hosts; one beside a leader that keeps stalling; and one that is too long for its gateway.
   Each fails without its row of the table above. The search with near hosts ends after 32 s, and that with distant ones after 14 minutes.
 - `lab/sim`: `TestSavedTransactionEndsWhileHeavyCallsMoveItsKeys`. It fails without the fix.
-- The reviewers' `TestAuditAHoldForOneTransactionDoesNotStopOtherHotContracts` and `TestAuditASavedTransactionRunsThoughHeavyOnesKeepMovingItsKeys`, and on real
-  processes `TestAuditOneSavedTransactionDoesNotFreezeTheLane` and `TestAuditOneHeavyTransactionDoesNotStopTheLane`.
+- The reviewers' `TestAHoldForOneTransactionDoesNotStopOtherHotContracts` and `TestASavedTransactionRunsThoughHeavyOnesKeepMovingItsKeys`, and on real
+  processes `TestOneSavedTransactionDoesNotFreezeTheLane` and `TestOneHeavyTransactionDoesNotStopTheLane`.
 
 On the scripted network the long call now ends after about 4 s, and another client's swap waits for about a quarter of a second at most.
 

@@ -24,7 +24,7 @@ Taking them had moved the queue's virtual time on, so a client whose job was put
 - `TestABurstOfDearCallsThatReadTheBlockPassesTheLane`, in `gateway/txpool`, is exact: on a fake clock the whole burst is in the lane's queue at once, and turns dear only there.
   It has 1, 6 and 32 cores, runs of 13 to 80 ms, and both `NUMBER` and `TIMESTAMP`. Eleven of its twelve cases fail without the fix.
 - `TestBurstThatReadsTheBlockEndsWhileTheLoadGoesOn`, in `lab/sim`. Its cases in the lane fail without the fix. Seed 144 passes, with the seeds' traffic unchanged.
-- The reviewers' `TestAuditKnownCallsThatReadTheBlockDoNotStopTheLane` and, on real processes, `TestAuditKnownCallsThatReadTheBlockDoNotStopARealLane`. The last depends on timing, and can pass without the fix.
+- The reviewers' `TestCallsThatReadTheBlockDoNotStopTheLane` and, on real processes, `TestCallsThatReadTheBlockDoNotStopARealLane`. The last depends on timing, and can pass without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ After a missed block the next aim was chosen before the wait for a core, and all
 ## Tests
 
 - `TestABurstOfLongRunsWhoseSlotsFollowTheBlockDrains`, in `gateway/txpool`, for the second part. It fails without the fix.
-- The reviewers' `TestAuditABurstOfLongRunsThatReadTheBlockDrains`, whose three cases all end after 33 s now, as the control does, and `TestAuditABurstOfLongRunsThatReadTheBlockEnds` on real processes.
+- The reviewers' `TestABurstOfLongRunsThatReadTheBlockDrains`, whose three cases all end after 33 s now, as the control does, and `TestABurstOfLongRunsThatReadTheBlockEnds` on real processes.
 
 ## Cost
 

@@ -29,7 +29,7 @@ To stop its retry would break P1, and to make it fail would let a quota change a
 ## Tests
 
 `internal/gateway/txpool/misled_quota_test.go` has one for each of the four, with a real meter on the scripted network, and one that a burst beyond its stake only waits.
-The four reproducers on real processes are in `lab/audit/security` and `lab/audit/known`.
+The four reproducers on real processes are in `lab/cases/clients` and `lab/cases/pool`.
 
 ## Cost
 

@@ -30,7 +30,7 @@ a stopped timer for long while thousands of others are pending. So the server is
 ## Tests
 
 `internal/gateway/jsonrpc/weight_test.go` measures the live heap of waiting requests, and `internal/gateway/dryrun/waiting_test.go` counts the results that are still reachable.
-The six reproducers are in `lab/audit/reads` and `lab/audit/security`.
+The six reproducers are in `lab/cases/reads` and `lab/cases/clients`.
 
 ## Cost
 

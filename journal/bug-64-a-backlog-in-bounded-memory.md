@@ -15,7 +15,7 @@ The graph counts the bytes that an entry and its outcome take beyond 8 KiB (`sch
 - Hosts have a goal of 640 MiB for Go's memory. Without it the collector let one burst of garbage reach 820 MB, although 125 MB were live.
 
 ## Tests
-`TestABacklogOfLargeOutcomesTakesBoundedMemory`, in `internal/host`, with reverts and with heavy events. `TestAuditAGroupCatchesUpInBoundedMemory`, in `lab/audit/hosts`, has real processes.
+`TestABacklogOfLargeOutcomesTakesBoundedMemory`, in `internal/host`, with reverts and with heavy events. `TestAGroupCatchesUpInBoundedMemory`, in `lab/cases/hosts`, has real processes.
 
 ## Cost
 Each task passes through a heap. A host with over 512 MiB live collects more often than before. While one entry waits for an input and 64 MiB of outcomes wait behind it, later entries wait too, even unrelated ones.

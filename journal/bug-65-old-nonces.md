@@ -19,7 +19,7 @@ To find the block of a position, a relay likewise decoded the whole entry, uncha
 
 ## Tests
 
-`TestAuditOldNoncesDoNotStopTheSequencers` in `lab/audit/security`; `TestAnOldNonceIsFoundWithoutWalkingOverTheLaterOnes` in `internal/relay/logstore`, which counts keys;
+`TestOldNoncesDoNotStopTheSequencers` in `lab/cases/clients`; `TestAnOldNonceIsFoundWithoutWalkingOverTheLaterOnes` in `internal/relay/logstore`, which counts keys;
 `TestNoncesAndPointsAreChargedToTheirClient` in `internal/gateway/chain`.
 
 ## Cost

@@ -16,7 +16,7 @@ it names flows, and the sites of guesses.
 
 ## Tests
 
-`TestNoDifferenceBetweenKeysMakesTheirTagsCollide`, in `model/entry`, fails without the fix. On real processes: `TestAuditATransactionWhoseKeysShareATagEnds`.
+`TestNoDifferenceBetweenKeysMakesTheirTagsCollide`, in `model/entry`, fails without the fix. On real processes: `TestATransactionWhoseKeysShareATagEnds`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A request knows its place in its job's list, and is swapped with the last. That 
 
 ## Tests
 
-`TestARequestLeavesWithoutAPassOverTheOthers` in `internal/gateway/txpool` counts the requests that move. The reproducers are in `lab/audit/core` and `lab/audit/security`.
+`TestARequestLeavesWithoutAPassOverTheOthers` in `internal/gateway/txpool` counts the requests that move. The reproducers are in `lab/cases/pool` and `lab/cases/clients`.
 
 ## Cost
 

@@ -28,11 +28,11 @@ So lag is now measured, and not inferred from witnesses (`gateway/txpool/brakes.
 
 ## Tests
 
-In `gateway/txpool`: `TestCallsThatNeedNoWitnessWaitForHostsThatLag`, which fails without the fix, and the reviewers' `TestAuditKnownOneClientCannotLeaveHostsBehindWithoutBound`, where the lag is now 6 s, as in its control.
+In `gateway/txpool`: `TestCallsThatNeedNoWitnessWaitForHostsThatLag`, which fails without the fix, and the reviewers' `TestOneClientCannotLeaveHostsBehindWithoutBound`, where the lag is now 6 s, as in its control.
 
 For the brake, `TestFirstTransactionsCannotLeaveTheirSendersGroupBehind`, which was expected to fail, now has a lag of 0.5 s and not 16 s. In `TestAFloodOnQuietKeysIsHeldToTheHostsPace` the scripted hosts give witnesses as real ones do,
 and one or three gateways send three times what they can run. The lag reaches 4.5 s once, and then stays under 1.3 s, with the hosts busy for 95% of the time; without the brake it is 52 s after 25 s.
-Two more tests in `brakes_test.go` are of P5. On real processes: `TestFirstTransactionsDoNotLeaveARealHostBehind`, in `lab/audit/core`, which fails without the fix.
+Two more tests in `brakes_test.go` are of P5. On real processes: `TestFirstTransactionsDoNotLeaveARealHostBehind`, in `lab/cases/pool`, which fails without the fix.
 
 ## Cost
 

@@ -15,7 +15,7 @@ In doubt, a transaction that was in the log before the job arrived is free. A la
 
 ## Tests
 
-`TestOnlyItsOwnAttemptMakesAClientADeployer` in `internal/gateway/txpool`, and the reproducer in `lab/audit/security`.
+`TestOnlyItsOwnAttemptMakesAClientADeployer` in `internal/gateway/txpool`, and the reproducer in `lab/cases/clients`.
 
 ## Cost
 

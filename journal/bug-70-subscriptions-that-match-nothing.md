@@ -11,7 +11,7 @@ A subscription keeps each list of over eight values as a set. To turn an event d
 of the gateway's memory for subscriptions, so all clients together have only some dozens. Their work for one event is thus bounded whatever they list. That small rest is not charged.
 
 ## Tests
-`TestASubscriptionSearchesNoLongList`, in `internal/gateway/subscriptions`. `TestAuditSubscriptionsThatMatchNothingDoNotHoldUpOthersEvents` first showed the bug.
+`TestASubscriptionSearchesNoLongList`, in `internal/gateway/subscriptions`. `TestSubscriptionsThatMatchNothingDoNotHoldUpOthersEvents` first showed the bug.
 
 ## Cost
 The sets take memory, within the 128 bytes that a value was charged already. No format or message changed.

@@ -14,7 +14,7 @@ Traces take no such turn. A trace is encoded, and its room in the reply reserved
 
 ## Tests
 
-The reproducer in `lab/audit/reads`.
+The reproducer in `lab/cases/reads`.
 
 ## Cost
 

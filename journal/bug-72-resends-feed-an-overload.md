@@ -45,7 +45,7 @@ The aim was half of the rate without resends, and no backlog after a minute. The
 
 On the scripted network, in `internal/gateway/txpool`: `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
 
-`TestResendsDoNotKeepAnOverloadGoing` in `lab/audit/known` is expected to fail, and is near the edge: it passed in its last run. That took 104 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
+`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` is expected to fail, and is near the edge: it passed in its last run. That took 104 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
 ## Cost
 
@@ -57,4 +57,4 @@ A tester who had not written the fix looked for a wrong answer from the results 
 while the leader, a host and each gateway were paused in turn. One rival ran each time, and all 22,872 receipts of 5,731 transactions agreed with each other and with `eth_getTransactionReceipt`.
 
 Of the tests that took the new words, `lab/sim` is as strict as before. `lab/review` would have let a group that is down be called overloaded, or said to work off a backlog. It now demands "is not answering in time".
-The test in `lab/audit/known` only gained a way to fail, its time limit. Its search for "is down" now only guards against the old words, and `reasons_test.go` checks the new.
+The test in `lab/cases/pool` only gained a way to fail, its time limit. Its search for "is down" now only guards against the old words, and `reasons_test.go` checks the new.

@@ -16,7 +16,7 @@ A gateway refuses them with go-ethereum's words, unless the cluster file has `li
 
 ## Tests
 
-`TestATransactionWithoutAChainIDIsRefused` in `internal/gateway/submit`, `TestADevNetworkTakesATransactionWithoutAChainID` in `internal/gateway`, `TestInitTakesTheDevChainIDOnlyIfToldTo` in `cmd/weft`, and the reproducer in `lab/audit/security`.
+`TestATransactionWithoutAChainIDIsRefused` in `internal/gateway/submit`, `TestADevNetworkTakesATransactionWithoutAChainID` in `internal/gateway`, `TestInitTakesTheDevChainIDOnlyIfToldTo` in `cmd/weft`, and the reproducer in `lab/cases/clients`.
 
 ## Cost
 

@@ -53,7 +53,7 @@ So a marked test guards nothing, and what does work needs an unmarked one. `WEFT
 
 ## A sixth, under the race detector
 
-The reproducer of bug 48, `TestAuditALeaderWithAGapStrandsItsFollower`, failed once in `scripts/race.sh`. Its follower took 12 s to fetch a snapshot of 57 MB, and was still installing it when the test's 30 s ran out.
+The reproducer of bug 48, `TestALeaderWithAGapDoesNotStrandItsFollower`, failed once in `scripts/race.sh`. Its follower took 12 s to fetch a snapshot of 57 MB, and was still installing it when the test's 30 s ran out.
 Run alone under the detector it needed 20 of those seconds, and the profile was mostly the detector's own work. So there its limit measures the detector.
 It now skips with `-short`, which is how that script runs. `go test ./...` runs it as before, with the same limit and load.
 A reviewer noted that this is less strict than before: nothing replaces it under the detector, where only bug 48's bound on memory is still tested. A quicker install of snapshots there would let it return.

@@ -20,7 +20,7 @@ What is left is the moment between that check and the news of the write: [bug 86
 
 ## Tests
 - `TestAReplyIsNotFinishedOnceItsPledgeHasLapsed`, in `internal/gateway/jsonrpc`, and `TestAGatewayThatCannotReachTheLogFinishesNoReply` and `TestAPollWaitsForOneThatHasRenewedItsLease`, in `internal/gateway/filters`.
-- `TestAReplyThatWasOvertakenIsNeverFinished` and `TestAGatewayThatIsCutOffGivesNoEventsThatItHasHeld`, in `lab/audit/reads`, first showed the bug.
+- `TestAReplyThatWasOvertakenIsNeverFinished` and `TestAGatewayThatIsCutOffGivesNoEventsThatItHasHeld`, in `lab/cases/reads`, first showed the bug.
 
 ## Cost
 A poll that has events takes one more system call, and up to two more records in the Raft log if its reply is slow. It fails if no sequencer leads for 3 s just then. That was not measured. No format or message changed.

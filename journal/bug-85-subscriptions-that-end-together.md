@@ -13,7 +13,7 @@ A subscription knows its place in each list, and the last of the list takes that
 That left a wait of 4 s, in which the hub queued millions of events for subscriptions that were about to end. So one page of a group's events now gives one client 2²⁰ matches at most, and ends those of its subscriptions that want more. The wait was then 0.7 s, on a very busy machine.
 
 ## Tests
-`TestToTakeASubscriptionOffTheIndexMovesOneOtherAtMost` and `TestOnePageGivesOneClientOnlySoManyMatches`, in `internal/gateway/subscriptions`. `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents`, in `lab/audit/security`, first showed the bug.
+`TestToTakeASubscriptionOffTheIndexMovesOneOtherAtMost` and `TestOnePageGivesOneClientOnlySoManyMatches`, in `internal/gateway/subscriptions`. `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents`, in `lab/cases/clients`, first showed the bug.
 
 ## Cost
 Twelve more bytes for each key, within the 128 that it was charged already. A client with over a million matches in one page is closed, where memory allowed it about four million. No format or message changed.

@@ -12,7 +12,7 @@ Each key in the map remembers which gateway its witness came from, and an attemp
 When it rejects a request, the lane doubts those witnesses, and replaces each with the next that a gateway offers or a host gives.
 
 ## Tests
-`TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed`, in `lab/audit/reads`.
+`TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed`, in `lab/cases/reads`.
 
 ## Cost
 One small allocation for each attempt. After a gateway is removed, a lane that still uses its witnesses has some requests rejected, which costs their transactions about 0.1 s. That was not measured. No format or message changed.

@@ -18,7 +18,7 @@ And a copy ended at the first segment that its source could not give, so the who
 
 ## Tests
 
-`TestANodeOnAnEmptyDiskIsReadyOnlyWithACopy` in `internal/history`, `TestACopyGoesOnPastASegmentThatIsDamagedAtItsSource` in its catalog, and the tester's `TestAuditReplacingEachHistoryDiskInTurn` on real processes.
+`TestANodeOnAnEmptyDiskIsReadyOnlyWithACopy` in `internal/history`, `TestACopyGoesOnPastASegmentThatIsDamagedAtItsSource` in its catalog, and the tester's `TestReplacingEachHistoryDiskInTurnLosesNothing` on real processes.
 
 ## Cost
 

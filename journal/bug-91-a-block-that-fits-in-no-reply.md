@@ -21,7 +21,7 @@ A larger block still fits in no reply. These ways were worked through, and not b
 | Stream a block's reply | The tools hold a reply in one string, and Ponder gives up after 10 s, so a larger block would stop them still |
 
 ## Tests
-In `lab/audit/reads`, `TestOneBlocksLogsAreNotBoundAsARangesAre` shows the fix, and `TestEveryBlockFitsInAReply` is expected to fail.
+In `lab/cases/reads`, `TestOneBlocksLogsAreNotBoundAsARangesAre` shows the fix, and `TestEveryBlockFitsInAReply` is expected to fail.
 
 ## Cost
 One `eth_getLogs` may take all of `replyBytes`, which is charged as before. No format or message changed.

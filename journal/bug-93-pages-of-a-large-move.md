@@ -15,7 +15,7 @@ The other pages and queues were read for the same omission. Those of results, se
 What a relay adds to a page for a host, the settlements and known outputs, is bounded by the page's claims.
 
 ## Tests
-`TestPagesEndWhateverMakesEntriesLarge`, in `internal/relay/logstore`. With real processes, `TestAuditTheLogOfALargeMoveCanBeReadAgain`, in `lab/audit/gaps`.
+`TestPagesEndWhateverMakesEntriesLarge`, in `internal/relay/logstore`. With real processes, `TestTheLogOfALargeMoveCanBeReadAgain`, in `lab/cases/disks`.
 The tester's longer case, in which a relay, a history node and a sequencer catch up across the move, passed once too. It is not kept, since they read the same pages as `weft verify`.
 
 ## Cost

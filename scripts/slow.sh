@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the slow tests: those in files with the build tag "slow", which start whole networks of real processes.
 #
-#   scripts/slow.sh [PATTERN]    only those whose "PACKAGE TEST" matches, as in: scripts/slow.sh 'audit/log|Indexers'
+#   scripts/slow.sh [PATTERN]    only those whose "PACKAGE TEST" matches, as in: scripts/slow.sh 'cases/log|Indexers'
 #
 # Many of them give a node some seconds to do something. So each has four cores to itself, and they don't starve each other.
 set -euo pipefail

@@ -1,0 +1,83 @@
+//go:build slow
+
+package clients_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/vm"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// "No team can make itself the sponsor of a contract that it did not deploy" (docs/promises.md).
+//
+// A team keeps sending the bytes of another's old deployment, which anybody can read. The only fault is that the leader freezes.
+func TestATeamCannotSponsorAnothersContract(t *testing.T) {
+	n := testnet.Init(t)
+	owner, rival := n.ClientAt(0, bystanderHost, n.Operate("team", "add", "owner")), n.ClientAt(0, attackerHost, n.Operate("team", "add", "rival"))
+	deployed, err := owner.Send(t.Context(), testnet.Private.Sign(testnet.NewKey(), 0, nil, 200_000, testnet.Creation(testnet.Assemble(vm.CALLER, vm.POP))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	contract := deployed.ContractAddress
+	time.Sleep(2 * time.Second)
+	// The gateway must not remember the deployer's nonce. On a busy network it forgets that by itself.
+	n.Do(launch.Kill, "gateway-0")
+	n.Do(launch.Start, "gateway-0")
+	n.AwaitReady("gateway-0")
+	rival.HTTP.CloseIdleConnections()
+	owner.HTTP.CloseIdleConnections()
+
+	var raw hexutil.Bytes
+	if err := rival.Get(&raw, "eth_getRawTransactionByHash", deployed.TransactionHash); err != nil {
+		t.Fatal(err)
+	}
+	resending, stop := context.WithCancel(t.Context())
+	var resender sync.WaitGroup
+	resender.Go(func() {
+		for resending.Err() == nil {
+			_, _ = rival.Send(t.Context(), raw)
+		}
+	})
+	defer resender.Wait()
+	defer stop()
+	if err := rival.Get(nil, "weft_sponsor", contract); err == nil {
+		t.Fatal("control: the rival became the sponsor without any fault")
+	}
+
+	// A resend has to be on its way to the leader, so this may take more than one change.
+	for change := 1; change <= 8; change++ {
+		leading := leader(n)
+		n.Do(launch.Pause, leading.Name)
+		time.Sleep(4 * time.Second)
+		n.Do(launch.Resume, leading.Name)
+		if rival.Get(nil, "weft_sponsor", contract) == nil {
+			t.Errorf("after %d changes of leader, team rival sponsors %v, which team owner deployed. The owner is told: %v", change, contract, owner.Get(nil, "weft_sponsor", contract))
+			t.Log("\n" + n.Operate("team", "list"))
+			return
+		}
+	}
+}
+
+func leader(n *testnet.Net) cluster.Node {
+	for range 50 {
+		status, _ := n.TryOperate("status")
+		for line := range strings.Lines(status) {
+			if strings.Contains(line, "ok, leads") {
+				node, _ := n.File.Node(strings.Fields(line)[0])
+				return node
+			}
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	n.T.Fatal("no sequencer leads")
+	return cluster.Node{}
+}

@@ -1,0 +1,172 @@
+//go:build slow
+
+package log_test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
+)
+
+var tiny = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}
+
+// powerOff kills sequencers, and clears what they keep in their machines' memory.
+func (n *network) powerOff(names ...string) {
+	for _, p := range n.Do(launch.Kill, names...) {
+		n.Must(os.Remove(node.MemoPath(certs.Beside(n.ClusterFile), p.Name)))
+	}
+}
+
+func (n *network) waitsFor(name, other string) {
+	n.T.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		why := n.NotReady(name)
+		if strings.HasPrefix(why, "waiting to hear from") && strings.Contains(why, other) {
+			return
+		} else if why == "" || time.Now().After(deadline) {
+			n.T.Fatalf("%s does not wait for %s: %q", name, other, why)
+		}
+	}
+}
+
+func (n *network) refuses(words string, args ...string) {
+	n.T.Helper()
+	output, err := exec.CommandContext(n.T.Context(), n.Binary(), append(args, "--dir", n.Dir)...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), words) {
+		n.T.Fatalf("weft %v: %v\n%s", args, err, output)
+	}
+}
+
+// The holder is the only sequencer left with some saved transactions, and is paused. The machine of the other that had them was not restarted.
+func TestARestartOnAnOldDiskStillWaits(t *testing.T) {
+	for _, how := range []string{"an old disk", "back from another machine"} {
+		t.Run(how, func(t *testing.T) {
+			n := start(t, devnet.Config{Shape: tiny})
+			var saved savedCalls
+			saved.bump(n, 2)
+			holder, followers := n.roles()
+			laggard, forgetful := followers[0], followers[1]
+			memoPath := node.MemoPath(certs.Beside(n.ClusterFile), forgetful)
+			n.Do(launch.Kill, forgetful)
+			memo, err := os.ReadFile(memoPath)
+			n.Must(err)
+			old := map[string]string{forgetful: t.TempDir()}
+			n.Must(os.CopyFS(old[forgetful], os.DirFS(launch.NodeFolder(n.Dir, forgetful))))
+			if how != "an old disk" {
+				n.Must(os.Remove(memoPath))
+			}
+			n.Do(launch.Start, forgetful)
+			if !n.Ready(forgetful, 30*time.Second) {
+				t.Fatal("it did not rejoin")
+			}
+			n.Do(launch.Kill, laggard)
+			saved.bump(n, 4)
+
+			n.Do(launch.Pause, holder)
+			if n.rollBack(old); how != "an old disk" {
+				n.Must(os.WriteFile(memoPath, memo, 0o600))
+			}
+			n.Do(launch.Start, followers...)
+			n.waitsFor(forgetful, holder)
+			if n.Ready(laggard, 4*time.Second) {
+				t.Error("they went on without the only sequencer that has the log")
+			}
+			if how == "an old disk" {
+				n.refuses("no majority", "node", "give-up", holder)
+			}
+			n.Do(launch.Resume, holder)
+			saved.bump(n, 1)
+			saved.check(n, 0)
+		})
+	}
+}
+
+func TestGivingUpASequencerAfterALossOfPower(t *testing.T) {
+	n := start(t, devnet.Config{Shape: tiny})
+	var saved savedCalls
+	saved.bump(n, 4)
+	gone, left := n.roles()
+	n.refuses("is running", "node", "give-up", gone)
+	n.powerOff("role:sequencer")
+	n.Do(launch.Start, left[0])
+	n.waitsFor(left[0], gone)
+	n.refuses("does not answer either", "node", "give-up", gone)
+	n.refuses("no majority", "node", "give-up", gone, left[1])
+	n.Do(launch.Start, left[1])
+	n.waitsFor(left[1], gone)
+
+	n.Operate("node", "give-up", gone)
+	n.Operate("node", "give-up", gone) // it may be repeated
+	saved.bump(n, 1)
+	n.Operate("node", "replace", gone, "sequencer-3")
+	saved.bump(n, 1)
+	saved.check(n, 0)
+}
+
+// Until it is removed, which takes a leader, a sequencer that was added may have been given a vote.
+func TestASequencerThatWasAddedAndNeverRanStopsNoRestart(t *testing.T) {
+	known.Bug(t, 49)
+	shape := tiny
+	shape.Sequencers = 1
+	n := start(t, devnet.Config{Shape: shape})
+	var saved savedCalls
+	saved.bump(n, 2)
+	n.addAbsent("sequencer-1")
+	n.Do(launch.Kill, "sequencer-0")
+	n.Do(launch.Start, "sequencer-0")
+	saved.bump(n, 1)
+}
+
+func TestGivingUpASequencerThatWasAddedAndNeverRan(t *testing.T) {
+	shape := tiny
+	shape.Sequencers = 1
+	n := start(t, devnet.Config{Shape: shape})
+	var saved savedCalls
+	saved.bump(n, 2)
+	n.addAbsent("sequencer-1")
+	n.powerOff("sequencer-0")
+	n.Do(launch.Start, "sequencer-0")
+	n.waitsFor("sequencer-0", "sequencer-1")
+	n.Operate("node", "give-up", "sequencer-1")
+	saved.bump(n, 1)
+}
+
+// addAbsent puts a sequencer on the list, at an address where nothing listens.
+func (n *network) addAbsent(name string) {
+	var ports node.Ports
+	n.T.Cleanup(ports.Release)
+	added := []cluster.Node{{Name: name, Role: cluster.Sequencer}}
+	n.Must(ports.Assign(added))
+	operator, err := node.Dial(n.ClusterFile)
+	n.Must(err)
+	defer operator.Close()
+	roster, _, err := peers.AskLeader(n.T.Context(), operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: added})
+	n.Must(err)
+	file := *n.File
+	file.Version, file.Nodes = roster.Version, roster.Nodes
+	n.Must(file.Save(n.ClusterFile))
+}
+
+// No rule could pass this and be safe: see the journal.
+func TestAMajorityCarriesOnByItselfAfterALossOfPower(t *testing.T) {
+	known.Bug(t, 49)
+	n := start(t, devnet.Config{Shape: tiny})
+	new(savedCalls).bump(n, 2)
+	_, left := n.roles()
+	n.powerOff("role:sequencer")
+	n.Do(launch.Start, left...)
+	if _, err := n.sendUntil(0, 5*time.Second, counterCall(1, 0)); err != nil {
+		t.Errorf("no receipt, with two of three sequencers up: %v", err)
+	}
+}

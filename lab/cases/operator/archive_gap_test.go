@@ -1,0 +1,114 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// docs/recovery.md: a host whose scrub finds damage "starts as if empty, but only if the log is still whole, or history is".
+func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
+	for _, name := range []string{"GapInTheMiddle", "UnnoticedRot", "ControlGapAtTheStart", "ControlNoGap"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+			n.Weft("node", "add", "archive-0", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
+			counter := n.deployCounter()
+			for range 60 { // code that nobody calls, for the bit to lie in
+				code := make([]byte, 10_000)
+				_, _ = rand.Read(code[1:])
+				n.send(testnet.NewAccount().Sign(nil, program.New().ReturnViaCodeCopy(code).Bytes()))
+			}
+			for size := 0; name == "UnnoticedRot" && size < limits.ListBytes; size += 100_000 { // more than history replays at once
+				n.send(testnet.NewAccount().Sign(&common.Address{1}, make([]byte, 100_000)))
+			}
+			time.Sleep(2 * time.Second)
+			lost := blockOf(n.count(counter))
+			time.Sleep(2 * time.Second)
+			n.Until("that block's segment is sealed", func() bool { return n.sealed("history-0") >= lost })
+			var receipts []gjson.Result
+			for range 5 {
+				receipts = append(receipts, n.count(counter))
+				time.Sleep(300 * time.Millisecond)
+			}
+			n.awaitPruned(n.count(counter))
+			time.Sleep(6 * time.Second)
+			n.Restart("role:sequencer") // its relay also has the log in memory
+			n.awaitPruned(receipts[4])
+
+			if name == "GapInTheMiddle" || name == "ControlGapAtTheStart" { // a segment is lost, and given up as the node advises
+				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
+				file, err := cluster.Load(n.ClusterFile)
+				n.Must(err)
+				for _, path := range segments {
+					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
+					if last >= lost || name == "ControlGapAtTheStart" {
+						n.Must(os.Remove(path))
+					}
+					if file.History.DroppedBeforeBlock = last + 1; last >= lost {
+						break
+					}
+				}
+				n.Must(file.Save(n.ClusterFile))
+				n.Restart("role:history")
+				file.History.DroppedBeforeBlock = 0 // only history nodes need that setting, so a host may not have it
+				n.Must(file.Save(n.ClusterFile))
+			}
+			check := func(when string) {
+				for i, receipt := range receipts {
+					value, err := n.client.Try("eth_getStorageAt", counter, "0x0", receipt.Get("blockNumber").Str)
+					if err != nil || common.HexToHash(value.Str).Big().Int64() != int64(i+2) {
+						t.Fatalf("%s, the counter at block %d: %v, %v. archive-0 says: %s", when, blockOf(receipt), value, err, n.NotReady("archive-0"))
+					}
+				}
+			}
+			check("before the bit")
+
+			n.Do(launch.Kill, "archive-0")
+			dir := launch.NodeFolder(n.Dir, "archive-0")
+			blobs, _ := filepath.Glob(filepath.Join(dir, "state", "*.blob")) // they have that code; in a table, the bit could hit the counter itself
+			size := func(path string) int { info, _ := os.Stat(path); return int(info.Size()) }
+			largest := slices.MaxFunc(blobs, func(a, b string) int { return size(a) - size(b) })
+			data, err := os.ReadFile(largest)
+			n.Must(err)
+			data[len(data)/3] ^= 1
+			n.Must(os.WriteFile(largest, data, 0o644))
+			if name == "UnnoticedRot" { // history's scrub has yet to come there
+				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
+				rotten := segments[slices.IndexFunc(segments, func(path string) bool {
+					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
+					return last >= lost
+				})]
+				file, err := cluster.Load(n.ClusterFile)
+				n.Must(err)
+				file.RetentionSeconds = 3600 // so that the scrub begins as late as it usually does
+				n.Must(file.Save(n.ClusterFile))
+				n.Do(launch.Kill, "history-0")
+				n.Must(os.WriteFile(rotten, make([]byte, size(rotten)), 0o644))
+				n.Do(launch.Start, "history-0")
+			}
+			n.Do(launch.Start, "archive-0")
+			time.Sleep(15 * time.Second)
+			_, err = os.Stat(filepath.Join(dir, "state.aside"))
+			t.Logf("its store was set aside: %v; it says: %.150s", err == nil, n.NotReady("archive-0"))
+			check("after the bit")
+		})
+	}
+}

@@ -1,0 +1,85 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// The operator learns of the loss from the status, and takes the one way on that there is.
+func TestALogThatHasGoneBackIsReportedAndRecovered(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+	backup, counter, older := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), t.TempDir()
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	for _, p := range n.Do(launch.Kill, "role:sequencer") {
+		n.Must(os.CopyFS(filepath.Join(older, p.Name), os.DirFS(p.Dir)))
+	}
+	n.Do(launch.Start, "role:sequencer")
+	once := testnet.NewAccount().Sign(counter, nil)
+	receipt := n.send(once)
+	n.awaitSealed(receipt)
+	for _, p := range n.Do(launch.Wipe, "role:sequencer") {
+		n.Must(os.CopyFS(p.Dir, os.DirFS(filepath.Join(older, p.Name))))
+	}
+	n.Do(launch.Start, "role:sequencer")
+	n.Until("the status fails, and says why", func() bool {
+		said, err := n.TryWeft("status", "--dir", n.Dir)
+		return err != nil && strings.Contains(said, "lost saved transactions")
+	})
+
+	n.Do(launch.Kill, launch.All)
+	out := t.TempDir()
+	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
+	n.restoreAndStart(backup, out)
+	if again := n.send(once); again.Raw != receipt.Raw {
+		t.Errorf("sent again, the transaction has the receipt %s", again.Raw)
+	}
+	n.count(counter)
+	if count, err := n.countOf(counter); count != 2 {
+		t.Errorf("the counter is at %d, not 2: %v", count, err)
+	}
+}
+
+// Every node that the first machine knows has gone back with it, so only the calls of the later sequencers can tell it.
+func TestAWholeFirstMachineThatGoesBackCatchesUp(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
+	const machine = "sequencer-0,host-0-0,gateway-0,history-0"
+	counter, etc, older := n.deployCounter(), t.TempDir(), t.TempDir()
+	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
+	n.Must(n.File.Save(devnet.ClusterFile(etc)))
+	for _, p := range n.Do(launch.Kill, machine) {
+		n.Must(os.CopyFS(filepath.Join(older, p.Name), os.DirFS(p.Dir)))
+	}
+	n.Do(launch.Start, machine)
+	n.Weft("node", "add", "sequencer-1", "--role", "sequencer", "--dir", n.Dir)
+	n.Weft("node", "add", "sequencer-2", "--role", "sequencer", "--dir", n.Dir)
+	receipt := n.count(counter)
+
+	n.Do(launch.Kill, machine)
+	for _, name := range []string{"host-0-0", "gateway-0", "sequencer-0"} {
+		process := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", name, "--dir", filepath.Join(older, name))
+		n.Must(process.Start())
+		t.Cleanup(func() { _ = process.Process.Kill(); _ = process.Wait() })
+	}
+	// On starved cores it may lead for a moment before it is heard, and must then stop.
+	n.Until("the first sequencer has caught up, or stopped", func() bool {
+		if strings.Contains(n.NotReady("sequencer-0"), "Start it on an empty folder") {
+			t.Skip("it was not called in time, and has stopped")
+		}
+		count, _ := n.countOf(counter)
+		return count == 1 && n.NotReady("sequencer-0") == ""
+	})
+	if now := n.differs(receipt); now != "" {
+		t.Errorf("the receipt is now %s", now)
+	}
+}

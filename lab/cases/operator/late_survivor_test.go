@@ -1,0 +1,114 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// docs/recovery.md: "A sequencer also has the newest teams", and "you can also repeat it with survivors that turn up late".
+func TestALateSurvivorBringsItsTeams(t *testing.T) {
+	for _, name := range []string{"Control", "Late"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+			keyOf := func(team string) string {
+				return regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", team, "--cluster", n.ClusterFile))
+			}
+			backup, counter, stolen := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), keyOf("old")
+			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+			n.Weft("team", "revoke", "old", "--cluster", n.ClusterFile)
+			fresh := keyOf("new")
+			n.count(counter)
+			time.Sleep(time.Second)
+			n.Do(launch.Kill, "sequencer-2") // its machine fails first, and keeps its disk
+			time.Sleep(2 * time.Second)
+			n.Do(launch.Wipe, "sequencer-0,sequencer-1")
+			n.Stop()
+
+			survivor, out := launch.NodeFolder(n.Dir, "sequencer-2"), t.TempDir()
+			if name == "Late" {
+				n.Weft("recover", "--from", backup, "--out", t.TempDir())
+			}
+			n.Weft("recover", "--from", backup, "--out", out, "--log", survivor)
+			n.restoreAndStart(backup, out)
+			n.count(counter)
+			try := func(key string) error {
+				client, err := ethrpc.Dial(n.URLs()[0] + "/?key=" + key)
+				n.Must(err)
+				defer client.Close()
+				return client.Call(new(string), "eth_blockNumber")
+			}
+			if !testnet.Within(5*time.Second, func() bool { return try(fresh) == nil }) {
+				t.Errorf("the new team's key is refused: %v", try(fresh))
+			}
+			if try(stolen) == nil {
+				t.Error("the revoked key works again")
+			}
+		})
+	}
+}
+
+// A leader that has lost its followers appends records that are never committed. The next leader's have a receipt.
+// The recovery is repeated with the other side, and must not go by which is longer.
+func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour})
+	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	deposed, err := n.Leader(t.Context())
+	n.Must(err)
+	others := slices.DeleteFunc([]string{"sequencer-0", "sequencer-1", "sequencer-2"}, func(name string) bool { return name == deposed })
+	var unsaved []hexutil.Bytes
+	for range 500 {
+		unsaved = append(unsaved, testnet.NewAccount().Sign(&common.Address{1}, nil))
+	}
+	n.Do(launch.Kill, "history-0")
+	n.Do(launch.Kill, strings.Join(others, ","))
+	var senders sync.WaitGroup
+	for _, raw := range unsaved {
+		senders.Go(func() { _, _ = n.client.Try("eth_sendRawTransactionSync", raw) })
+		time.Sleep(time.Millisecond)
+	}
+	n.Do(launch.Kill, deposed+",role:gateway")
+	senders.Wait()
+	n.Do(launch.Start, strings.Join(others, ",")+",role:gateway")
+	for _, name := range others { // they have restarted, so they wait for the third
+		if !testnet.Within(time.Minute, func() bool { return strings.Contains(n.NotReady(name), "waiting to hear from") }) {
+			t.Fatalf("%s says %q", name, n.NotReady(name))
+		}
+	}
+	n.Weft("node", "give-up", deposed, "--cluster", n.ClusterFile)
+	receipt := n.count(counter)
+	n.Do(launch.Kill, launch.All)
+
+	out, stale := t.TempDir(), launch.NodeFolder(n.Dir, deposed)
+	n.Weft("recover", "--from", backup, "--out", t.TempDir(), "--log", stale)
+	again := []string{"recover", "--from", backup, "--out", out, "--log", launch.NodeFolder(n.Dir, others[0]), "--log", launch.NodeFolder(n.Dir, others[1])}
+	if said, err := n.TryWeft(again...); err != nil { // it may not know that this side is committed
+		if !strings.Contains(said, "give all of them together") {
+			t.Fatal(err)
+		}
+		n.Weft(append(again, "--log", stale)...)
+	}
+	n.restoreAndStart(backup, out)
+	n.count(counter)
+	if now := n.differs(receipt); now != "" {
+		t.Errorf("the receipt at position %s is now %s", receipt.Get("position"), now)
+	}
+}

@@ -1,0 +1,95 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// docs/nodes.md: "the other machines' files may stay as they are". Here both relays of the first file are left.
+func TestAnEmptyDiskNeedsOnlyARelayOfItsOldFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		wiped    string
+		replaced []string
+	}{
+		"Sequencer":               {"sequencer-2", []string{"sequencer-0", "sequencer-1"}},
+		"Relay":                   {"relay-1", []string{"sequencer-0", "sequencer-1", "sequencer-2"}},
+		"ControlOneSequencerLeft": {"sequencer-2", []string{"sequencer-0"}},
+		"ControlHost":             {"host-0-1", []string{"sequencer-0", "sequencer-1", "sequencer-2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 2, Groups: 1, Replicas: 2}})
+			counter, etc := n.deployCounter(), t.TempDir()
+			first, err := os.ReadFile(n.ClusterFile)
+			n.Must(err)
+			n.Must(os.WriteFile(devnet.ClusterFile(etc), first, 0o600))
+			n.Must(os.Symlink(filepath.Join(n.Dir, "certs"), filepath.Join(etc, "certs")))
+			for _, old := range c.replaced {
+				n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
+			}
+			n.Do(launch.Wipe, c.wiped)
+			node := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", c.wiped, "--dir", launch.NodeFolder(n.Dir, c.wiped))
+			n.Must(node.Start())
+			defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+			n.count(counter)
+			if !testnet.Within(40*time.Second, func() bool { return n.NotReady(c.wiped) == "" }) {
+				t.Errorf("after 40 s %s says: %s", c.wiped, n.NotReady(c.wiped))
+			}
+		})
+	}
+}
+
+// The same promise, for a node that keeps its disk but is down while the sequencers are replaced. There is no relay.
+func TestANodeThatWasDownFindsTheNewSequencers(t *testing.T) {
+	for name, replaced := range map[string][]string{"All": {"sequencer-0", "sequencer-1", "sequencer-2"}, "Control": {"sequencer-0", "sequencer-1"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 2}})
+			counter, etc := n.deployCounter(), t.TempDir()
+			first, err := os.ReadFile(n.ClusterFile)
+			n.Must(err)
+			n.Must(os.WriteFile(devnet.ClusterFile(etc), first, 0o600))
+			n.Must(os.Symlink(filepath.Join(n.Dir, "certs"), filepath.Join(etc, "certs")))
+			n.Do(launch.Kill, "host-0-1")
+			for _, old := range replaced {
+				n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
+			}
+			node := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", "host-0-1", "--dir", launch.NodeFolder(n.Dir, "host-0-1"))
+			n.Must(node.Start())
+			defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+			n.count(counter)
+			if !testnet.Within(30*time.Second, func() bool { return n.NotReady("host-0-1") == "" }) {
+				t.Errorf("after 30 s it says: %s", n.NotReady("host-0-1"))
+			}
+		})
+	}
+}
+
+// It keeps running, and its peers are all strangers by the time that it hears anything.
+func TestASequencerThatWasPausedFindsTheNewOnes(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}})
+	counter := n.deployCounter()
+	n.Do(launch.Pause, "sequencer-2")
+	n.count(counter)
+	time.Sleep(6 * time.Second) // its open question for the list is answered with no news
+	for _, old := range []string{"sequencer-0", "sequencer-1"} {
+		n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
+	}
+	n.Do(launch.Kill, "sequencer-0b")
+	n.Do(launch.Resume, "sequencer-2")
+	time.Sleep(time.Second) // until it has noticed that its leader is gone
+	if !testnet.Within(30*time.Second, func() bool { return n.NotReady("sequencer-2") == "" }) {
+		t.Fatalf("after 30 s it says: %s", n.NotReady("sequencer-2"))
+	}
+	n.count(counter)
+}

@@ -1,0 +1,73 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// A recovered log's clock goes on from the backup's teams, so for a while it is behind that of a sequencer which was not at hand.
+// If that one's folder is given to a second recovery, it must not undo what was done to the teams in the recovered network.
+func TestASecondRecoveryKeepsTheNewLogsTeams(t *testing.T) {
+	for _, name := range []string{"Control", "InTheBackup", "InASurvivor"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+			keyOf := func(team string) string {
+				return regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", team, "--cluster", n.ClusterFile))
+			}
+			backup, counter, stolen := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), keyOf("old")
+			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+			time.Sleep(20 * time.Second) // longer than the second log will run
+			n.awaitSealed(n.count(counter))
+			n.Stop()
+			old, second, third := launch.NodeFolder(n.Dir, "sequencer-0"), t.TempDir(), t.TempDir()
+
+			n.Weft("recover", "--from", backup, "--out", second)
+			n.restoreAndStart(backup, second)
+			n.Weft("team", "revoke", "old", "--cluster", n.ClusterFile)
+			fresh := keyOf("new")
+			receipt := n.count(counter)
+			n.awaitSealed(receipt)
+			again := []string{"recover", "--from", backup, "--out", third}
+			if name != "Control" {
+				again = append(again, "--log", old)
+			}
+			if name == "InASurvivor" {
+				again = append(again, "--log", launch.NodeFolder(n.Dir, "sequencer-0"))
+			} else {
+				n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+			}
+			n.Stop()
+
+			n.Weft(again...)
+			n.restoreAndStart(backup, third)
+			n.count(counter)
+			if now := n.differs(receipt); now != "" {
+				t.Errorf("the second log's receipt is now %s", now)
+			}
+			try := func(key string) error {
+				client, err := ethrpc.Dial(n.URLs()[0] + "/?key=" + key)
+				n.Must(err)
+				defer client.Close()
+				return client.Call(new(string), "eth_blockNumber")
+			}
+			if !testnet.Within(5*time.Second, func() bool { return try(fresh) == nil }) {
+				t.Errorf("the new team's key is refused: %v", try(fresh))
+			}
+			if try(stolen) == nil {
+				t.Error("the revoked key works again")
+			}
+		})
+	}
+}

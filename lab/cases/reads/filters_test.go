@@ -1,0 +1,167 @@
+//go:build slow
+
+package reads_test
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+func startGateways(t *testing.T, count int) *network {
+	return start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Lanes: 1, Gateways: count}}, testnet.WithLinks)
+}
+
+// filterLedBy returns a new filter of the emitter's events, whose first keeper is the given gateway.
+func filterLedBy(n *network, c *client, gateway string) string {
+	for {
+		id := c.Call("eth_newFilter", object{"address": emitter}).Str
+		first := slices.MinFunc(n.Role(cluster.Gateway), func(a, b string) int {
+			return cmp.Compare(xxhash.Sum64String(id+a), xxhash.Sum64String(id+b))
+		})
+		if first == gateway {
+			return id
+		}
+	}
+}
+
+type pollAnswer struct {
+	events gjson.Result
+	err    error
+}
+
+func (c *client) startPoll(filter string) <-chan pollAnswer {
+	answer := make(chan pollAnswer, 1)
+	go func() {
+		events, err := c.Try("eth_getFilterChanges", filter)
+		answer <- pollAnswer{events, err}
+	}()
+	return answer
+}
+
+// Two polls overlap, and the first keeper's answer to one of them is lost. Both succeed, and neither has the event.
+func TestOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) {
+	n := startGateways(t, 3)
+	one, two, from := n.client(1), n.client(2), testnet.NewAccount()
+	filter := filterLedBy(n, two, "gateway-0")
+	two.emit(from, 1)
+
+	// This cut only holds the first poll for a moment, so that the other begins in the middle of it.
+	release := n.Links.Cut([]string{"gateway-1"}, n.Role(cluster.Host))
+	waiting := one.startPoll(filter)
+	time.Sleep(300 * time.Millisecond)
+	mend := n.Links.Cut([]string{"gateway-0"}, []string{"gateway-1"})
+	release()
+	time.Sleep(700 * time.Millisecond)
+
+	two.emit(from, 2)
+	second := <-two.startPoll(filter)
+	first := <-waiting
+	mend()
+	time.Sleep(time.Second)
+	third := two.Call("eth_getFilterChanges", filter)
+
+	polled := slices.Concat(numbersOf(first.events), numbersOf(second.events), numbersOf(third))
+	if !slices.Contains(polled, 1) || !slices.Contains(polled, 2) {
+		t.Errorf("events 1 and 2 were emitted, and the polls gave %v (error %v), %v (error %v) and %v",
+			numbersOf(first.events), first.err, numbersOf(second.events), second.err, numbersOf(third))
+	}
+}
+
+// No polls overlap. A gateway is cut off from the hosts for 29 s, and a keeper is frozen. The poll fails, but the filter has moved.
+func TestAPollThatTimesOutSkipsNoEvent(t *testing.T) {
+	n := startGateways(t, 2)
+	c, from := n.client(1), testnet.NewAccount()
+	filter := filterLedBy(n, c, "gateway-0")
+	c.emit(from, 1)
+
+	mend := n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Host))
+	began, waiting := time.Now(), c.startPoll(filter)
+	time.Sleep(time.Second)
+	n.Do(launch.Pause, "gateway-0")
+	time.Sleep(time.Until(began.Add(28500 * time.Millisecond)))
+	mend()
+	first := <-waiting
+	n.Do(launch.Resume, "gateway-0")
+	time.Sleep(time.Second)
+
+	c.emit(from, 2)
+	second := c.Call("eth_getFilterChanges", filter)
+	if polled := slices.Concat(numbersOf(first.events), numbersOf(second)); !slices.Contains(polled, 1) {
+		t.Errorf("events 1 and 2 were emitted; the first poll gave %v (error %d, %v), and the next %v", numbersOf(first.events), testnet.CodeOf(first.err), first.err, numbersOf(second))
+	}
+}
+
+// A gateway dies in the middle of a poll, before it has sent a byte of the reply. The client polls again at the other.
+func TestAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
+	n := startGateways(t, 2)
+	other, c, from := n.client(0), n.client(1), testnet.NewAccount()
+	filter := filterLedBy(n, other, "gateway-0")
+	other.emit(from, 1)
+
+	// The cuts only hold the poll where it waits for the first keeper's answer.
+	release := n.Links.Cut([]string{"gateway-1"}, n.Role(cluster.Host))
+	waiting := c.startPoll(filter)
+	time.Sleep(300 * time.Millisecond)
+	n.Links.Cut([]string{"gateway-0"}, []string{"gateway-1"})
+	release()
+	time.Sleep(700 * time.Millisecond)
+	n.Do(launch.Kill, "gateway-1")
+	first := <-waiting
+
+	other.emit(from, 2)
+	// An error would tell the client that it may have missed something.
+	second, err := other.Try("eth_getFilterChanges", filter)
+	if polled := slices.Concat(numbersOf(first.events), numbersOf(second)); err == nil && !slices.Contains(polled, 1) {
+		t.Errorf("events 1 and 2 were emitted; the first poll got no reply (%v), and the next gave %v", errors.Unwrap(first.err), numbersOf(second))
+	}
+}
+
+// One of two gateways restarts while it can't reach the other, which runs and has the filter all along.
+func TestAFilterThatARunningGatewayKeepsIsNotCalledGone(t *testing.T) {
+	n := startGateways(t, 2)
+	c, from := n.client(0), testnet.NewAccount()
+	filter := c.Call("eth_newFilter", object{"address": emitter}).Str
+	c.emit(from, 1)
+
+	mend := n.Links.Part([]string{"gateway-0"}, []string{"gateway-1"})
+	n.Do(launch.Kill, "gateway-0")
+	n.Do(launch.Start, "gateway-0")
+	time.Sleep(5 * time.Second) // it need not become ready
+	// Any error that tells the client to try again would do.
+	if _, err := n.client(0).Try("eth_getFilterChanges", filter); testnet.CodeOf(err) == -32000 {
+		mend()
+		t.Errorf("the poll got error -32000, %q, on which clients install a new filter; the other gateway then gave %v from the same filter",
+			err, numbersOf(n.client(1).Call("eth_getFilterChanges", filter)))
+	}
+}
+
+// Two gateways run, and serve clients, but can't reach each other. A client's polls go to one and then the other.
+func TestAFilterGivesAnEventOnceWhileItsKeepersAreApart(t *testing.T) {
+	n := startGateways(t, 2)
+	gateways, from := []*client{n.client(0), n.client(1)}, testnet.NewAccount()
+	filter := gateways[0].Call("eth_newFilter", object{"address": emitter}).Str
+	mend := n.Links.Part([]string{"gateway-0"}, []string{"gateway-1"})
+
+	var polled []int
+	for i := range 4 {
+		gateways[0].emit(from, 1+i)
+		events, _ := gateways[i%2].Try("eth_getFilterChanges", filter) // to fail would be no wrong answer
+		polled = append(polled, numbersOf(events)...)
+	}
+	mend()
+	time.Sleep(time.Second)
+	if polled = append(polled, numbersOf(gateways[0].Call("eth_getFilterChanges", filter))...); !slices.Equal(polled, []int{1, 2, 3, 4}) {
+		t.Errorf("events 1 to 4 were emitted, and the polls gave %v", polled)
+	}
+}

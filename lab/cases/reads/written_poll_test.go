@@ -1,0 +1,62 @@
+//go:build slow
+
+package reads_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/testnet"
+)
+
+// A gateway polls many filters, and all that it sends to other nodes is cut off in the middle of that.
+// So some of its replies are written, and it can tell nobody. The clients go on at the other gateway.
+func TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites(t *testing.T) {
+	n := startGateways(t, 2)
+	other, struck, from := n.client(0), n.client(1), testnet.NewAccount()
+	given, filters := make([][]int, 64), make([]string, 64)
+	for i := range filters {
+		filters[i] = other.Call("eth_newFilter", object{"address": emitter}).Str
+	}
+	var want []int
+	for round := range 3 {
+		other.emit(from, round)
+		want = append(want, round)
+		var mend func()
+		cut := sync.OnceFunc(func() { mend = n.Links.Cut([]string{"gateway-1"}, append(n.Role(cluster.Sequencer), "gateway-0")) })
+		var mu sync.Mutex
+		var first, second sync.WaitGroup
+		poll := func(c *client, i int) (answered bool) {
+			events, err := c.Try("eth_getFilterChanges", filters[i])
+			mu.Lock()
+			defer mu.Unlock()
+			given[i] = append(given[i], numbersOf(events)...)
+			return err == nil
+		}
+		for i := range filters {
+			first.Go(func() {
+				poll(struck, i)
+				cut()
+			})
+			second.Go(func() {
+				time.Sleep(time.Second)
+				for deadline := time.Now().Add(time.Minute); !poll(other, i) && time.Now().Before(deadline); {
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(9 * time.Second) // longer than any lease that time ends
+		cut()
+		mend()
+		first.Wait()
+		second.Wait()
+	}
+	for i := range given {
+		if !slices.Equal(given[i], want) {
+			t.Errorf("events %v were emitted, and a filter gave %v", want, given[i])
+		}
+	}
+}
