@@ -1,17 +1,31 @@
-# Bug 128: a wait for a write gives up before a slow host has answered
+# Bug 128: a wait for a write gave up before a slow host had answered
 
-Open. It costs time, and no answer is wrong or missing.
+It cost time, and no answer was wrong or missing.
 
 ## How it showed
 
-The simulation's seed 2864 reports a time-out without a fault. The developer of the lane found it in a sweep of seeds, and a tester of the lane's fixes traced it.
+The simulation's seed 2864 reported a time-out without a fault. The developer of the lane found it in a sweep of seeds, and a tester of the lane's fixes traced it.
 
 ## Cause
 
-A job waits for a write that is under way for twice `Overdue`, which follows only the round trip to the sequencers: here 52 ms. The unfinished entries behind one at position 24 had to wait for its outcome from the hosts.
-In this seed those do not hurry for a caller, and its lead read the log 63 ms after it last had. The outcome came 2 ms after the job had given up, and the job was then offered to the lane. So no wake-up was lost, which is what the check is for.
+A job waited for a write that is under way for twice `Overdue`, which follows only the round trip to the sequencers: here 52 ms. But a writer's outcome may have to come from hosts,
+which read the log in batches, here 63 ms apart. The outcome came 2 ms after the job had given up, and the job was then offered to the lane.
 
-## What is left
+## Fix
 
-No fix was tried. A longer wait would pass the seed, but every job behind a write that a dead group holds up would pay for it. Better would be a wait that follows how long hosts have lately taken.
-`TestAWaitForAWriteOutlastsAHostThatLags`, in `lab/sim`, shows it, and is expected to fail. The check is unchanged.
+When that time is over, `awaitWrite` looks at the key again. If its write is still under way, the job waits for 100 ms more, which is the longest that a healthy host leaves an entry unread.
+If the write is over and nothing has woken the job, that is a time-out at once, as before. So the simulation's check, which is unchanged, finds a lost wake-up as well as it did.
+
+## Tests
+
+`TestAWaitForAWriteAllowsForHostsButNotForLong`, in `gateway/txpool`, fails without the fix. So does seed 2864, which `lab/sim` keeps as `TestAWaitForAWriteOutlastsAHostThatLags`.
+
+## Cost
+
+A job behind a write that a dead gateway or group holds up goes to the lane 100 ms later, once. It would have needed that write's outcome there too.
+
+## Attempts that failed
+
+A wait that follows how long hosts have lately taken was not built: the first slow outcome would still be given up.
+
+## Review

@@ -12,7 +12,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 func TestSeeds(t *testing.T) {
@@ -156,10 +155,9 @@ func TestLaneReturnsATransactionWhoseKeysItCannotCatch(t *testing.T) {
 	}
 }
 
-// An outcome has to come from a host that reads the log only every 63 ms, and a job waits for that write for 52 ms.
-// Any change to a core gives the seed another run, so a pass does not show that this is mended.
+// An outcome had to come from a host that read the log only every 63 ms, and a job waited for that write for 52 ms.
+// Any change to a core gives the seed another run, so package txpool has an exact test too.
 func TestAWaitForAWriteOutlastsAHostThatLags(t *testing.T) {
-	known.Bug(t, 128)
 	if r := Run(2864, nil); r.Err != nil {
 		t.Error(r.Err)
 	}

@@ -60,7 +60,7 @@ func (p *Pool) parkIfSure(j *job, f *findings) {
 	case !j.sender.isNext(j):
 		p.awaitNonce(j)
 	case isNew && f.written != 0 && !s.listened:
-		p.awaitWrite(j, f.written)
+		p.awaitWrite(j, f)
 	case isNew && f.overtaken && s.overtaken == 0:
 		s.overtaken++
 		p.awaitCore(j)

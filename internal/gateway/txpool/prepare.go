@@ -28,6 +28,8 @@ const (
 	mostQueued = time.Second
 	// A job that misses its block although it has aimed mostLead ahead goes to the lane, which ends it or has it refused.
 	mostLead = 30 * time.Second
+	// hostsTake is how long a healthy host may take to read an entry from the log, if it takes its entries in batches.
+	hostsTake = 100 * time.Millisecond
 	// After so many missed blocks a job may become urgent.
 	missesToUrge = 2
 	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
@@ -115,6 +117,7 @@ type findings struct {
 	lastWrong int    // the last such access, or -1
 	overtaken bool   // another value has been written since
 	written   uint64 // the tag of a key whose write is under way, or 0
+	writtenAt int    // its access
 	hot       uint64 // names the contracts of its hot keys, or is 0
 }
 
@@ -153,7 +156,7 @@ func (p *Pool) inspect(d *draft) findings {
 			f.lastWrong = i
 		}
 		if known.IsBeingWritten() || p.writes.isOwn(r.tag) {
-			f.written = r.tag
+			f.written, f.writtenAt = r.tag, i
 		}
 	}
 	if !f.absent && d.run.IsWhole() {
@@ -262,7 +265,7 @@ func (p *Pool) advancePrepared(j *job) {
 	case forLane:
 		p.admit(j, p.offer)
 	case f.written != 0 && !s.listened:
-		p.awaitWrite(j, f.written)
+		p.awaitWrite(j, &f)
 	case f.overtaken && s.overtaken < maxOvertaken:
 		s.overtaken++
 		p.awaitCore(j)
@@ -382,7 +385,9 @@ func (w *writes) of(tag uint64) *write {
 	return w.byTag[tag]
 }
 
-func (p *Pool) awaitWrite(j *job, tag uint64) {
+// awaitWrite waits for as long as a write takes: a few trips to the log and, if its outcome has to come from hosts, hostsTake more.
+func (p *Pool) awaitWrite(j *job, f *findings) {
+	key, tag := j.prepared.run.Result.Accesses[f.writtenAt].Key, f.written
 	p.counts.RoundTrips++
 	p.setState(j, awaitingWrite)
 	j.search.listened = true
@@ -392,10 +397,17 @@ func (p *Pool) awaitWrite(j *job, tag uint64) {
 		return
 	}
 	first := w.listeners[0]
-	p.clock.After(2*p.log.Overdue(), func() {
+	giveUp := func() {
 		if len(w.listeners) > 0 && w.listeners[0] == first {
 			p.counts.TimeOuts++
 			p.wakeListeners(tag)
+		}
+	}
+	p.clock.After(2*p.log.Overdue(), func() {
+		if known := p.cache.Look(&key, tag); known.IsBeingWritten() || p.writes.isOwn(tag) {
+			p.clock.After(hostsTake, giveUp)
+		} else { // the write is over, so more time would only hide that nothing has woken the job
+			giveUp()
 		}
 	})
 }
