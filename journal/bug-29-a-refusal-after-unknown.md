@@ -1,6 +1,6 @@
 # Bug 29: after "unknown", a refused transaction can still run
 
-**Open. No fix is possible within this API; the pages that promised more are mended.**
+**Open. It is closed where the refusing gateway can know better. For the rest no fix is possible within this API.**
 
 ## How it showed
 
@@ -30,15 +30,23 @@ These were worked through, and not built.
 
 ## What was done
 
+A gateway that had a submission or offer go unanswered never refused that job. But it forgot this when the job ended with "unknown". So the client's next try, at the same gateway,
+could be refused for a quota or for overload while a paused lane still had the transaction. A developer of the pool found that by reading, and a test showed it.
+The pool now remembers the last 65,536 such transactions (`Pool.unanswered`), and answers "unknown" in place of any "try again later". The client does the same after both.
+A refusal that waiting will not change, as for a gap or for funds, is still given: otherwise that client would be told to send the same bytes again for ever. A gateway that restarts forgets.
+
+One that can see the transaction in the log never refuses it, since `refuse` asks the leader. To ask the lane too would not help: the lane that matters is the one that does not answer.
+
 developers.md says what a refusal means after an "unknown", and how to get certainty: another transaction with the same nonce, of which exactly one runs. dapps.md and teams.md speak of the submission.
 
 ## Tests
 
 In `internal/gateway/txpool`, `TestARefusalCancelsAnEarlierSubmissionToo` shows the bug, and is expected to fail. `TestAnotherTransactionWithItsNonceCancelsAnUnknownOne` shows the way out.
+`TestAGatewayRemembersWhatALaneMayStillRun` fails without `Pool.unanswered`.
 
 ## Cost
 
-None.
+Up to 10 MiB at a gateway. After an "unknown", such a transaction's client reads the reason for a wait in the words of another "unknown".
 
 ## Review
 A tester who had not written this attacked the argument, and it holds: it needs only that the same bytes may be sent again, and that a submission carries no time. These further ways were worked through, and not built.
@@ -48,3 +56,6 @@ A tester who had not written this attacked the argument, and it holds: it needs 
 - **To call every such refusal "unknown".** Then no refusal is ever untrue of a transaction. But a client that has sent only once loses what it knows today, which is a weaker promise and no fix.
 
 Only `refuse` and "nonce too low" refuse a valid transaction that the pool has, and both ask the log first. A gateway that knows of an earlier attempt of its own answers "unknown".
+
+A second sceptic checked the two histories. They differ only in when the client wrote the bytes, so any rule that the nodes follow treats them alike. The only way out is to make a refusal
+final for the transaction and not for its submission, and then no "try again" can be a refusal, which is the third way above. The last sentence of the first review held only while the job lasted: see "What was done".

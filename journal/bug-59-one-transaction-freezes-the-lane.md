@@ -89,3 +89,7 @@ Without scouts it had no receipt after 100 s and six reservations. With them it 
 
 A third tester read the scouts and the far aim, and found [bug 127](bug-127-a-far-aim-is-hashed-again.md), but ran no new search against them. The changed tests of `long_search_test.go` are as strict as before:
 both cases that were marked now run unmarked with their old loads and limits, and the two tests that moved to distant hosts have a harder load.
+
+A developer who had not written the argument under "What is left" attacked it, and it holds. The links lie in different groups and each names the next, so any design needs a round trip for each.
+Meanwhile a writer of the busy key is ordered either before the search, which then has other links and begins again, or after it, and so has no position until the search has one.
+To give the search its position first would let that writer go on. But nobody would know yet what the search writes, so every later entry would wait, and not only that key's writers.

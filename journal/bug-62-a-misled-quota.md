@@ -50,3 +50,8 @@ A tester who had not written the fix followed every way to a submission, in the 
 Honest bursts on a network from `weft init`, with and without a key, found [bug 87](bug-87-a-stake-taken-out-of-turn.md). The remainder had no test, and now has one.
 
 The changes to existing tests took marks off, gave the scripted gateway a meter, and let a spring settle before the submissions are released. None is less strict.
+
+A developer who had not written the argument under "What remains" attacked it, and it holds. Two more ways were worked through, and not built.
+
+- **Exact attempts only for calls whose code can create.** The retry may call a contract that the first run never looked at, since the state can name it. So every contract that calls another would count.
+- **A mark on the attempt that makes its creation fail.** The log would still decide the outcome. But plain go-ethereum would replay it to another, and P2 is judged by that.

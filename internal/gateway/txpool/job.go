@@ -319,6 +319,9 @@ func (p *Pool) end(j *job, err error) {
 	p.setState(j, ended)
 	j.settle(j.owedFor(nil, nil))
 	delete(p.jobs, j.tag)
+	if j.exposure == ambiguous && j.sender.free <= j.tx.Nonce {
+		p.unanswered.Add(j.tx.Hash, struct{}{})
+	}
 	p.freeRoom(j)
 	if j.sender != nil {
 		p.leaveSender(j)

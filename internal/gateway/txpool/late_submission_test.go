@@ -31,6 +31,33 @@ func TestARefusalCancelsAnEarlierSubmissionToo(t *testing.T) {
 	}
 }
 
+// The lane freezes with the transaction. Its gateway gives up on it, and is sent the same bytes again.
+func TestAGatewayRemembersWhatALaneMayStillRun(t *testing.T) {
+	n := startHot(t, setup{gateways: 2})
+	g, a := n.gateways[0], n.newAccount()
+	tx := a.call(1, hot, nil)
+	first := g.take(tx)
+	n.until("the lane has it", promptly, func() bool { return n.lane.Counts.Offers > 0 })
+	n.lane.paused = true
+	if first.await(2 * time.Minute); first.err == nil || first.refusal() != nil {
+		t.Fatalf("the first answer is %v", first.err)
+	}
+
+	n.gateways[1].take(a.into(0, 0)).runs(time.Second)
+	g.quota = &protocol.Refusal{Message: "over the quota", Retry: true}
+	for range 2 {
+		again := g.take(tx)
+		if again.await(time.Second); again.err == nil || again.refusal() != nil {
+			t.Errorf("the answer is %v, though the lane still has the transaction", again.err)
+		}
+	}
+	g.take(n.newAccount().into(0, 0)).isRefused(promptly, "quota")
+
+	g.quota, n.lane.paused = nil, false
+	g.take(tx).runs(time.Second)
+	n.isLeftEmpty()
+}
+
 // This is the way out that docs/developers.md gives.
 func TestAnotherTransactionWithItsNonceCancelsAnUnknownOne(t *testing.T) {
 	n, a, first := refusedAfterUnknown(t)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
@@ -119,6 +120,8 @@ type Pool struct {
 	tickedAt time.Duration
 	// witnesses has one for each access of the run that was last inspected.
 	witnesses []entry.Witness
+	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
+	unanswered lru.BasicLRU[common.Hash, struct{}]
 
 	deadlines deadlines
 	late      lateResults
@@ -140,6 +143,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
+	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.deadlines.due = map[time.Duration][]*Request{}
 	p.room.init(config.Waiting)
 	p.senders.byTag = map[uint64]*sender{}

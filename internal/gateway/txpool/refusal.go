@@ -11,10 +11,14 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
+// mostUnanswered bounds Pool.unanswered, to about 10 MiB.
+const mostUnanswered = 1 << 16
+
 // refuse is the only way to a refusal, but for that of a nonce which another transaction has taken. The job must be neither with the lane nor submitted.
 //
 // A duplicate must get its original's answer, and a refused submission must never execute. So the log is asked
 // about the nonce after the requests have come, and a job that may have reached the log gets an error that promises nothing.
+// So does a later job for the same bytes, if its client is to send them again in any case.
 func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 	p.setState(j, checking)
 	for _, r := range j.requests {
@@ -28,6 +32,8 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
 			p.wake(j)
 			return
+		case err == nil && refusal.Retry && p.unanswered.Contains(j.tx.Hash):
+			err = fmt.Errorf("an attempt for an earlier submission went unanswered, and now: %s", refusal.Message)
 		case err == nil && j.exposure == unsent:
 			err = refusal
 		case err == nil:
