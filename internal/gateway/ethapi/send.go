@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -45,7 +46,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		done(nil, err)
 		return
 	}
-	b.pipeline.Receive(ctx, raw, sendWait, func(result txpool.Result, err error) {
+	b.pipeline.Receive(countIfMissed(ctx), raw, sendWait, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, err)
@@ -76,7 +77,7 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		done(nil, err)
 		return
 	}
-	b.pipeline.Receive(ctx, raw, wait, func(result txpool.Result, err error) {
+	b.pipeline.Receive(countIfMissed(ctx), raw, wait, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
@@ -96,12 +97,31 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 
 // countIfLarge charges a large receipt to the client's rate of calls, and reports whether it is one.
 func countIfLarge(ctx context.Context, result txpool.Result) bool {
-	bytes := chain.ReceiptBytes(result.Outcome.Output, result.Outcome.Logs)
-	if bytes <= largeReceiptBytes {
+	calls := callsFor(result.Outcome)
+	if calls == 0 {
 		return false
 	}
-	jsonrpc.CountAsCalls(ctx, bytes/callBytes)
+	if count := jsonrpc.CallCounter(ctx); count != nil {
+		count(calls)
+	}
 	return true
+}
+
+// countIfMissed has a large receipt charged too if its client has hung up or timed out, since it is fetched all the same.
+func countIfMissed(ctx context.Context) context.Context {
+	count := jsonrpc.CallCounter(ctx)
+	if count == nil {
+		return ctx
+	}
+	return share.WithMissed(ctx, func(o *entry.Outcome) { count(callsFor(o)) })
+}
+
+// callsFor returns how many more calls a receipt counts as.
+func callsFor(o *entry.Outcome) int {
+	if bytes := chain.ReceiptBytes(o.Output, o.Logs); bytes > largeReceiptBytes {
+		return bytes / callBytes
+	}
+	return 0
 }
 
 // giveLargeReceipt encodes a receipt at its client's turn. Others are encoded by whoever tells the outcomes of all sends.

@@ -15,6 +15,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -48,6 +49,43 @@ func TestALargeReceiptCountsAsManyCalls(t *testing.T) {
 					reply := httptest.NewRecorder()
 					server.ServeHTTP(reply, httptest.NewRequest("POST", "/", strings.NewReader(request)))
 					if gjson.GetBytes(reply.Body.Bytes(), "result").Exists() {
+						served++
+					}
+				}
+				if served != want {
+					t.Errorf("%s with events of %d bytes: %d calls were served, not %d", method, eventBytes, served, want)
+				}
+			})
+		}
+	}
+}
+
+// slowPipeline has the outcome only after its caller's time is up.
+type slowPipeline struct{ loudPipeline }
+
+func (p slowPipeline) Receive(ctx context.Context, raw []byte, wait time.Duration, done func(txpool.Result, error)) {
+	p.loudPipeline.Receive(ctx, raw, wait, func(result txpool.Result, _ error) {
+		done(txpool.Result{Tx: result.Tx}, context.DeadlineExceeded)
+		if missed := share.Missed(ctx); missed != nil {
+			missed(result.Outcome)
+		}
+	})
+}
+
+func TestALargeReceiptThatIsMissedCountsAsManyCallsToo(t *testing.T) {
+	for _, method := range []string{"eth_sendRawTransaction", "eth_sendRawTransactionSync"} {
+		for eventBytes, want := range map[int]int{1000: 60, 1 << 20: 1} {
+			synctest.Test(t, func(t *testing.T) {
+				api, err := New(&cluster.File{}, nil, nil, slowPipeline{loudPipeline{eventBytes}}, nil, promauto.With(nil))
+				if err != nil {
+					t.Fatal(err)
+				}
+				server := jsonrpc.NewServer(api, cluster.Limits{CallsPerSecond: 32}, slog.Default(), promauto.With(nil))
+				request, served := `{"jsonrpc":"2.0","id":1,"method":"`+method+`","params":["0x02"]}`, 0
+				for range 60 {
+					reply := httptest.NewRecorder()
+					server.ServeHTTP(reply, httptest.NewRequest("POST", "/", strings.NewReader(request)))
+					if gjson.GetBytes(reply.Body.Bytes(), "error.code").Int() == codeUnknown {
 						served++
 					}
 				}

@@ -35,12 +35,14 @@ func (c *client) Allow() bool {
 
 type clientKey struct{}
 
-// CountAsCalls takes so many calls from the allowance of the context's client, for a call that has turned out to cost as
-// much. It does not wait: the client's next calls are turned away until it has made up for them.
-func CountAsCalls(ctx context.Context, calls int) {
-	if c, _ := ctx.Value(clientKey{}).(*client); c != nil && c.calls != nil {
-		c.calls.ReserveN(time.Now(), min(calls, c.calls.Burst()))
+// CallCounter returns a function that takes so many calls from the allowance of the context's client, or nil if that has no limit.
+// It is for a call that has turned out to cost as much, and does not wait: the client's next calls are turned away until it has made up for them.
+func CallCounter(ctx context.Context) func(calls int) {
+	c, _ := ctx.Value(clientKey{}).(*client)
+	if c == nil || c.calls == nil {
+		return nil
 	}
+	return func(calls int) { c.calls.ReserveN(time.Now(), min(calls, c.calls.Burst())) }
 }
 
 // await takes one call from the allowance, and returns how long it had to wait for that. It fails if that would be longer than patience.

@@ -1,6 +1,10 @@
 package share
 
-import "context"
+import (
+	"context"
+
+	"weft.dev/weft/internal/model/entry"
+)
 
 // An account is one client's way to a pool.
 type account struct {
@@ -74,4 +78,17 @@ func HandOver(ctx context.Context) {
 	if done, ok := ctx.Value(handOverKey{}).(func()); ok {
 		done()
 	}
+}
+
+type missedKey struct{}
+
+// WithMissed returns the context for a send whose client is to be charged for its outcome even if it has stopped waiting.
+func WithMissed(ctx context.Context, charge func(*entry.Outcome)) context.Context {
+	return context.WithValue(ctx, missedKey{}, charge)
+}
+
+// Missed returns what WithMissed was given, or nil.
+func Missed(ctx context.Context) func(*entry.Outcome) {
+	charge, _ := ctx.Value(missedKey{}).(func(*entry.Outcome))
+	return charge
 }

@@ -63,6 +63,7 @@ type job struct {
 	serial   uint64 // its place in the order of arrival
 	// mayMissClient means that a request for it has been given up or repeated. See lateResults.
 	mayMissClient bool
+	missed        func(*entry.Outcome) // see Request
 
 	state state
 	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored
@@ -294,6 +295,9 @@ func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
 
 // finish answers a job's requests with its final outcome.
 func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
+	if len(j.requests) == 0 && j.missed != nil {
+		j.missed(outcome)
+	}
 	for _, r := range j.requests {
 		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
 	}
@@ -326,5 +330,5 @@ func (p *Pool) end(j *job, err error) {
 	if j.sender != nil {
 		p.leaveSender(j)
 	}
-	j.tx = nil // a jobRef may keep the job in memory for a second
+	j.tx, j.missed = nil, nil // a jobRef may keep the job in memory for a second
 }

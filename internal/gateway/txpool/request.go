@@ -22,6 +22,8 @@ type Request struct {
 	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
 	// does an Invalid. After any other error the transaction may yet run.
 	Done func(Result, error)
+	// Missed, if set, is told of an outcome that no request gets, if this was the last to be abandoned. It must not block.
+	Missed func(*entry.Outcome)
 
 	job   *job
 	place int  // in its job's requests
@@ -77,7 +79,7 @@ func (p *Pool) Abandon(r *Request, err error) {
 	if j == nil {
 		return
 	}
-	j.mayMissClient = true
+	j.mayMissClient, j.missed = true, r.Missed
 	last := len(j.requests) - 1
 	j.requests[r.place], j.requests[last].place = j.requests[last], r.place
 	j.requests[last], j.requests = nil, j.requests[:last]
