@@ -22,7 +22,7 @@ Such a store grows, and reads more and more slowly, until it is replaced or its 
 Leaving out only the filter was not enough: in one run of the test a compaction was due, and met the damage while the store opened.
 
 ## Review
-One doubt is from reading: a last store whose damage is met by a compaction only after it has opened is opened again each second, with compactions, and may get little done.
+One doubt is from reading: a last store whose damage is met by a compaction only after it has opened is opened again each second, with compactions, and may get little done. It was real, and is [bug 143](bug-143-a-compaction-meets-a-last-stores-damage.md).
 
 A tester who had not written the fix read the change, ran nothing, and found nothing more. The changed test demands all that it did, but of a narrower fault: its bit never lies in a table now.
 That case is left to `TestTheLastStoreOutlivesDamageAmongItsKeys`, which has no real processes, no archive host and no gap in history.

@@ -48,12 +48,13 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	}
 	damaged := scrubber.Damage() != nil
 	lastTry := h.retrying && damaged
+	h.uncompactable = h.uncompactable && damaged
 	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
 		Log:          h.env.Log,
 		Group:        h.env.Self.Group,
 		Contradicted: h.contradicted,
 		Unfiltered:   h.retrying || damaged,
-		Uncompacted:  lastTry,
+		Uncompacted:  lastTry || h.uncompactable,
 	})
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
 	unread := errors.Is(err, syscall.EIO)
@@ -80,7 +81,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		h.env.SetNotReady(s.Err().Error())
 	}
 	if r.isLastCopy(ctx) {
-		h.damage = s.Err()
+		h.damage, h.uncompactable = s.Err(), h.uncompactable || s.Uncompactable()
 		return errLastCopy
 	}
 	return cmp.Or(s.Err(), err)

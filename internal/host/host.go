@@ -36,6 +36,8 @@ type host struct {
 	damage error
 	// retrying says that the store has just failed to open, and nothing could replace it.
 	retrying bool
+	// uncompactable says that a compaction has met the damage of the store in use.
+	uncompactable bool
 }
 
 // Run is the host's role.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -232,4 +233,61 @@ func TestTheLastStoreOutlivesDamageAmongItsKeys(t *testing.T) {
 		}
 		return r.Last() >= goal && strings.Contains(r.Env(first).NotReady(), "serves what it can")
 	})
+}
+
+// Only a compaction reads the damaged block. It is due because of deleted keys, which Pebble counts just after each opening.
+func TestTheLastStoreOutlivesDamageThatACompactionMeets(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	disk := r.FS(first)
+	options := database.Options(disk, slog.New(slog.DiscardHandler), func(error) {})
+	options.DisableAutomaticCompactions = true
+	db, err := database.Open(stateDir, compat.Store, options)
+	noError(t, err)
+	for range 2000 {
+		noError(t, db.Set([]byte("\x01"+rand.Text()), []byte(rand.Text()), pebble.NoSync))
+	}
+	noError(t, db.Compact(t.Context(), []byte{1}, []byte{2}, false))
+	files, err := disk.List(stateDir)
+	noError(t, err)
+	rotten := stateDir + "/" + slices.Max(slices.DeleteFunc(files, func(file string) bool { return !strings.HasSuffix(file, ".sst") }))
+	for range 2000 {
+		noError(t, db.Delete([]byte("\x01"+rand.Text()), pebble.NoSync))
+	}
+	noError(t, db.Flush())
+	noError(t, db.Close())
+	const at = 20_000
+	file, err := disk.OpenReadWrite(rotten, vfs.WriteCategoryUnspecified)
+	noError(t, err)
+	_, err = file.WriteAt([]byte("rotten"), at)
+	noError(t, err)
+	noError(t, file.Close())
+	r.SetFS(first, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == rotten && op.Offset > at-4096 && op.Offset <= at {
+			time.Sleep(100 * time.Millisecond) // the store is open by then
+		}
+		return nil
+	})))
+
+	r.StartHost(first)
+	openLooks, closings := 0, 0
+	r.Until("its store stays open", func() bool {
+		if strings.Contains(r.Env(first).NotReady(), "serves what it can") {
+			openLooks++
+		} else if openLooks > 0 {
+			openLooks, closings = 0, closings+1
+		}
+		if closings > 3 {
+			t.Fatal("it opens its store again and again")
+		}
+		return openLooks > 200
+	})
+	r.Run(100)
+	if _, err := disk.Stat(nodetest.Dir + "/" + host.AsideFolder); err == nil {
+		t.Fatal("it has set its group's last store aside")
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,7 +50,7 @@ type Options struct {
 	CacheBytes int64
 	// Unfiltered is for a store that may be damaged. It does without the filter, for which all keys are read.
 	Unfiltered bool
-	// Uncompacted is for one whose damage has kept it from opening. A compaction that met the damage would break it again.
+	// Uncompacted is for one whose damage has kept it from opening, or has been met by a compaction. That would break it again.
 	Uncompacted bool
 }
 
@@ -69,6 +70,7 @@ type Store struct {
 	gets           atomic.Uint64             // since idleness was last watched for
 	reached        atomic.Pointer[protocol.Proof]
 	idleness       atomic.Pointer[time.Timer]
+	uncompactable  atomic.Bool
 	broken         context.Context
 	fail           context.CancelCauseFunc
 
@@ -92,6 +94,13 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	tuned := tune(fs, options, func(err error) { s.corrupt(err) })
 	defer tuned.Cache.Unref()
+	compactionEnd := tuned.EventListener.CompactionEnd
+	tuned.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
+		if database.IsCorruption(info.Err) && !errors.Is(info.Err, syscall.EIO) { // a disk's errors may pass
+			s.uncompactable.Store(true)
+		}
+		compactionEnd(info)
+	}
 	if options.Uncompacted {
 		tuned.DisableAutomaticCompactions, tuned.L0StopWritesThreshold = true, 1<<30
 	}
@@ -165,6 +174,9 @@ func (s *Store) Broken() <-chan struct{} { return s.broken.Done() }
 
 // Err is nil until the store is broken, and then wraps ErrCorrupt or ErrDiverged.
 func (s *Store) Err() error { return context.Cause(s.broken) }
+
+// Uncompactable reports whether a compaction has met damage, as it would again after each opening. Ask after Close.
+func (s *Store) Uncompactable() bool { return s.uncompactable.Load() }
 
 // Condemn breaks the store because its owner has learned that it is wrong.
 func (s *Store) Condemn(why error) { s.fail(fmt.Errorf("%w: %w", ErrDiverged, why)) }
