@@ -32,4 +32,4 @@ In `lab/checker`, `NoGroup` excuses nobody, and `Gateways` is empty for every ol
 A second tester ran the test, which showed [bug 136](bug-136-damage-among-a-last-stores-keys.md). Its three older cases were as strict as before: they have the same faults and demands, and only wait for one more segment to be sealed.
 
 One doubt is from reading. History claims all before a damaged segment, but a page of `Replay` that reaches into that segment fails as a whole. If the log still has the rest, a host might give up its store and then stop a page short.
-Four tries on real processes, with rot in the newest segment or the one before, did not show it: the host kept its store.
+Four tries on real processes, with rot in the newest segment or the one before, did not show it: the host kept its store. It was real, and is [bug 140](bug-140-a-replay-stops-a-page-short.md).

@@ -23,9 +23,14 @@ const (
 	// Archive hosts that build their stores take turns apart from clients. Each turn uses all cores, for about replayTime.
 	replaysAtOnce = 2
 	replayTime    = 500 * time.Millisecond
+	// A host waits no longer for its turn, so that the rest of answerTimeout is enough for its page.
+	longestReplayWait = 3 * time.Second
 )
 
-var errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
+var (
+	errUnlisted = rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
+	errBusy     = rpc.Errorf(rpc.NotReady, "the history node is busy")
+)
 
 func (h *historian) serve() {
 	large := semaphore.NewWeighted(largeAtOnce)
@@ -74,7 +79,7 @@ func (h *historian) serve() {
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
 	handle(h, protocol.Entries, h.entries)
-	handle(h, protocol.Replay, inTurn(semaphore.NewWeighted(replaysAtOnce), h.replayGroup))
+	handle(h, protocol.Replay, inReplayTurn(h.replayGroup))
 	handle(h, protocol.Block, func(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
 		if request.List {
 			return inTurn(large, h.block)(ctx, request)
@@ -111,7 +116,21 @@ func handle[Request, Reply any](h *historian, method *rpc.Method[Request, Reply]
 func inTurn[Request, Reply any](turns *semaphore.Weighted, answer handler[Request, Reply]) handler[Request, Reply] {
 	return func(ctx context.Context, request *Request) (*Reply, error) {
 		if err := turns.Acquire(ctx, 1); err != nil {
-			return nil, rpc.Errorf(rpc.NotReady, "the history node is busy")
+			return nil, errBusy
+		}
+		defer turns.Release(1)
+		return answer(ctx, request)
+	}
+}
+
+// inReplayTurn is inTurn for hosts, of which hundreds may ask at once. No page is begun when its host is about to give it up.
+func inReplayTurn(answer handler[protocol.ReplayRequest, protocol.OutcomesReply]) handler[protocol.ReplayRequest, protocol.OutcomesReply] {
+	turns := semaphore.NewWeighted(replaysAtOnce)
+	return func(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+		waiting, cancel := context.WithTimeout(ctx, longestReplayWait)
+		defer cancel()
+		if err := turns.Acquire(waiting, 1); err != nil {
+			return nil, errBusy
 		}
 		defer turns.Release(1)
 		return answer(ctx, request)

@@ -1,9 +1,13 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -39,4 +43,33 @@ func TestAPageOfResultsIsComputedOnAllCoresAndHasNoHole(t *testing.T) {
 	}); page != nil || !errors.Is(err, failure) {
 		t.Errorf("after a failure, a page has %d results: %v", len(page), err)
 	}
+}
+
+// Hosts give a page up after answerTimeout. If those that have waited longest went first, each page would be begun too late.
+func TestEachOfManyHostsGetsItsPagesInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := inReplayTurn(func(context.Context, *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+			time.Sleep(time.Second)
+			return &protocol.OutcomesReply{}, nil
+		})
+		var hosts sync.WaitGroup
+		var inTime, late atomic.Int64
+		began := time.Now()
+		for i := range 120 {
+			hosts.Go(func() {
+				for time.Sleep(time.Duration(i) * 7 * time.Millisecond); time.Since(began) < 5*time.Minute; time.Sleep(time.Second) {
+					ctx, cancel := context.WithTimeout(t.Context(), answerTimeout)
+					if _, err := answer(ctx, nil); err == nil && ctx.Err() == nil {
+						inTime.Add(1)
+					} else if err == nil {
+						late.Add(1)
+					}
+					cancel()
+				}
+			})
+		}
+		if hosts.Wait(); late.Load() > 0 || inTime.Load() < 500 {
+			t.Errorf("%d pages came in time, and %d too late", inTime.Load(), late.Load())
+		}
+	})
 }

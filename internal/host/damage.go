@@ -123,7 +123,7 @@ func (r *replica) historyIsWhole(ctx context.Context) bool {
 }
 
 func (r *replica) replaysGenesis(ctx context.Context, historian *peers.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
+	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
 	defer cancel()
 	_, err := protocol.Replay.Call(ctx, historian.Peer, &protocol.ReplayRequest{Group: r.env.Self.Group})
 	return err == nil

@@ -19,13 +19,15 @@ const (
 	stepPositions = 8192
 	// After this long a search ends its page, however empty. So one whose client has left ends soon.
 	searchTime = 200 * time.Millisecond
+	// shareTime is the same for a page of a group's records, each of which may be in another part of the store.
+	shareTime = 2 * time.Second
 )
 
 // Events returns a page of the matching events. It ends where history does, at the latest.
 func (c *Catalog) Events(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
 	return persist(ctx, c, func(s *contents) (*protocol.LogsReply, error) {
 		p := &eventPage{LogsReply: protocol.LogsReply{Next: max(request.First, 1)}, filter: &request.Filter, began: time.Now()}
-		last, err := s.reach(p.Next, request.Last)
+		last, err := c.reach(s, p.Next, request.Last)
 		for more := true; more && err == nil && p.Next <= last; more = !p.full() {
 			err = c.step(ctx, s, p, last)
 		}
@@ -77,31 +79,48 @@ func (c *Catalog) step(ctx context.Context, s *contents, p *eventPage, last entr
 }
 
 // Share returns the next records of a group's entries after a position, and the position that they cover.
+// Once it has one record it does not fail, and ends soon: the page ends before whatever is slow, or can't be read.
 func (c *Catalog) Share(ctx context.Context, g entry.Group, after entry.Position) (records []*segment.Record, through entry.Position, err error) {
 	positions, err := persist(ctx, c, func(s *contents) (positions []uint64, err error) {
-		if through, err = s.reach(after+1, entry.Forever); err == nil {
+		if through, err = c.reach(s, after+1, entry.Forever); err == nil {
 			positions, through, err = c.candidates(ctx, s, [][]segment.Term{{segment.Participant(g)}}, after+1, through)
 		}
 		return positions, err
 	})
 	if err != nil {
 		return nil, 0, err
+	} else if len(positions) == 0 {
+		return nil, through, nil
 	}
-	size := 0
-	err = c.Each(ctx, positions, func(r *segment.Record) bool {
-		if records, size = append(records, r), size+r.Msgsize(); size > limits.ListBytes {
-			through = r.Entry.Position
-		}
-		return size <= limits.ListBytes
+	first, err := c.Record(ctx, entry.Position(positions[0]))
+	if err != nil {
+		return nil, 0, err
+	}
+	records = append(records, first)
+	size, began := first.Msgsize(), time.Now()
+	reading, cancel := context.WithTimeout(ctx, shareTime/2) // the rest of the time is for decoding what has been read
+	defer cancel()
+	_ = c.Each(reading, positions[1:], func(r *segment.Record) bool { // the next page begins with the record that has failed
+		records, size = append(records, r), size+r.Msgsize()
+		return size <= limits.ListBytes && time.Since(began) < shareTime
 	})
-	return records, through, err
+	if len(records) < len(positions) {
+		through = entry.Position(positions[len(records)]) - 1
+	}
+	return records, through, nil
 }
 
-// reach returns how far towards last the segments go from first without a gap.
-func (s *contents) reach(first, last entry.Position) (entry.Position, error) {
+// reach returns how far towards last a page may go from first: not across a gap, and not into a segment that is known to be damaged.
+// Relays and hosts keep only what follows the intact segments, so a reader must get to the very end of those.
+func (c *Catalog) reach(s *contents, first, last entry.Position) (entry.Position, error) {
 	start, err := s.withPosition(first)
 	if err != nil {
 		return 0, err
+	}
+	for _, bad := range c.Damaged() {
+		if bad.Level == 0 && bad.First > first {
+			last = min(last, bad.First-1)
+		}
 	}
 	for _, gap := range s.gaps {
 		if gap.First > start.LastBlock {
