@@ -138,13 +138,19 @@ func (h *host) work() (ready, urged []*schedule.Task) {
 }
 
 func (h *host) askOutcome(g entry.Group, p entry.Position) (*entry.Outcome, bool) {
-	if h.w.now < h.suspected[g] {
+	return askUnlessSuspected(h.node, h.suspected, g, &protocol.AwaitRequest{Position: p})
+}
+
+// askUnlessSuspected does not wait for a group that has lately been silent, as neither a real host nor package peers does.
+func askUnlessSuspected(from *node, suspected map[entry.Group]time.Duration, g entry.Group, request *protocol.AwaitRequest) (*entry.Outcome, bool) {
+	w := from.w
+	if w.now < suspected[g] {
 		return nil, false
 	}
-	asked := h.w.now
-	o, ok := askOutcome(h.node, g, &protocol.AwaitRequest{Position: p})
-	if !ok && h.w.now-asked >= time.Duration(len(h.w.groups[g]))*patience { // none of its hosts said a word
-		h.suspected[g] = h.w.now + suspectedFor
+	asked := w.now
+	o, ok := askOutcome(from, g, request)
+	if !ok && w.now-asked >= time.Duration(len(w.groups[g]))*patience { // none of its hosts said a word
+		suspected[g] = w.now + suspectedFor
 	}
 	return o, ok
 }

@@ -21,6 +21,8 @@ type predictor struct {
 	codes   map[common.Hash][]byte
 	head    protocol.Head
 	fetches int // of witnesses, under way
+
+	suspected map[entry.Group]time.Duration // until when each is not waited for to give an outcome
 }
 
 func (w *world) newPredictor(name string) *predictor {
@@ -41,7 +43,7 @@ func (w *world) predictorNamed(name string) *predictor {
 }
 
 func (p *predictor) boot() {
-	*p = predictor{node: p.node, gateway: p.gateway, codes: map[common.Hash][]byte{}}
+	*p = predictor{node: p.node, gateway: p.gateway, codes: map[common.Hash][]byte{}, suspected: map[entry.Group]time.Duration{}}
 	p.cache = cache.New(p.w.rand.Uint64(), codes{p})
 	p.lane = newLane(p)
 	if p.gateway != nil {

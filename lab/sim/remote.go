@@ -256,7 +256,7 @@ func (p *predictor) outcome(at *entry.Place) *entry.Outcome {
 	request := &protocol.AwaitRequest{Position: at.Position}
 	for ; ; p.sleep(4 * pollEvery) {
 		for i, group := range at.Groups {
-			if o, ok := askOutcome(p.node, group, request); ok {
+			if o, ok := askUnlessSuspected(p.node, p.suspected, group, request); ok {
 				if i > 0 {
 					p.w.mark("gateway has an outcome from another participant than the lead", p, at.Position)
 				}

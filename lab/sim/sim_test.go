@@ -162,3 +162,10 @@ func TestAWaitForAWriteOutlastsAHostThatLags(t *testing.T) {
 		t.Error(r.Err)
 	}
 }
+
+// A lane asked hosts for the outcomes of a chain of 25 entries, and waited for their paused lead at each. Package peers has an exact test.
+func TestAChainOfOutcomesWaitsForAPausedLeadOnlyOnce(t *testing.T) {
+	if r := Run(586, nil); r.Err != nil {
+		t.Error(r.Err)
+	}
+}

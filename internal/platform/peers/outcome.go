@@ -33,7 +33,11 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 	s.served = s.began
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
-	widening := time.AfterFunc(pingTimeout/2, s.widen)
+	leadsStart := pingTimeout / 2
+	if n.KnownSuspected(place.Groups[0]) { // or each link of a chain would wait for it again
+		leadsStart = 0
+	}
+	widening := time.AfterFunc(leadsStart, s.widen)
 	Go(s.ctx, n.Hosts(place.Groups[0]), protocol.Await, &s.request, Patience, func(outcome *entry.Outcome, err error) {
 		if widening.Stop(); err == nil {
 			n.backlogs.note(place.Groups[0], s.began, time.Now())

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,5 +56,34 @@ func TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant(t *testing.T) {
 	defer cancel()
 	if _, err := n.Outcome(ctx, &entry.Place{Position: 1, Groups: []entry.Group{0, 1}}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A chain's outcomes are asked for one after another, so any wait for the lead is paid at each link.
+func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
+	authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 2}
+	for g, behave := range []behaviour{func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, answers} {
+		server, node := new(rpc.Server), cluster.Node{Name: fmt.Sprint("host-", g), Role: cluster.Host, Group: entry.Group(g)}
+		protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+			return &entry.Outcome{Position: request.Position}, behave(ctx)
+		})
+		node.Addr, _ = authority.Serve(server, node.Name, node.Role)
+		file.Nodes = append(file.Nodes, node)
+	}
+	for name, groups := range map[string][]entry.Group{"another participant": {0, 1}, "a bystander": {0}} {
+		t.Run(name, func(t *testing.T) {
+			n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+			defer n.Close()
+			for range 200 { // one is enough, and a busy machine may delay many
+				n.Suspect(0)
+				began := time.Now()
+				if _, err := n.Outcome(t.Context(), &entry.Place{Position: 1, Groups: groups}); err != nil {
+					t.Fatal(err)
+				} else if time.Since(began) < pingTimeout/2 {
+					return
+				}
+			}
+			t.Error("each outcome waited for the lead")
+		})
 	}
 }
