@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
+	"weft.dev/weft/lab/known"
 )
 
 func TestAGroupThatWorksThroughABacklogIsNotOverdue(t *testing.T) {
@@ -59,8 +61,8 @@ func TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant(t *testing.T) {
 	}
 }
 
-// A chain's outcomes are asked for one after another, so any wait for the lead is paid at each link.
-func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
+// hungLead returns the arguments of New for two groups, of which the first gives no outcome.
+func hungLead(t *testing.T) (*cluster.File, string, *tls.Config) {
 	authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 2}
 	for g, behave := range []behaviour{func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, answers} {
 		server, node := new(rpc.Server), cluster.Node{Name: fmt.Sprint("host-", g), Role: cluster.Host, Group: entry.Group(g)}
@@ -70,9 +72,14 @@ func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 		node.Addr, _ = authority.Serve(server, node.Name, node.Role)
 		file.Nodes = append(file.Nodes, node)
 	}
+	return file, "gateway", authority.Config("gateway", cluster.Gateway)
+}
+
+// A chain's outcomes are asked for one after another, so any wait for the lead is paid at each link.
+func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 	for name, groups := range map[string][]entry.Group{"another participant": {0, 1}, "a bystander": {0}} {
 		t.Run(name, func(t *testing.T) {
-			n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+			n := New(hungLead(t))
 			defer n.Close()
 			for range 200 { // one is enough, and a busy machine may delay many
 				n.Suspect(0)
@@ -85,5 +92,17 @@ func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 			}
 			t.Error("each outcome waited for the lead")
 		})
+	}
+}
+
+// The lead answers pings, and nothing else.
+func TestNoOutcomeWaitsForALeadThatHasJustHung(t *testing.T) {
+	known.Bug(t, 149)
+	n := New(hungLead(t))
+	defer n.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), OutcomeOverdue/2)
+	defer cancel()
+	if _, err := n.Outcome(ctx, &entry.Place{Position: 1, Groups: []entry.Group{0, 1}}); err != nil {
+		t.Error("another participant has the outcome, but:", err)
 	}
 }

@@ -1,0 +1,81 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
+)
+
+// These tests read the promises as strictly as their words allow. Each has a page in the journal that says why it fails.
+
+// The gateway dies with the charge in its memory, and another takes the transaction to its end.
+func TestATransactionIsChargedThoughItsGatewayIsKilled(t *testing.T) {
+	known.Bug(t, 145)
+	n := start(t, setup{gateways: 2})
+	g, survivor := n.gateways[0], n.gateways[1]
+	g.holdAnswers[submissions] = true
+	s := g.take(n.newAccount().into(0, 0))
+	n.until("it is saved", time.Second, func() bool { return len(s.attempts()) > 0 })
+	g.killed = true
+	n.until("it is adopted", 10*time.Second, func() bool { return survivor.Counts().Adopted > 0 })
+	if n.pass(time.Second); len(survivor.charged) == 0 {
+		t.Error("no gateway that runs has charged for it")
+	}
+}
+
+func TestATransactionRunsAtTheFirstPositionThatItHolds(t *testing.T) {
+	known.Bug(t, 147)
+	n, g, spring := startSnare(t, cluster.NoQuota)
+	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
+	s := g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil))
+	n.pass(promptly)
+	spring()
+	g.holdQuestions[submissions] = false
+	if ranAt, first := s.runs(10*time.Second), s.attempts()[0].Position; ranAt != first {
+		t.Errorf("it was saved at %d, and ran at %d", first, ranAt)
+	}
+}
+
+func TestWhatNeedsAGroupThatIsDownIsOnlyDelayed(t *testing.T) {
+	known.Bug(t, 148)
+	n, full, _ := startFull(t)
+	s := full.take(n.newAccount().into(1, 0))
+	n.pass(shedWithin)
+	n.down[1] = false
+	s.runs(time.Second)
+}
+
+func TestAPausedGatewayHoldsUpNoLaterNonce(t *testing.T) {
+	known.Bug(t, 150)
+	n := start(t, setup{gateways: 2})
+	a := n.newAccount()
+	n.gateways[0].paused = true
+	n.gateways[0].take(a.into(0, 0))
+	n.gateways[1].take(a.into(0, 1)).runs(2 * time.Second)
+}
+
+func TestAGapIsRefusedAsSoonWhileAGroupIsDown(t *testing.T) {
+	known.Bug(t, 150)
+	n := start(t, setup{})
+	g := n.gateways[0]
+	n.down[1] = true
+	g.take(n.newAccount().into(1, 0))
+	g.take(n.newAccount().into(0, 1)).isRefused(10*time.Second, "nonce too high")
+}
+
+// This is the way out that the README gives.
+func TestALaterNonceGoesOnOnceTheMissingOneIsSentElsewhere(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	a := n.newAccount()
+	missing := a.into(0, 0)
+	n.gateways[0].paused = true
+	n.gateways[0].take(missing)
+	later := n.gateways[1].take(a.into(0, 1))
+	n.pass(2 * time.Second)
+	n.gateways[1].take(missing).runs(promptly)
+	later.runs(promptly)
+	n.gateways[0].paused = false
+	n.isLeftEmpty()
+}

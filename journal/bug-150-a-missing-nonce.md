@@ -1,0 +1,20 @@
+# Bug 150: a missing nonce holds up later ones, for up to a minute
+
+**Open. The wait itself can't be mended.**
+
+## How it showed
+
+The tester of the promises noted two things, which are both still so. A paused gateway holds up its senders' later nonces at every other. And a gap is refused only after a minute, not 5 s, while the network has trouble.
+
+## Why no fix can work
+
+A nonce must not run before the one ahead of it. If only a paused gateway has that one, perhaps still unread in its socket, no other node can get it. Nothing was saved, and its client has had no answer, so the client sends it elsewhere. Then all go on at once.
+
+A gateway can't tell a nonce that was never sent from one that another gateway holds until a group returns. If it refused after 5 s all the same, an outage would turn its senders' later nonces from delayed into refused, against P5.
+So it waits for a minute while it sees such trouble. To ask the other gateways would shorten that only while all of them answer, and would help only a client that has left a nonce out. It was not built.
+
+## Tests
+
+In `gateway/txpool`, `TestAPausedGatewayHoldsUpNoLaterNonce` and `TestAGapIsRefusedAsSoonWhileAGroupIsDown` show it, and are expected to fail. `TestALaterNonceGoesOnOnceTheMissingOneIsSentElsewhere` shows the way out.
+
+## Review
