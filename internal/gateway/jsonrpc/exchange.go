@@ -37,14 +37,15 @@ type exchange struct {
 	from   *client
 	socket *socket // nil over HTTP
 
-	request    []byte // until it is parsed
-	endTurn    func() // may be called repeatedly. See awaitTurn
-	held       holding
-	isBatch    bool
-	budget     share.Budget
-	overflowed atomic.Bool   // its replies have passed ReplyBytes, so no more are built
-	pledges    pledges       // whoever writes the reply settles them
-	answered   chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
+	request       []byte // until it is parsed
+	endTurn       func() // may be called repeatedly. See awaitTurn
+	held          holding
+	batchReads    *batchReads // nil unless it is a batch
+	madeReplyRoom atomic.Bool // see holdDecoded
+	budget        share.Budget
+	overflowed    atomic.Bool   // its replies have passed ReplyBytes, so no more are built
+	pledges       pledges       // whoever writes the reply settles them
+	answered      chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
@@ -138,7 +139,9 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 		e.limited.WithLabelValues("batch size").Inc()
 		return appendFailure(nil, nullID, Errorf(InvalidRequest, "batch too large: at most %d calls; none ran", e.limits.BatchCalls))
 	}
-	e.isBatch = true
+	readCtx, together := newBatchReads(ctx)
+	defer together.cancel(nil)
+	e.batchReads = together
 	answers := make([][]byte, len(elements))
 	var running sync.WaitGroup
 	// Go runs goroutines in order of arrival, so many of them would put a burst ahead
@@ -165,18 +168,22 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	}
 	// A goroutine takes a hundred times the memory of a short call, so only those that run have one.
 	var taken atomic.Int64
+	var reading sync.WaitGroup
 	for range min(len(reads), readsAtOnce) {
 		done := e.held.use(0)
-		running.Go(func() {
+		reading.Go(func() {
 			defer done()
 			for n := int(taken.Add(1)); n <= len(reads); n = int(taken.Add(1)) {
 				i := reads[n-1]
-				answers[i] = e.run(ctx, elements[i], nil)
+				answers[i] = e.run(readCtx, elements[i], nil)
+				together.answerBytes.Add(int64(len(answers[i])))
 			}
 		})
 	}
 	started()
 	begun()
+	reading.Wait()
+	close(together.ended)
 	running.Wait()
 	size, failures := 1, e.pledges.drop()
 	for i := range answers {
@@ -280,7 +287,7 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	if !e.from.Allow() {
 		return nil, e.exceeded("rate")
 	}
-	if err := ctx.Err(); err != nil { // the client has left, or the gateway is stopping
+	if err := context.Cause(ctx); err != nil { // the client has left, the gateway is stopping, or its batch has made way
 		return nil, passing(err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -289,17 +296,18 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	if isSubscription { // its effect would outlast the error
 		makeWay = nil
 	}
-	running := e.reads.begin(e.name, makeWay)
+	running := e.reads.begin(e.name, e.batchReads, makeWay)
 	if running == nil {
 		return nil, e.exceeded("reads in flight")
 	}
+	cancellable := ctx
 	defer func() {
-		if e.reads.end(running) {
+		if e.reads.end(running) || context.Cause(cancellable) == errMadeWay && (!isSubscription || err != nil) {
 			e.limited.WithLabelValues("reads in flight").Inc()
 			reply, err = nil, errMadeWay
 		}
 	}()
-	decoded, err := e.holdDecoded(c, running)
+	decoded, err := e.holdDecoded(ctx, c, running)
 	if err != nil {
 		return nil, err
 	}
@@ -363,7 +371,7 @@ func (e *exchange) appendSent(ctx context.Context, b []byte, c *call, result Res
 	}
 	if err == nil {
 		// A socket counts a lone reply itself.
-		if b = append(result(appendReply(b, c.id, "result")), '}'); e.socket == nil || e.isBatch {
+		if b = append(result(appendReply(b, c.id, "result")), '}'); e.socket == nil || e.batchReads != nil {
 			err = e.keep(&share.Reply{Budget: &e.budget}, len(b))
 		}
 	}

@@ -34,8 +34,9 @@ type runningRead struct {
 	client string
 	began  time.Time
 	cancel context.CancelFunc
+	batch  *batchReads // nil if it is a request of its own
 
-	isLarge atomic.Bool // it has been given memory that is not for small reads. See holdDecoded
+	isLarge atomic.Bool // it, or its batch, has been given memory that is not for small reads. See holdDecoded
 
 	in    *list.List // nil if it can't make way, or has
 	place *list.Element
@@ -43,16 +44,40 @@ type runningRead struct {
 	ended chan struct{}
 }
 
+// batchReads are the reads of one batch. Its text and its answers are kept until the last has ended, so for the sake of memory they make way together.
+// Those that have ended keep their answers, and its sends go on.
+type batchReads struct {
+	cancel      context.CancelCauseFunc // of their context
+	ended       chan struct{}           // closed once all have ended, and no longer count as users of the text
+	makingRoom  chan struct{}           // is full while one of them ends others, so that they don't each do so for the same bytes
+	answerBytes atomic.Int64
+}
+
+func newBatchReads(ctx context.Context) (context.Context, *batchReads) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return ctx, &batchReads{cancel: cancel, ended: make(chan struct{}), makingRoom: make(chan struct{}, 1)}
+}
+
+func (r *runningRead) sharesBatch(other *runningRead) bool {
+	return r.batch != nil && r.batch == other.batch
+}
+
+func isLarge(r *runningRead) bool { return r.isLarge.Load() }
+
+func keepsAnswers(r *runningRead) bool {
+	return r.batch != nil && r.batch.answerBytes.Load() > smallCallBytes
+}
+
 func newRunningReads(limit int) *runningReads {
 	return &runningReads{Pool: share.NewPool(limit), byClient: map[string]*clientReads{}}
 }
 
 // begin returns nil if there is no room. cancel must make the read end soon, or be nil if it is never to make way.
-func (rs *runningReads) begin(client string, cancel context.CancelFunc) *runningRead {
-	if !rs.Take(client, 1) && !rs.endLingering(client, middle) {
+func (rs *runningReads) begin(client string, batch *batchReads, cancel context.CancelFunc) *runningRead {
+	if !rs.Take(client, 1) && rs.endLingering(client, middle) == nil {
 		return nil
 	}
-	r := &runningRead{client: client, cancel: cancel}
+	r := &runningRead{client: client, batch: batch, cancel: cancel}
 	if cancel == nil {
 		return r
 	}
@@ -67,48 +92,70 @@ func (rs *runningReads) begin(client string, cancel context.CancelFunc) *running
 	return r
 }
 
-// endLarge has a large read make way for the sake of its memory, and reports whether there was one.
-func (rs *runningReads) endLarge(client string) bool {
-	ended := rs.endLingering(client, largeNearMiddle)
-	if ended {
-		rs.Return(client, 1)
+// endForMemory has a read of some kind make way for a newcomer, together with its batch, and reports whether one has.
+//
+// Whatever is waited for here has been told to make way. A read that has been told so chooses no other, and waits for no batch. So none wait for each other.
+func (rs *runningReads) endForMemory(ctx context.Context, newcomer *runningRead, isOfKind func(*runningRead) bool) bool {
+	other := rs.endLingering(newcomer.client, func(c *clientReads) *list.Element {
+		if newcomer.ended != nil || ctx.Err() != nil {
+			return nil
+		}
+		found := nearMiddle(c, func(r *runningRead) bool { return r != newcomer && !r.sharesBatch(newcomer) && isOfKind(r) })
+		if found != nil && readAt(found).batch != nil {
+			readAt(found).batch.cancel(errMadeWay)
+		}
+		return found
+	})
+	if other == nil {
+		return false
 	}
-	return ended
+	rs.Return(newcomer.client, 1)
+	if other.batch != nil {
+		select {
+		case <-other.batch.ended:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }
+
+func readAt(e *list.Element) *runningRead { return e.Value.(*runningRead) }
 
 func middle(c *clientReads) *list.Element { return c.lingering.Back() }
 
-// largeNearMiddle passes over the oldest. Otherwise, while other clients leave little room, each would end the one before it.
+// nearMiddle passes over the oldest request of a kind. Otherwise, while other clients leave little room, each would end the one before it.
 // It takes one of the younger half only if the older has no other, as when small reads have waited longer.
-func largeNearMiddle(c *clientReads) *list.Element {
+func nearMiddle(c *clientReads, isOfKind func(*runningRead) bool) *list.Element {
 	var found *list.Element
 	for e := c.lingering.Back(); e != nil; e = e.Prev() {
-		if !e.Value.(*runningRead).isLarge.Load() {
-			continue
-		} else if found != nil {
+		switch {
+		case !isOfKind(readAt(e)):
+		case found == nil:
+			found = e
+		case !readAt(e).sharesBatch(readAt(found)):
 			return found
 		}
-		found = e
 	}
-	for e := c.young.Front(); e != nil && time.Since(e.Value.(*runningRead).began) >= lingerAge; e = e.Next() {
-		if !e.Value.(*runningRead).isLarge.Load() {
-			continue
-		} else if found != nil {
+	for e := c.young.Front(); e != nil && time.Since(readAt(e).began) >= lingerAge; e = e.Next() {
+		switch {
+		case !isOfKind(readAt(e)):
+		case found == nil:
+			found = e
+		case !readAt(e).sharesBatch(readAt(found)):
 			return e
 		}
-		found = e
 	}
 	return nil
 }
 
-// endLingering waits for the read that is chosen, if any, to end. The caller inherits its share.
-func (rs *runningReads) endLingering(client string, choose func(*clientReads) *list.Element) bool {
+// endLingering waits for the read that is chosen, if any, to end, and returns it. The caller inherits its share.
+func (rs *runningReads) endLingering(client string, choose func(*clientReads) *list.Element) *runningRead {
 	other := rs.takeLingering(client, choose)
 	if other != nil {
 		other.cancel()
 		<-other.ended
 	}
-	return other != nil
+	return other
 }
 
 func (rs *runningReads) takeLingering(client string, choose func(*clientReads) *list.Element) *runningRead {

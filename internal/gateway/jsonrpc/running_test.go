@@ -1,7 +1,9 @@
 package jsonrpc
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,8 +12,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 func TestReadsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
@@ -137,10 +139,103 @@ func TestLargeReadsMakeWayThoughSmallOnesHaveWaitedLonger(t *testing.T) {
 }
 
 func TestBatchesThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
-	known.Bug(t, 137)
 	echo := request(1, "test_echo", `"`+strings.Repeat("a", 1000)+`"`)
 	most := "[" + strings.Repeat(echo+",", 49)
 	if refusal := refusalAmid(t, 0, most+request(1, "stalled_wait", "")+"]", most+echo+"]"); refusal != "" {
 		t.Errorf("another gets %.200s", refusal)
 	}
+}
+
+func batchOf(calls ...string) string { return "[" + strings.Join(calls, ",") + "]" }
+
+func TestBatchesOfEveryShapeMakeWay(t *testing.T) {
+	echo, waits := request(1, "test_echo", `"`+strings.Repeat("a", 1000)+`"`), request(1, "stalled_wait", "")
+	short, padded := request(1, "test_echo", `"a"`), request(1, "test_pad", "60000")
+	times := func(n int, call string) string { return strings.Repeat(call+",", n-1) + call }
+	for name, c := range map[string]struct{ waits, needNotWait string }{
+		"more wait than run at once": {batchOf(times(40, waits), times(50, echo)), batchOf(times(90, echo))},
+		"short calls":                {batchOf(waits, times(150, short)), batchOf(times(150, short))},
+		"for a lone read":            {batchOf(waits, times(50, echo)), request(1, "test_echo", `"`+strings.Repeat("a", 100_000)+`"`)},
+		"large answers":              {batchOf(padded, padded, waits), batchOf(padded, padded)},
+	} {
+		if refusal := refusalAmid(t, 0, c.waits, c.needNotWait); refusal != "" {
+			t.Errorf("%s: another gets %.200s", name, refusal[strings.Index(refusal, `"error"`):])
+		}
+	}
+}
+
+func TestABatchThatMakesWayKeepsItsOtherAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, batches = 16 << 20, 100
+		stall, p := make(stalled), pledger{make(chan bool, batches)}
+		s := newServer(t, cluster.Limits{HeldBytes: limit}, map[string]Send{
+			"send": func(ctx context.Context, _ []gjson.Result, done func(Result, error)) {
+				share.HandOver(ctx)
+				go func() {
+					<-stall
+					done(raw("1"), ctx.Err())
+				}()
+			},
+		})
+		if err := errors.Join(s.api.Reads.RegisterName("stalled", stall), s.api.Reads.RegisterName("pledge", p)); err != nil {
+			t.Fatal(err)
+		}
+		waits := request(1, "stalled_wait", "")
+		body := batchOf(request(1, "send", ""), request(1, "pledge_make", `""`), waits, waits) + strings.Repeat(" ", 100_000)
+		var posts sync.WaitGroup
+		var replies [batches]string
+		for i := range batches {
+			posts.Go(func() { _, replies[i] = post(s, "/", body) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		if taken := limit - s.heldBytes.Free(); taken < limit/4 || taken > limit*2/5 {
+			t.Errorf("one client's batches have %d bytes", taken)
+		}
+		close(stall)
+		posts.Wait()
+		for i, reply := range replies {
+			codes := gjson.Get(reply, "#.error.code").Raw
+			if gjson.Get(reply, "[0.result,1.result]").Raw != `[1,"events"]` || !<-p.settled || codes != "[]" && (i == 0 || codes != "[-32002,-32002]") {
+				t.Fatalf("batch %d got %s", i, reply)
+			}
+		}
+		if s.reads.Free() != s.limits.Reads || s.heldBytes.Free() != limit || s.heldReplyBytes.Free() != limit {
+			t.Error("something is still counted")
+		}
+	})
+}
+
+// Were any of them to wait for each other, the fake clock would report a deadlock.
+func TestBatchesThatEndEachOtherAllEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 4 << 20
+		s := newServer(t, cluster.Limits{HeldBytes: limit, Reads: 300}, nil)
+		if err := s.api.Reads.RegisterName("slow", slowToEnd{}); err != nil {
+			t.Fatal(err)
+		}
+		calls := []string{request(1, "test_pad", "20000"), request(1, "slow_wait", ""), request(1, "test_echo", `"`+strings.Repeat("a", 8000)+`"`)}
+		var posts sync.WaitGroup
+		for i := range 200 {
+			posts.Go(func() {
+				batch := slices.Repeat(calls, 1+i%20)
+				if _, reply := post(s, "/", batchOf(batch...)); reply[0] == '[' && gjson.Get(reply, "#").Int() != int64(len(batch)) {
+					t.Errorf("got %.200s", reply)
+				}
+			})
+			time.Sleep(time.Duration(i%3) * 100 * time.Millisecond)
+		}
+		posts.Wait()
+		if s.reads.Free() != s.limits.Reads || s.heldBytes.Free() != limit || s.heldReplyBytes.Free() != limit {
+			t.Error("something is still counted")
+		}
+	})
+}
+
+// slowToEnd has a call that takes so long to make way that whoever waits for it may have to make way too.
+type slowToEnd struct{}
+
+func (slowToEnd) Wait(ctx context.Context) error {
+	<-ctx.Done()
+	time.Sleep(2 * lingerAge)
+	return ctx.Err()
 }

@@ -1,6 +1,9 @@
 package jsonrpc
 
-import "bytes"
+import (
+	"bytes"
+	"context"
+)
 
 // A request counts against HeldBytes with what it takes once it is decoded, and that is counted before it is.
 // Its length says little about that: two bytes of JSON can become a struct of hundreds.
@@ -27,7 +30,7 @@ func (s *Server) batchWeight(request []byte) int {
 }
 
 // holdDecoded counts what a read takes while it runs. The caller returns that to heldBytes.
-func (e *exchange) holdDecoded(c *call, running *runningRead) (int, error) {
+func (e *exchange) holdDecoded(ctx context.Context, c *call, running *runningRead) (int, error) {
 	values := countValues(c.raw, maxDepth)
 	if most := max(e.limits.RequestBytes/leastValueBytes, fewValues); values > most {
 		e.limited.WithLabelValues("request size").Inc()
@@ -40,15 +43,41 @@ func (e *exchange) holdDecoded(c *call, running *runningRead) (int, error) {
 	// A read may wait for a group that is down, and keeps its request meanwhile. That must leave its client room for sends (P5).
 	// Nor may it shut out the client's other large reads, so it makes way for them.
 	own := e.held.size()
-	isLarge := own+weight > smallCallBytes
-	for isLarge && !e.heldBytes.HasSpare(e.name, own) || weight > 0 && !e.heldBytes.Take(e.name, weight) {
-		if !e.reads.endLarge(e.name) {
-			e.limited.WithLabelValues("memory").Inc()
-			return 0, errNoRoom
+	large := own+weight > smallCallBytes
+	take := func() bool {
+		return (!large || e.heldBytes.HasSpare(e.name, own)) && (weight == 0 || e.heldBytes.Take(e.name, weight))
+	}
+	if !e.makeRoom(ctx, running, take) {
+		e.limited.WithLabelValues("memory").Inc()
+		return 0, errNoRoom
+	}
+	// Likewise the answers that a batch has so far. Their room is free only once they have been written, so each request makes some before it is needed.
+	if !e.heldReplyBytes.HasSpare(e.name, 0) && !e.madeReplyRoom.Swap(true) {
+		e.reads.endForMemory(ctx, running, keepsAnswers)
+	}
+	running.isLarge.Store(weight > 0 || large && e.batchReads != nil)
+	return weight, nil
+}
+
+// makeRoom has large reads make way until take succeeds, and reports whether it has.
+func (e *exchange) makeRoom(ctx context.Context, running *runningRead, take func() bool) bool {
+	if take() {
+		return true
+	}
+	if b := e.batchReads; b != nil {
+		select {
+		case b.makingRoom <- struct{}{}:
+			defer func() { <-b.makingRoom }()
+		case <-ctx.Done():
+			return false
 		}
 	}
-	running.isLarge.Store(weight > 0)
-	return weight, nil
+	for !take() {
+		if !e.reads.endForMemory(ctx, running, isLarge) {
+			return false
+		}
+	}
+	return true
 }
 
 // countValues counts the elements and members of some JSON, down to a depth. An empty list or object counts as if it had one.
