@@ -7,13 +7,27 @@ All of its next 25 batches of that size, which needed only a healthy group, were
 
 ## Cause
 
-A batch keeps its bytes until its last read has ended, and counts against the third of `heldBytes` that large reads may have. But only a read that is large itself makes way.
+A batch keeps its bytes until its last read has ended, and counts against the third of `heldBytes` that large reads may have. But only a read that was large itself made way.
+The answers that such a batch had so far filled its client's room for replies in the same way.
 
 ## Fix
 
-None yet: it is open, and no fix has been tried. To mark a large batch's reads as large is not enough. Its bytes come back only after all its reads have ended and its reply is written, so a newcomer would end many reads, and might still be refused.
-A batch must make way as a whole, without losing the answers of its sends and polls.
+A batch's reads make way together (`batchReads` and `endForMemory`, in `jsonrpc/running.go`). One is chosen as a large read is: it has run for 250 ms, and is not of the oldest request.
+All of that batch's unfinished reads then get -32002, and the newcomer waits until they have let go of the text. The answers that it has, its polls' included, are still given, and its sends go on.
+
+While a client's replies take over a third of their room, each of its requests has one such batch make way, if that holds over 16 KiB of answers.
+
+No two wait for each other: only a read that has been told to make way is waited for, and such a read chooses no other and waits for no batch.
 
 ## Tests
 
-`TestBatchesThatWaitShutOutNoneOfTheirClientsOthers`, in `internal/gateway/jsonrpc`, is marked as expected to fail.
+In `internal/gateway/jsonrpc`, on a fake clock: `TestBatchesThatWaitShutOutNoneOfTheirClientsOthers`, `TestBatchesOfEveryShapeMakeWay` and `TestABatchThatMakesWayKeepsItsOtherAnswers` fail without the fix.
+`TestBatchesThatEndEachOtherAllEnd` looks for a deadlock. On real processes, with 450 such batches waiting for a paused group, all 25 others were refused before, and none is now.
+
+## Cost
+
+A client that has its share of bytes loses all the unfinished reads of a batch, also those that were only slow or had not begun. No format or message changed.
+
+A batch that also has a send which waits keeps its answers, and 512 bytes for each read, until that send ends. Those can't make way, since a send's answer must not be lost.
+
+## Review

@@ -26,6 +26,10 @@ const (
 	maxDepth = 64
 	// maxParams is more than any method takes.
 	maxParams = 8
+	// Up to smallRequestBytes, a request's length adds little to what any request costs.
+	smallRequestBytes = 2 << 10
+	// manyRequestsBytes is what 256 of the smallest requests hold.
+	manyRequestsBytes = 256 * leastRequestBytes
 	// largeRequestBytes take a core for about 100 µs.
 	largeRequestBytes = 32 << 10
 )
@@ -58,14 +62,20 @@ func (e *exchange) of(request []byte) *exchange {
 	return e
 }
 
-// awaitTurn has a large request wait until it may be taken apart. Go runs goroutines in order of arrival, so a thousand of
+// awaitTurn has a request wait until it may be taken apart. Go runs goroutines in order of arrival, so a thousand of
 // those would hold up each step of every other client's call. The turn must be ended before anything is waited for.
+//
+// A small one needs no turn if its client has few, or if it came over a WebSocket, where Server.starting bounds them.
 func (e *exchange) awaitTurn(ctx context.Context) error {
-	if len(e.request) <= largeRequestBytes {
+	if len(e.request) <= smallRequestBytes && (e.socket != nil || e.heldBytes.Held(e.name) <= manyRequestsBytes) {
 		return nil
 	}
+	turns := e.medium // so that one of a few kilobytes waits behind none of megabytes
+	if len(e.request) > largeRequestBytes {
+		turns = e.large
+	}
 	ctx, e.endTurn = context.WithCancel(ctx)
-	return e.large.Take(ctx, e.name)
+	return turns.Take(ctx, e.name)
 }
 
 func (e *exchange) parse() gjson.Result {

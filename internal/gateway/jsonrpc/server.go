@@ -68,7 +68,7 @@ type Server struct {
 	// starting bounds the requests being taken apart. More wait in their sockets, at no cost.
 	starting                      chan struct{}
 	batches                       *share.Turns // likewise, for the calls of batches
-	large                         *share.Turns // and for large requests. See awaitTurn
+	medium, large                 *share.Turns // and for requests, by their size. See awaitTurn
 	stall                         time.Duration
 	sends, sockets, subscriptions *share.Pool
 	reads                         *runningReads
@@ -104,6 +104,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		clients:        newClients(limits, api.Keys),
 		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
 		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
+		medium:         share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
 		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),

@@ -15,7 +15,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // The start of each send stands for the time that it takes to decode and hash a large transaction.
@@ -98,7 +97,6 @@ func TestOneClientsLargeMessagesDoNotAllStartAtOnce(t *testing.T) {
 }
 
 func TestRequestsJustShortOfLargeDoNotAllStartAtOnce(t *testing.T) {
-	known.Bug(t, 123)
 	synctest.Test(t, func(t *testing.T) {
 		var started atomic.Int64
 		decoded := make(chan struct{})
@@ -119,4 +117,40 @@ func TestRequestsJustShortOfLargeDoNotAllStartAtOnce(t *testing.T) {
 		close(decoded)
 		posts.Wait()
 	})
+}
+
+func TestOneClientsManyPostsDoNotAllStartAtOnce(t *testing.T) {
+	for _, bytes := range []int{1, smallRequestBytes - 100, smallRequestBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			const calls = 1000
+			var started atomic.Int64
+			decoded, stall := make(chan struct{}), make(stalled)
+			s := newServer(t, cluster.Limits{}, map[string]Send{
+				"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+					started.Add(1)
+					<-decoded
+					go func() {
+						<-stall
+						done(raw("1"), nil)
+					}()
+				},
+			})
+			var posts sync.WaitGroup
+			for range calls {
+				posts.Go(func() { post(s, "/", request(1, "send", `"`+strings.Repeat("a", bytes)+`"`)) })
+			}
+			if synctest.Wait(); started.Load() > int64(manyRequestsBytes/leastRequestBytes+runtime.GOMAXPROCS(0)) {
+				t.Errorf("%d of %d bytes are being decoded at once", started.Load(), bytes)
+			}
+			if _, reply := post(s, "/?key=secret", request(1, "test_echo", `"`+strings.Repeat("a", 3000)+`"`)); !gjson.Get(reply, "result").Exists() {
+				t.Errorf("another client gets %s", reply)
+			}
+			close(decoded)
+			if synctest.Wait(); started.Load() != calls {
+				t.Errorf("only %d have started, since calls keep their turns while they wait", started.Load())
+			}
+			close(stall)
+			posts.Wait()
+		})
+	}
 }

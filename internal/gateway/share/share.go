@@ -38,6 +38,13 @@ func (p *Pool) Return(client string, n int) {
 	p.add(client, -n)
 }
 
+// Held is how much a client holds.
+func (p *Pool) Held(client string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.held[client]
+}
+
 // Free is how much nobody holds.
 func (p *Pool) Free() int {
 	p.mu.Lock()
