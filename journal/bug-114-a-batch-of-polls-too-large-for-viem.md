@@ -21,4 +21,4 @@ Filters that are polled together work off their backlogs no faster than one woul
 A tester who had not written the fix polled 40 filters in one batch, on real processes. Each had 10 MiB of events waiting, so that together they passed `replyBytes` too. Every batch but the last gave 9 MiB, and each event came once and in order.
 If a poll moves its filter when the reply has no room, the new test fails and the old one no longer does. So both are needed, and together they are as strict as before.
 
-Polls of block filters don't count towards the 9 MiB. Each gives 276 KiB at most. That was only read.
+Polls of block filters did not count towards the 9 MiB: that is [bug 154](bug-154-block-filters-in-a-batch-of-polls.md).

@@ -22,7 +22,7 @@ const (
 	// A poll takes its lease only once its whole reply has room.
 	envelopeBytes = 256
 	hashBytes     = len(`"0x",`) + 2*common.HashLength
-	// pollBytes bounds the Size of the events of all a request's polls, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
+	// pollBytes bounds the Size of the events and hashes of all a request's polls, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
 	// It would be offered the same events for ever or, behind a proxy that has taken them, miss them.
 	pollBytes = 9 << 19
 	// maxIDBytes is longer than any ID that a gateway gives out.
@@ -112,6 +112,11 @@ func (b *backend) findFilter(ctx context.Context, id string) (*protocol.Installe
 // nextBlocks moves a filter on once its reply has been written.
 func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) ([]common.Hash, error) {
 	wanted := min(max(head.Number(), f.Cursor)-f.Cursor, maxBlockChanges)
+	if wanted > 0 {
+		if wanted = fittingBlocks(ctx, wanted, b.pollRoom()); wanted == 0 {
+			return nil, share.LimitError{}
+		}
+	}
 	if err := share.Reserve(ctx, envelopeBytes+int(wanted)*hashBytes); err != nil {
 		return nil, err
 	}
@@ -144,8 +149,7 @@ func wholeThrough(cursor uint64) entry.Position { return entry.Position((cursor+
 // nextEvents moves a filter on once its reply has been written.
 func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
 	c := criteriaOf(f.Logs)
-	// The events' JSON is up to twice their size, and must fit in a reply with room to spare.
-	room := min(pollBytes, b.limits.ReplyBytes*3/8)
+	room := b.pollRoom()
 	found, through, err := b.chain.EventsAfter(ctx, c.filter, wholeThrough(f.Cursor), head.Position, room)
 	if err == nil {
 		err = share.Reserve(ctx, envelopeBytes)
@@ -182,6 +186,16 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	lease.BeginAt(cursorAt(&found[0]))
 	jsonrpc.OnReply(ctx, lease)
 	return found, nil
+}
+
+// pollRoom bounds the Size of all that a request's polls give. Its JSON is up to twice that, and must fit in a reply with room to spare.
+func (b *backend) pollRoom() int { return min(pollBytes, b.limits.ReplyBytes*3/8) }
+
+// fittingBlocks returns how many hashes have room beside what the request's other polls give.
+func fittingBlocks(ctx context.Context, wanted uint64, room int) uint64 {
+	const size = (hashBytes + 1) / 2
+	before := share.Paged(ctx).Add(int64(wanted)*int64(size)) - int64(wanted)*int64(size)
+	return min(wanted, uint64(max(int64(room)-before, 0)/int64(size)))
 }
 
 // fitting returns how many events have room beside those of the request's other polls. The request's first event always has.
