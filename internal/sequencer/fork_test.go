@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -20,11 +22,14 @@ func TestASequencerThatDerivesAnotherLogStops(t *testing.T) {
 	_, followers := g.roles()
 	odd := followers[0]
 	// With another number of groups it gives entries other participants, as a changed rule would.
+	// Its connections have their terms by then, or the others would not talk to it.
 	file, other := g.File, *g.File
-	other.Groups--
-	g.File = &other
+	g.File, g.role = &other, func(ctx context.Context, env *node.Env) error {
+		other.Groups--
+		return Run(ctx, env)
+	}
 	g.restart(odd, vfs.NewMem())
-	g.File = file
+	g.File, g.role = file, Run
 	g.submit(20)
 	g.eventually("it tells the operator", func() bool {
 		health, err := protocol.Health.Call(t.Context(), g.operator.Member(odd).Peer, &protocol.None{})

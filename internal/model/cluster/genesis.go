@@ -1,6 +1,10 @@
 package cluster
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
@@ -8,6 +12,12 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 )
+
+// GenesisHash covers the settings that never change, and on which every outcome depends.
+func (f *File) GenesisHash() string {
+	settings, _ := json.Marshal([]any{f.ChainID, f.Groups, f.Genesis}) // they came from JSON
+	return fmt.Sprintf("%x", sha256.Sum256(settings))
+}
 
 // GenesisOutcome is group g's share of the genesis, as the outcome of position 0.
 func (f *File) GenesisOutcome(g entry.Group) *entry.Outcome {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,8 +31,7 @@ type label struct {
 }
 
 func (e *Env) label(r protocol.Roster) label {
-	settings, _ := json.Marshal([]any{e.Cluster.ChainID, e.Cluster.Groups, e.Cluster.Genesis}) // they came from JSON
-	return label{compat.Label.Oldest, fmt.Sprintf("%x", sha256.Sum256(settings)), e.Self.Role, e.Self.Group, r}
+	return label{compat.Label.Oldest, e.Cluster.GenesisHash(), e.Self.Role, e.Self.Group, r}
 }
 
 func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }

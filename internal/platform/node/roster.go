@@ -188,6 +188,8 @@ func (e *Env) watchRoster(ctx context.Context) {
 			refusal = ErrOtherLog
 		case rpc.Incompatible:
 			refusal = fmt.Errorf("this node runs the wrong release: %w", err)
+		case rpc.OtherTerms:
+			refusal = fmt.Errorf("this node's cluster file may be damaged or another network's: %w", err)
 		}
 		if turn, failures = turn+1, failures+1; failures >= len(sources) {
 			if refusal != nil && e.trouble.Swap(new(refusal)) == nil {

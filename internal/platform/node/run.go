@@ -121,6 +121,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		Metrics: promauto.With(registry), registry: registry,
 	}
 	defer env.Network.Close()
+	env.Server.Terms = env.Network.Terms(c.Self)
 	registerMetrics(env, registry)
 	started := time.Now()
 	serveHealth(env, env.Server, started)

@@ -50,9 +50,10 @@ func (m *Member) endsTool(err error) bool { return m.forTool && rpc.CodeOf(err) 
 // A Network is one node's view of the others. Lists of members come in this
 // node's order of preference and must not be changed.
 type Network struct {
-	self  string
-	tls   *tls.Config
-	delay time.Duration
+	self    string
+	tls     *tls.Config
+	delay   time.Duration
+	genesis uint64 // see rpc.Terms
 
 	update       sync.Mutex
 	directory    atomic.Pointer[directory]
@@ -84,6 +85,9 @@ type directory struct {
 // New returns the view of the node or operator named self. It connects to nobody yet.
 func New(file *cluster.File, self string, config *tls.Config) *Network {
 	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
+	if self != string(cluster.Operator) { // a tool must be able to ask a node whose file differs what is wrong
+		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
+	}
 	n.directory.Store(&directory{})
 	n.placement.Store(placement.New(file.Groups))
 	n.SetNodes(file.Nodes)
@@ -101,6 +105,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
 			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
+			m.Peer.SetTerms(n.Terms(node))
 			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
 				m.Peer.Proof = &n.furthest.encoded
 			}
@@ -132,6 +137,15 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 			m.Peer.Close()
 		}
 	}
+}
+
+// Terms returns what this node takes for granted in all calls to a server, which may be itself.
+func (n *Network) Terms(server cluster.Node) rpc.Terms {
+	terms := rpc.Terms{Genesis: n.genesis}
+	if server.Role == cluster.Host {
+		terms.Group = uint32(server.Group) + 1
+	}
+	return terms
 }
 
 // SetLog names the log that this node follows, so that those who follow another refuse its calls.

@@ -1,20 +1,37 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 )
 
-// A hello is the first frame that each end of a connection sends: the versions that its binary knows.
+// A hello is the first frame that each end of a connection sends: the versions that its binary knows, and its terms.
 // Neither end waits for the other's before it sends more. Its first four bytes never change their meaning.
-type hello struct{ wire, rules compat.Span }
+type hello struct {
+	wire, rules compat.Span
+	terms       Terms
+}
 
-func ownHello() hello { return hello{compat.Wire.Span, compat.Rules.Span} }
+// Terms are what one end of a connection has from its cluster file, and what the meaning of calls and answers depends on.
+// That file has no checksum, and each machine has its own copy. So no call runs if the two ends differ. Zero says nothing.
+type Terms struct {
+	Genesis uint64 // a digest of the settings that never change
+	Group   uint32 // one more than the server's group, if that is a host
+}
+
+const termsBytes = 8 + 4
+
+func ownHello(terms Terms) hello { return hello{compat.Wire.Span, compat.Rules.Span, terms} }
 
 func (h hello) MarshalMsg(b []byte) ([]byte, error) {
-	return append(b, byte(h.wire.Oldest), byte(h.wire.Newest), byte(h.rules.Oldest), byte(h.rules.Newest)), nil
+	b = append(b, byte(h.wire.Oldest), byte(h.wire.Newest), byte(h.rules.Oldest), byte(h.rules.Newest))
+	if h.terms != (Terms{}) {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, h.terms.Genesis), h.terms.Group)
+	}
+	return b, nil
 }
 
 // parseHello takes any other first frame for that of a binary which has no versions.
@@ -25,15 +42,24 @@ func parseHello(tag byte, body []byte) hello {
 	span := func(b []byte) compat.Span {
 		return compat.Span{Oldest: compat.Version(b[0]), Newest: compat.Version(b[1])}
 	}
-	return hello{span(body), span(body[2:])}
+	h := hello{wire: span(body), rules: span(body[2:])}
+	if terms := body[4:]; len(terms) >= termsBytes {
+		h.terms = Terms{binary.BigEndian.Uint64(terms), binary.BigEndian.Uint32(terms[8:])}
+	}
+	return h
 }
 
-// checkWire is asked of a server's hello by its caller, and of a caller's by the server.
-func checkWire(caller, server hello) error {
-	if caller.wire.Overlaps(server.wire) {
-		return nil
+// checkHellos is asked of a server's hello by its caller, and of a caller's by the server.
+func checkHellos(caller, server hello) error {
+	switch c, s := caller.terms, server.terms; {
+	case !caller.wire.Overlaps(server.wire):
+		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: only adjacent releases work together", caller.wire, server.wire)
+	case c.Genesis != s.Genesis && c.Genesis != 0 && s.Genesis != 0:
+		return Errorf(OtherTerms, "the cluster files of the caller and of the node differ in the chain id, the genesis or the number of groups")
+	case c.Group != s.Group && c.Group != 0 && s.Group != 0:
+		return Errorf(OtherTerms, "the caller has the host in group %d, but its own cluster file has it in group %d", c.Group-1, s.Group-1)
 	}
-	return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: only adjacent releases work together", caller.wire, server.wire)
+	return nil
 }
 
 // An admission is what a server demands of its callers, beyond a certificate.

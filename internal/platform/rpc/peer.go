@@ -68,8 +68,11 @@ type link struct {
 
 // NewPeer returns the node at addr. Its certificate must be for the name.
 func NewPeer(name, addr string, config *tls.Config) *Peer {
-	return &Peer{Name: name, addr: addr, tls: config, hello: ownHello()}
+	return &Peer{Name: name, addr: addr, tls: config, hello: ownHello(Terms{})}
 }
+
+// SetTerms says what the peer's terms must be. Call it before the first call.
+func (p *Peer) SetTerms(terms Terms) { p.hello.terms = terms }
 
 // Apart returns the same node with a connection of its own, for bulk that must
 // not hold up other calls. The caller closes it.
@@ -121,8 +124,8 @@ func (p *Peer) call(method byte, request msgp.Marshaler, done func([]byte, error
 
 // unanswered is the error of a call that its connection failed.
 func (p *Peer) unanswered(why error) error {
-	if CodeOf(why) == Incompatible {
-		return Errorf(Incompatible, "%s: %v", p.Name, why)
+	if code := CodeOf(why); code == Incompatible || code == OtherTerms {
+		return Errorf(code, "%s: %v", p.Name, why)
 	}
 	return Errorf(Unreachable, "%s: %v", p.Name, why)
 }
@@ -252,7 +255,7 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 			return
 		}
 		if !greeted {
-			if greeted, incompatible = true, checkWire(p.hello, parseHello(tag, body)); incompatible != nil {
+			if greeted, incompatible = true, checkHellos(p.hello, parseHello(tag, body)); incompatible != nil {
 				l.cancel()
 			}
 			return
@@ -272,6 +275,9 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 			done(nil, &Error{Code(tag), string(body)})
 		}
 	})
+	if refusal, ok := incompatible.(*Error); ok && refusal.Code == OtherTerms { // callers do without the peer, so nothing else would show it
+		p.logRejection(refusal)
+	}
 	return cmp.Or(incompatible, err)
 }
 
@@ -281,6 +287,10 @@ func (p *Peer) noteRejection(err *Error) {
 		return
 	}
 	Rejections.Add(1)
+	p.logRejection(err)
+}
+
+func (p *Peer) logRejection(err *Error) {
 	if now := int64(uptime()); now-p.rejectedAt.Load() > int64(time.Second) {
 		p.rejectedAt.Store(now)
 		slog.Error("a peer rejects this node's messages", "peer", p.Name, "err", err)

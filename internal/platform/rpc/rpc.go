@@ -34,6 +34,7 @@ const (
 	NotMember                    // the caller is not on the node's list: it was removed, or the node has yet to hear of it
 	Incompatible                 // one of the two binaries is too old for the other, or for the log
 	Outdated                     // the caller's list of nodes is behind the leader's; the call did not run
+	OtherTerms                   // the two nodes' cluster files differ in what the call would mean; it did not run
 )
 
 // An Error is the only kind of error that crosses the wire.

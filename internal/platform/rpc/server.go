@@ -34,6 +34,8 @@ type Server struct {
 	admission
 	// Delay is a simulated time in flight, and must be every caller's too. Set it before Serve.
 	Delay time.Duration
+	// Terms must be each caller's too. Set them before Serve.
+	Terms Terms
 
 	handlers    [256]atomic.Pointer[handler]
 	connections atomic.Int64
@@ -81,13 +83,13 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	}
 	c.ctx = context.WithValue(ctx, callerKey{}, c)
 	c.out.attach(conn)
-	_ = c.out.put(noReply, helloTag, ownHello()) // an empty outbox has room
+	_ = c.out.put(noReply, helloTag, ownHello(s.Terms)) // an empty outbox has room
 	var greeted bool
 	var incompatible error
 	_ = readFrames(conn, func(id uint64, method byte, body []byte) { // callers come and go
 		if !greeted {
 			greeted, c.hello = true, parseHello(method, body)
-			if incompatible = checkWire(c.hello, ownHello()); incompatible == nil {
+			if incompatible = checkHellos(c.hello, ownHello(s.Terms)); incompatible == nil {
 				return
 			}
 		}

@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+func TestNoCallRunsBetweenNodesWhoseClusterFilesDiffer(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*cluster.File)
+		want   rpc.Code
+	}{
+		"in the chain id":         {func(f *cluster.File) { f.ChainID ^= 1 }, rpc.OtherTerms},
+		"in the number of groups": {func(f *cluster.File) { f.Groups-- }, rpc.OtherTerms},
+		"in the genesis":          {func(f *cluster.File) { f.Genesis[common.Address{1}] = cluster.Account{Nonce: 1} }, rpc.OtherTerms},
+		"in the host's group": {func(f *cluster.File) {
+			f.Nodes[slices.IndexFunc(f.Nodes, func(n cluster.Node) bool { return n.Name == "host-0-0" })].Group = 1
+		}, rpc.OtherTerms},
+		"only in what may differ": {func(f *cluster.File) { f.RetentionSeconds++ }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: 2})
+			caller := c.Dial("gateway-0")
+			changed := *c.File
+			changed.Nodes, changed.Genesis = slices.Clone(changed.Nodes), maps.Clone(changed.Genesis)
+			test.change(&changed)
+			c.File = &changed
+			var ran atomic.Bool
+			protocol.Logs.Handle(c.Start("host-0-0", idle).Server, func(context.Context, *protocol.LogsRequest) (*protocol.LogsReply, error) {
+				ran.Store(true)
+				return new(protocol.LogsReply), nil
+			})
+			apart := caller.Member("host-0-0").Peer.Apart()
+			defer apart.Close()
+			for _, peer := range []*rpc.Peer{caller.Member("host-0-0").Peer, apart} {
+				if _, err := protocol.Logs.Call(t.Context(), peer, new(protocol.LogsRequest)); rpc.CodeOf(err) != test.want || ran.Load() != (err == nil) {
+					t.Errorf("got %v, and the call ran: %v", err, ran.Load())
+				}
+			}
+		})
+	}
+}
+
+func TestANodeWithAnotherChainIDSaysSo(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{})
+	learn(t, c.Start("sequencer-0", idle), 1)
+	changed := *c.File
+	changed.ChainID ^= 1
+	c.File = &changed
+	host := c.Start("host-0-0", idle)
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(host.NotReady(), "cluster file may be damaged"); time.Sleep(5 * time.Millisecond) {
+		if roster, _ := host.Roster(); roster.Log != 0 || time.Now().After(deadline) {
+			t.Fatalf("it follows log %d, and says %q", roster.Log, host.NotReady())
+		}
+	}
+}

@@ -1,0 +1,94 @@
+//go:build slow
+
+package hosts_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// startWithFlippedBit starts a node that is down on a cluster file in which one bit is flipped, in the last digit
+// of the first number that follows the marks. The others go on with the file that they have read.
+func (n *network) startWithFlippedBit(name string, marks ...string) {
+	n.T.Helper()
+	path := filepath.Join(n.Dir, cluster.FileName)
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		n.T.Fatal(err)
+	}
+	at := 0
+	for _, mark := range marks {
+		at += bytes.Index(whole[at:], []byte(mark)) + len(mark)
+	}
+	damaged := bytes.Clone(whole)
+	damaged[at+bytes.IndexAny(whole[at:], ",\n")-1] ^= 1
+	if err := os.WriteFile(path, damaged, 0o644); err != nil {
+		n.T.Fatal(err)
+	}
+	n.Do(launch.Start, name)
+	n.Until(name+" has read the file", func() bool { return strings.Count(n.Log(name), "msg=starting") == 2 })
+	if err := os.WriteFile(path, whole, 0o644); err != nil {
+		n.T.Fatal(err)
+	}
+}
+
+// A host on an empty disk has nothing but its cluster file to say which chain it runs.
+func TestAHostWithAnotherChainIDGivesNoAnswer(t *testing.T) {
+	const name = "host-0-0"
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Sequencers: 1}})
+	contract := n.deploy(common.FromHex("465f5500")) // it stores the chain's ID in slot 0
+	n.Do(launch.Kill, name)
+	n.Do(launch.Wipe, name)
+	n.startWithFlippedBit(name, `"chainId"`)
+	if !testnet.Within(time.Minute, func() bool { why := n.NotReady(name); return why == "" || strings.Contains(why, "cluster file") }) {
+		t.Fatalf("%s is %s", name, n.NotReady(name))
+	}
+	time.Sleep(1500 * time.Millisecond) // so that it is asked first again
+	n.send(&contract, nil, 100_000)
+	for range 20 {
+		n.expectCount(contract, cluster.DevChainID, time.Minute, name)
+	}
+	if n.NotReady(name) == "" {
+		t.Errorf("%s is ready", name)
+	}
+
+	n.Do(launch.Kill, name)
+	n.Do(launch.Start, name)
+	n.AwaitReady(name)
+}
+
+// The gateway keeps its disk. It takes the first host of group 2 for one of group 3, and would ask it first.
+func TestAGatewayThatMistakesAHostsGroupMissesNoEvent(t *testing.T) {
+	const name = "gateway-0"
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 4, Replicas: 2, Sequencers: 1, Gateways: 1}})
+	var emitter common.Address
+	for group := 0; group != 3; {
+		emitter = n.deploy(common.FromHex("5f5fa000")) // it emits one event
+		if err := n.client.Get(&group, "weft_groupOf", emitter); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.send(&emitter, nil, 100_000)
+	n.Do(launch.Kill, name)
+	n.startWithFlippedBit(name, `"host-2-0"`, `"group"`)
+	n.AwaitReady(name)
+	for range 20 {
+		var logs []types.Log
+		filter := map[string]any{"address": emitter, "fromBlock": "0x1", "toBlock": "latest"}
+		if err := n.client.Get(&logs, "eth_getLogs", filter); err != nil || len(logs) != 1 {
+			t.Fatalf("got %d events, want 1: %v", len(logs), err)
+		}
+	}
+}
