@@ -14,25 +14,39 @@ So the walk reached the pruned part of the log, or else the entry that was spare
 - Some settlements state none: the sequencers' own voids, those from a host's disk, and those of entries that took code from a writer. From those the walk goes on as before, to the next that does.
 - If a host still needs an entry that is pruned, it first looks up the settlements of the tasks that wait, and then asks history for that entry's outcome. See [bug 32](bug-32-a-recomputation-that-cannot-finish.md).
 
-A chain in which *every* settlement lacks its inputs is still followed to its end, and may reach what is pruned. A client can make one, by calling a contract that its previous transaction created.
-History covers that.
+### Without history
+A chain in which *every* settlement lacks its inputs may reach what was pruned before the group stopped. A client can make one, by calling a contract that its previous transaction created.
+History covers that. Without history the host said what it lacked, and stayed down for good.
 
-## Still open without history
-There the host says what it lacks, and stays down: `TestAChainOfCreationsIsSparedForAGroupThatStops`, which is expected to fail. The chain must have lasted for about the retention.
-Three ways out were thought through, and none was built.
-- Relays could spare every such chain from its start. They can't know which group will stop, so one client could have them keep the whole log.
-- Other groups could keep their outcomes while a stopped group needs one. Their disks would then grow for as long as it is away.
-- A settlement could bring the code that its entry took from a writer, and then state its inputs like any other. That is the way to mend it, and it changes the sequencers' rules.
+There the relays now keep this true at every pruning (`logstore/chains.go`): **each entry in the archive has its inputs in its witnesses or its settlement, or else its writers are in the archive too.**
+- They spare every such chain that leads out of the era that goes, since they can't know which group will stop.
+- A chain that is still needed at the next pruning is cut. The relay runs its old part once, writes the results into the entries that stay as witnesses, and keeps the code that those took. So a chain keeps about one more era of itself, however long it lasts.
+  A run counts only if it agrees with the entry's settlement. If not, that part of the chain is spared whole.
+- A host may hold an entry that has been cut since it fetched it. If it then lacks an input, it drops its recomputations and fetches them again (`Graph.Retry`).
+
+This covers all three kinds of settlement without inputs. A chain whose start was pruned while the network still had history is not covered once its last history node has been removed.
+
+Three other ways were not taken.
+- To spare every such chain from its start: one client could have the relays keep the whole log.
+- To have other groups keep their outcomes while a stopped group needs one: their disks would grow for as long as it is away.
+- To have a settlement bring the code that its entry took from a writer: that changes the sequencers' rules, may add 48 MiB to a settlement, and does nothing for the other two kinds.
 
 ## Tests
 `TestAGroupRestartsAfterTheRetention` and `TestADeadGroupDoesNotKeepAPoolsWholeLog`, at the default retention, and `TestSparedEntriesKeepTheirSettlements`, in `internal/relay/logstore`.
 `TestAGroupReturnsAfterTheRetention`, in `lab/cases/hosts`, has real processes.
+
+Without history: `TestAGroupReturnsAtTheEndOfALongChainOfCreations` has real transactions, a real relay and a real host in one process, and `TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt` has a chain that is cut under the host.
+`TestWithoutHistoryEveryEntryThatStaysCanBeRun` checks the rule above after each pruning of a random log. `TestAChainOfCreationsIsSparedForAGroupThatStops`, which first showed it, now prunes as a relay without history does.
+No such chain was made through a gateway.
 
 It was also shown once at the default retention of ten minutes, on six groups. After 190 s of `hot-pool` at 500 tx/s the pool's group was killed. It was started 13 minutes later, with history stopped,
 when another group's host had pruned all of the load. Within six seconds the host that was watched had run its last 1,152 entries, and recomputed none. `weft verify` found no mismatch.
 
 ## Cost
 The archive has one more table, with a settlement for each spared entry. Far fewer entries are spared. Speed was not measured.
+
+Only without history: each pruning reads ten more seconds of the log, and a relay, also one in a sequencer, runs on one core the entries of chains that have lasted for over an eighth of the retention.
+If clients keep up more such chains than one core can run, pruning falls behind and the relays' disks grow.
 
 ## Review
 A reviewer killed one group and paused another under `hot-pool` at 200 tx/s, for 80 s of a retention of 40 s. Meanwhile every sequencer's disk was replaced, so that all that was spared came from copies,

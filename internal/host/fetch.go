@@ -156,7 +156,7 @@ func (e *engine) pruned(p entry.Position, needs []schedule.Need, why error) {
 	}
 	if stuck != 0 {
 		e.stuckAt(stuck, fmt.Errorf("%v; %v", why, err))
-		time.AfterFunc(maxWait, func() { e.ask(needs[0].Lead, needs) })
+		time.AfterFunc(maxWait, func() { e.change(func() { e.graph.Retry(p) }) })
 	}
 }
 

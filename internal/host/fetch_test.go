@@ -28,6 +28,7 @@ type stage struct {
 	ours     []*entry.Entry
 	settled  atomic.Pointer[entry.Settlement] // a look-up finds it, but it comes with no entry
 	sealed   atomic.Bool                      // history has every outcome
+	cut      atomic.Pointer[entry.Entry]      // the relay has put this in the place of the one that it had
 	hung     bool                             // group 1 answers only pings; otherwise it has pruned everything
 	askedFor sync.Map                         // the positions that group 1 was asked for
 }
@@ -95,7 +96,11 @@ func (s *stage) playRelay(server *rpc.Server) {
 			if s.relayed[p] == nil {
 				return nil, rpc.Errorf(rpc.Pruned, "position %d has been pruned", p)
 			}
-			reply.Entries = append(reply.Entries, s.relayed[p])
+			e := s.relayed[p]
+			if cut := s.cut.Load(); cut != nil && cut.Position == p {
+				e = cut
+			}
+			reply.Entries = append(reply.Entries, e)
 		}
 		return reply, nil
 	})
@@ -185,6 +190,7 @@ func TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt(t *testing.T) {
 	own := link(5, 4, 0)
 	for name, give := range map[string]func(*stage){
 		"from history": func(s *stage) { s.sealed.Store(true) },
+		"from a relay that has written it into the entry before": func(s *stage) { s.cut.Store(link(4, 0, 1)) },
 		"from a settlement that came late": func(s *stage) {
 			s.settled.Store(&entry.Settlement{Position: 5, Verdict: entry.Void, Inputs: own.PackInputs([]common.Hash{stagedValue})})
 		},

@@ -7,6 +7,11 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/rpc"
@@ -166,12 +171,28 @@ func (r *Relay) flush(ctx context.Context) error {
 // prune drops the eras that are due, and says when to try again.
 func (r *Relay) prune(ctx context.Context) time.Duration {
 	for ctx.Err() == nil && r.mayPrune(ctx) {
-		if err := r.archive.Prune(r.durablePositions(ctx)); err != nil {
+		if err := r.pruneEra(ctx); err != nil {
 			r.env.Log.Warn("the relay keeps more than its retention", "why", err)
 			return 10 * pruneInterval
 		}
 	}
 	return pruneInterval
+}
+
+// pruneEra drops the oldest era. History has the inputs of every entry. Without it, the archive must keep enough to find them.
+func (r *Relay) pruneEra(ctx context.Context) error {
+	durable := r.durablePositions(ctx)
+	if len(r.env.Network.History()) > 0 {
+		return r.archive.Prune(durable)
+	}
+	executor := execute.New(r.env.Cluster.ChainID)
+	return r.archive.PruneAlone(durable, func(w *entry.Work, library func(common.Hash) ([]byte, bool)) (*entry.Outcome, error) {
+		var message *evm.Message
+		if tx, err := evm.Decode(w.Entry.Raw, w.Entry.Sender); err == nil {
+			message = &tx.Message
+		}
+		return executor.Run(w, message, library), ctx.Err()
+	})
 }
 
 // withArchive keeps the archive from being replaced while a caller from outside uses it.

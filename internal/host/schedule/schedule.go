@@ -6,7 +6,7 @@
 // A Graph does no I/O. Its caller adds the group's entries in log order, and
 // after each call takes Ready, Needs and Urged. It runs each ready task, on any core,
 // and calls Finish. It meets each need with Learn or, if nobody answers, with
-// Recompute, and calls Abandon if it can do neither. Now and then it stores Prefix and calls Stored, Shed and Forget.
+// Recompute, and calls Abandon, and later Retry, if it can do neither. Now and then it stores Prefix and calls Stored, Shed and Forget.
 // It bounds its memory by leaving ready tasks until they are Runnable.
 //
 // Only one host has to Start an entry and collect its inputs: the one in the lead
@@ -217,12 +217,16 @@ func (g *Graph) await(w waiter, need Need) {
 
 // awaits reports whether anyone waits for the part that a group keeps.
 func (s *slot) awaits(group entry.Group) bool {
-	return slices.ContainsFunc(s.waiters, func(w waiter) bool {
-		if w.claim == previousAttempt {
-			return w.task.Entry.PreviousGroup == group
-		}
-		return w.task.Entry.Claims[w.claim].Group == group
-	})
+	return slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.need().Group == group })
+}
+
+func (w waiter) need() Need {
+	e := w.task.Entry
+	if w.claim == previousAttempt {
+		return Need{e.Previous, e.PreviousGroup, e.PreviousGroup}
+	}
+	c := &e.Claims[w.claim]
+	return Need{c.Writer, c.Group, c.Lead}
 }
 
 // take gives the waiter its input, if the outcome has it.
@@ -320,12 +324,35 @@ func (g *Graph) Abandon(p entry.Position) (dropped []entry.Position, stuck entry
 	if i := slices.IndexFunc(blocked, func(t *Task) bool { return t.Depth == 0 }); i >= 0 {
 		return nil, blocked[i].Entry.Position
 	}
-	for _, t := range blocked {
+	return g.drop(blocked), 0
+}
+
+// Retry drops the recomputations that wait for a position, and has the group's own entries need anew what they lack.
+// A relay that prunes an entry writes its outputs into those that it spares, so they may need less when they are fetched again.
+func (g *Graph) Retry(p entry.Position) {
+	recomputations := slices.DeleteFunc(g.Blocked(p), func(t *Task) bool { return t.Depth == 0 })
+	for _, lacking := range append(g.drop(recomputations), p) {
+		s := g.slots[lacking]
+		if s == nil || s.task != nil {
+			continue
+		}
+		first := len(g.needs)
+		for _, w := range s.waiters {
+			if need := w.need(); !slices.ContainsFunc(g.needs[first:], func(n Need) bool { return n.Group == need.Group }) {
+				g.needs = append(g.needs, need)
+			}
+		}
+	}
+}
+
+// drop ends recomputations, and returns their positions.
+func (g *Graph) drop(tasks []*Task) (dropped []entry.Position) {
+	for _, t := range tasks {
 		if g.withdraw(t); t.slot.task == t {
 			t.slot.task, dropped = nil, append(dropped, t.Entry.Position)
 		}
 	}
-	return dropped, 0
+	return dropped
 }
 
 // Task returns this host's run of a position, or nil if it has none in memory.

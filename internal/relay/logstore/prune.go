@@ -33,7 +33,15 @@ func (a *Archive) OldestEra() (first, last uint64) {
 // needs to restart after position durable[g]. It refuses while an attempt of
 // that era is unsettled, because that one's sender could no longer be counted,
 // and for a while after, because later attempts may name it as their previous.
-func (a *Archive) Prune(durable []entry.Position) error {
+func (a *Archive) Prune(durable []entry.Position) error { return a.prune(durable, nil) }
+
+// PruneAlone is Prune for a network without history, where nobody else has what an entry wrote once hosts have pruned that.
+// Every entry that stays can still be run from the archive alone, whichever group stops later. See chains.go.
+func (a *Archive) PruneAlone(durable []entry.Position, run Runner) error {
+	return a.prune(durable, run)
+}
+
+func (a *Archive) prune(durable []entry.Position, run Runner) error {
 	var kept layout
 	w := &writer{batch: a.db.NewBatch(), era: lasting}
 	defer w.batch.Close()
@@ -43,7 +51,7 @@ func (a *Archive) Prune(durable []entry.Position) error {
 			return err
 		}
 		v.foldSenders(w, void)
-		if kept, err = v.spare(w, durable, settledAt); err != nil {
+		if kept, err = v.spare(w, durable, settledAt, run); err != nil {
 			return err
 		}
 		return w.batch.DeleteRange(key{}.number(v.Eras[0].Block), key{}.number(v.Eras[1].Block), nil)

@@ -23,10 +23,11 @@ const (
 // That usually states the entry's inputs. Where it does not, the entries from which they can be recomputed are
 // spared in the same way. The next pruning does it all again, so a copy that is no longer needed goes with its era.
 //
-// It returns the new layout, less its eras.
-func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (layout, error) {
+// With a Runner it also spares what any entry that stays would lack. It returns the new layout, less its eras.
+func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64, run Runner) (layout, error) {
 	heir, last := v.Eras[1], v.Head.Position
-	if i := v.find(func(e era) bool { return e.Block > max(heir.Block, settledAt)+reachBlocks }); i+1 < len(v.Eras) {
+	reach := max(heir.Block, settledAt) + reachBlocks // no entry of a later block names one of the first era
+	if i := v.find(func(e era) bool { return e.Block > reach }); i+1 < len(v.Eras) {
 		last = v.Eras[i+1].First - 1
 	}
 	kept := layout{Dropped: v.dropped(durable)}
@@ -48,10 +49,27 @@ func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64) (lay
 			c.addRoot(p)
 		}
 	}
+	if run != nil {
+		v.addCrossings(c, reach)
+	}
 	if len(c.todo) > 0 {
 		kept.Spared = c.todo[0]
 	}
-	return kept, v.copyClosure(c, heir)
+	copies := &writer{batch: v.archive.db.NewBatch(), era: heir}
+	defer copies.batch.Close()
+	if run != nil {
+		ends, err := v.copyClosure(c, copies, v.Eras[0].First)
+		if err == nil {
+			err = v.cutChains(c, copies, ends, run)
+		}
+		if err != nil {
+			return kept, err
+		}
+	}
+	if _, err := v.copyClosure(c, copies, 0); err != nil {
+		return kept, err
+	}
+	return kept, copies.batch.Commit(pebble.NoSync)
 }
 
 // dropped returns what Dropped will be without the oldest era.
@@ -69,10 +87,9 @@ func (v *View) dropped(durable []entry.Position) map[entry.Group]entry.Position 
 	return dropped
 }
 
-// copyClosure commits as it goes: nobody looks at the copies until their era is the oldest.
-func (v *View) copyClosure(c *closure, heir era) error {
-	w := &writer{batch: v.archive.db.NewBatch(), era: heir}
-	defer w.batch.Close()
+// copyClosure walks until nothing is left to do. Before a position it stops at the entries that
+// need others and are not a group's own. It returns those, and has not copied them.
+func (v *View) copyClosure(c *closure, w *writer, stopBefore entry.Position) (ends []entry.Position, _ error) {
 	gone := 0
 	for p := c.next(); p != 0; p = c.next() {
 		e, err := v.Entry(p)
@@ -81,34 +98,46 @@ func (v *View) copyClosure(c *closure, heir era) error {
 			continue
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		note := v.SettlementAt(p)
 		if note == nil || len(note.Inputs) == 0 {
+			if p < stopBefore && !c.roots[p] && slices.ContainsFunc(e.Claims, hasWriter) {
+				ends = append(ends, p)
+				continue
+			}
 			if e.Previous != 0 && !c.roots[p] && v.ran(e.Previous) {
 				e.Previous = 0
 			}
 			c.visit(e)
-		} else if p >= heir.First {
+		} else if p >= w.era.First {
 			continue // it needs no other entry, and its era stays
 		}
-		if value, ok := v.settled(p); ok && p < heir.First {
-			w.set(w.table(sparedVerdicts).position(p), value)
-		}
-		w.value, _ = e.MarshalMsg(w.value[:0])
-		w.set(w.table(spared).position(p), w.value)
-		if w.batch.Len() > commitBytes {
-			if err := w.batch.Commit(pebble.NoSync); err != nil {
-				return err
-			}
-			w.batch.Reset()
+		if err := v.copyEntry(w, e); err != nil {
+			return nil, err
 		}
 	}
 	if gone > 0 { // its hosts will then ask history
 		v.archive.options.Log.Warn("a group might need entries that were pruned earlier", "entries", gone)
 	}
+	return ends, nil
+}
+
+// copyEntry commits as it goes: nobody looks at the copies until their era is the oldest.
+func (v *View) copyEntry(w *writer, e *entry.Entry) error {
+	if value, ok := v.settled(e.Position); ok && e.Position < w.era.First {
+		w.set(w.table(sparedVerdicts).position(e.Position), value)
+	}
+	w.value, _ = e.MarshalMsg(w.value[:0])
+	w.set(w.table(spared).position(e.Position), w.value)
+	if v.failure != nil || w.batch.Len() <= commitBytes {
+		return v.failure
+	}
+	defer w.batch.Reset()
 	return w.batch.Commit(pebble.NoSync)
 }
+
+func hasWriter(c entry.Claim) bool { return c.Writer != 0 }
 
 // ran reports whether an attempt is known not to be void.
 func (v *View) ran(p entry.Position) bool {
@@ -145,6 +174,7 @@ func (c *closure) next() entry.Position {
 			return p
 		}
 	}
+	c.current = 0
 	return 0
 }
 

@@ -14,14 +14,17 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/order"
-	"weft.dev/weft/lab/known"
 )
+
+// cannotRun is for entries that hold no transaction. Their chains are spared whole.
+func cannotRun(*entry.Work, func(common.Hash) ([]byte, bool)) (*entry.Outcome, error) {
+	return nil, nil
+}
 
 // For longer than the retention, each transaction creates a contract and calls the one that the previous has created.
 // Its code is no input that a settlement can state. The last contract is in a group that then stops.
 // Without history, that group has only the relay to get its input from.
 func TestAChainOfCreationsIsSparedForAGroupThatStops(t *testing.T) {
-	known.Bug(t, 31)
 	const stopsAt, dead = 600, entry.Group(1)
 	a, machine := open(t, vfs.NewMem(), "a", 16*time.Second), order.New(&cluster.File{Groups: 2})
 	addressIn := func(g entry.Group, n int) common.Address {
@@ -54,7 +57,7 @@ func TestAChainOfCreationsIsSparedForAGroupThatStops(t *testing.T) {
 		}
 		must(t, a.Write([]*entry.Batch{batch}))
 		for a.Due(math.MaxUint64) {
-			must(t, a.Prune([]entry.Position{batch.Last, min(batch.Last, stopsAt-1)}))
+			must(t, a.PruneAlone([]entry.Position{batch.Last, min(batch.Last, stopsAt-1)}, cannotRun))
 		}
 	}
 	must(t, a.Read(func(v *logstore.View) error {
