@@ -102,6 +102,23 @@ func TestVerifyFindsAFlippedBitAnywhere(t *testing.T) {
 	noError(t, Verify(t.Context(), disk, sampleDir))
 }
 
+// The file of options has no checksum, and nothing needs it.
+func TestDamagedOptionsCostNeitherTheDatabaseNorItsCopies(t *testing.T) {
+	disk := newSample(t)
+	spoil := func() {
+		for _, path := range sampleFiles(t, disk, "OPTIONS") {
+			flip(t, disk, path, 0)
+		}
+	}
+	spoil()
+	noError(t, Verify(t.Context(), disk, sampleDir))
+	db := openSample(t, disk, func(err error) { t.Error(err) })
+	defer db.Close()
+	spoil()
+	noError(t, db.Checkpoint("/copy"))
+	noError(t, Verify(t.Context(), disk, "/copy"))
+}
+
 func TestVerifyFindsAMissingFile(t *testing.T) {
 	for _, part := range []string{".sst", ".blob", "MANIFEST"} {
 		disk := newSample(t)

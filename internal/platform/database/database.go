@@ -153,6 +153,11 @@ func (g *blobGuard) List(dir string) ([]string, error) {
 }
 
 func (g *blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	// Pebble writes that file anew at each start, without a checksum, and refuses a database whose last one it can't
+	// parse. It only compares the names of the comparer and the merger, which never change here. So it is never read.
+	if strings.HasPrefix(g.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
 	if strings.HasSuffix(name, ".blob") {
 		if err := g.readFooter(name); pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 			g.damaged(err)

@@ -1,0 +1,20 @@
+# Bug 159: a flipped bit in a file that nothing needs cost a whole store
+
+## How it showed
+A developer of the hosts flipped one bit in every byte of every file of a small store, some 13,000 cases, and each time asked the store all that a host would. No answer was wrong.
+But with 181 of the 3,087 flips in Pebble's `OPTIONS` file the store did not open. A host then sets it aside, even its group's last, and a relay does the same with its archive.
+A running node with such a file could give no copy either, and its scrub found nothing.
+
+## Cause
+That file is text without a checksum. Pebble parses the last one when it opens a database or makes a checkpoint, only to see that the comparer and the merger have the same names as before.
+
+## Fix
+Those never change here, and a folder's version is marked elsewhere. So `database` gives Pebble an empty file in its place.
+
+## Tests
+`TestDamagedOptionsCostNeitherTheDatabaseNorItsCopies`, in `internal/platform/database`, and `TestNoFlippedBitBecomesAnAnswer`, in `internal/host/store`, which tries one byte in 23. It was not shown with real processes.
+
+## Cost
+None. A copy's file of options is empty until the copy is opened.
+
+## Review
