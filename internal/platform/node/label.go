@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,10 +20,14 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // labelFile holds a label as one line of JSON, and then that line's checksum.
 const labelFile = "label"
+
+// labelPatience is how long a node that can do without its label waits for that to be saved.
+const labelPatience = 250 * time.Millisecond
 
 // A label says whose a folder is, and what the node last knew of the others.
 type label struct {
@@ -140,6 +148,55 @@ func (e *Env) readLabel() (*label, error) {
 	}
 	found := new(label)
 	return found, json.Unmarshal(line, found)
+}
+
+// A labelSaver brings a running node's label up to date, though its disk may be full or hang.
+type labelSaver struct {
+	wanted atomic.Pointer[protocol.Roster]
+
+	mu    sync.Mutex // held while the disk works
+	saved *protocol.Roster
+}
+
+// remember saves a roster. Unless that is needed, it waits only for labelPatience, and leaves a failure to keepLabel.
+func (e *Env) remember(r protocol.Roster, needed bool) error {
+	if e.roster.label.wanted.Store(&r); needed {
+		return e.updateLabel()
+	}
+	done := make(chan error, 1)
+	go func() { done <- e.updateLabel() }()
+	err := errors.New("the disk is slow")
+	select {
+	case err = <-done:
+	case <-time.After(labelPatience):
+	}
+	if err != nil {
+		e.Log.Warn("the node goes by a list of nodes that it has yet to save", "why", err)
+	}
+	return nil
+}
+
+func (e *Env) updateLabel() error {
+	l := &e.roster.label
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wanted := l.wanted.Load()
+	if wanted == l.saved {
+		return nil
+	}
+	err := e.saveLabel(*wanted)
+	if err == nil {
+		l.saved = wanted
+	}
+	return err
+}
+
+// keepLabel tries again to save what could not be, a last time once the context has ended.
+func (e *Env) keepLabel(ctx context.Context) {
+	for more := true; more; {
+		more = wait.For(ctx, time.Second)
+		_ = e.updateLabel() // remember has said so
+	}
 }
 
 func (e *Env) saveLabel(r protocol.Roster) error {

@@ -40,6 +40,7 @@ type rosterKeeper struct {
 	changed chan struct{} // closed, and replaced, at each change
 	stop    context.CancelCauseFunc
 	heard   bool // another node has answered since the start
+	label   labelSaver
 }
 
 // Roster returns the newest roster that the node knows, and a channel that closes when there is a newer.
@@ -71,7 +72,10 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	} else if next.Log == k.current.Log && !isNewer(&next, &k.current) {
 		return nil
 	}
-	if err := e.saveLabel(next); err != nil {
+	// Any node but a sequencer may come back with an old list, and so can do without its disk here. But its
+	// data must never be ahead of the log's name, and it starts again from the label after a change of its quarantine.
+	needed := e.Self.Role == cluster.Sequencer || k.current.Log == 0 || next.Quarantines.Holds(e.Self.Name) != k.current.Quarantines.Holds(e.Self.Name)
+	if err := e.remember(next, needed); err != nil {
 		return err
 	}
 	e.useRoster(next)

@@ -198,6 +198,7 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	}
 	serveRoster(e)
 	e.keepProof(member, &servers)
+	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })
 	servers.Go(func() { e.watchRoster(member) })
 	servers.Go(func() { e.crossCheckRoster(member) })

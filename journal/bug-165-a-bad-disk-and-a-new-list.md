@@ -1,0 +1,21 @@
+# Bug 165: a change of the list of nodes stopped a node whose disk was full or hung
+
+## How it showed
+A tester of the core's promises suspected it from the code, and a developer of the hosts showed it on real processes. A gateway, which stores nothing that it needs, served well with such a disk until another node was removed.
+With a full disk it then exited. With one that hung it finished no more transactions, for as long as the disk hung, and its `/readyz` still said that it was ready.
+
+## Cause
+A node saved each new list in its folder's label before it used it, under the lock that guards the list, and stopped if that failed. The leader takes nothing from a gateway or lane whose list is old. Hosts, relays and history nodes had the same code.
+
+## Fix
+A node waits a quarter of a second for its label. Then it goes by the new list all the same, and tries to save that every second (`remember`, in `platform/node/label.go`). If it crashes first, it comes back with an old list, as from an old disk.
+
+It still waits for the disk where the label must come first: for the log's name, for a change of its own quarantine, and always in a sequencer.
+
+## Tests
+`TestABadDiskKeepsOnlyASequencerFromANewList`, in `internal/platform/node`, and with real processes `TestAGatewayWithABadDiskFollowsTheListOfNodes`, in `lab/cases/disks`.
+
+## Cost
+A node with such a disk may confirm a change that it has not saved. If it restarts then, it has the old list, and takes a replaced certificate of the operator's, until it has heard from a relay.
+
+## Review
