@@ -1,5 +1,7 @@
 # Bug 117: a sequencer that had moved and come back was vouched for, and saved transactions were lost
 
+**The proof that this page speaks of has been replaced** by [a simpler one](bug-49-a-majority-waits-for-a-dead-sequencer.md#fix). In that, nobody vouches from a memo, so there are no lineages and no file `stamp`, and a lone voter has no proof. The rule about changes of voters stays, and so do the tests.
+
 ## How it showed
 A tester of the fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md) moved sequencers to other machines and back, where the first machines had kept running.
 In each case a sequencer passed its proof on an old disk, and helped to elect a leader that lacked saved records. Only a minority of the disks was old.
@@ -33,7 +35,7 @@ With real processes: `TestTwoSequencersThatMoveBackDoNotVouchForEachOther` and `
 unless the voters were changing as they stopped: then they wait as after a loss of power.
 
 ## What the proof still assumes
-That a majority does not move at once and then return to the disks that it left. That is [bug 132](bug-132-a-majority-moves-and-returns.md), for which the proof is now off.
+That a majority does not move at once and then return to the disks that it left. That is [bug 132](bug-132-a-majority-moves-and-returns.md).
 
 ## Review
 A tester who had not written the fix attacked it.

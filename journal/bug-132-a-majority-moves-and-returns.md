@@ -1,6 +1,6 @@
 # Bug 132: a majority of sequencers that moves at once, and returns to the disks that it left, vouches for itself
 
-**Fixed, by switching the proof off.** The fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md) brought it in: before that, they waited.
+**Fixed, by replacing the proof.** The first fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md) brought it in: before that, they waited.
 
 ## How it shows
 A tester of the fix of [bug 117](bug-117-a-memo-that-was-left-behind.md) showed it with real processes, twice in two runs, with the memos' files swapped as a move would.
@@ -17,19 +17,20 @@ In three more runs, with the host and the gateway up, a read of the counter got 
 ## Why the proof could not be mended
 The two have the same disks and memos as if their processes had only been stopped for that time, and so must do the same in both cases.
 The proof could demand a voucher that has kept running. That would bring back bug 49 wherever all the remaining processes restart together, as four of five do in `TestAMajorityWithIntactDisksCarriesOn`.
-By reading it is not enough either: a voucher that was surveyed elsewhere, and promised nothing there, passes its own proof at home and keeps its stale memo. Only switching the proof off closes it.
+By reading it is not enough either: a voucher that was surveyed elsewhere, and promised nothing there, passes its own proof at home and keeps its stale memo. No peer may vouch from a memo.
 
 At first the proof stayed, since this seemed to take a majority of old disks. Then a tester of the fix of [bug 133](bug-133-a-voter-came-and-went.md) showed that last case in the simulation.
 The laggard runs elsewhere only long enough to answer the mover's survey, so the disk that it returns to lacks nothing. A committed record is replaced with one old disk of three, which the promises cover.
 
 ## Fix
-No sequencer uses the proof (`TrustMemo`, in `sequencer/consensus`). A memo still tells a disk that is old, for [bug 118](bug-118-giving-up-on-a-known-old-disk.md). The code of the proof is still there, and only the simulation runs it.
+The proof was first switched off, and then deleted. In [the one that replaces it](bug-49-a-majority-waits-for-a-dead-sequencer.md#fix), a peer vouches only from the memory of a process that has run all along.
+So neither a mover nor a laggard that has been elsewhere vouches for anybody.
 
 ## Tests
-`TestAMajorityThatMovesBackDoesNotVouchForItself`, with real processes, and `TestALaggardThatAnsweredFromElsewhereVouchesForNobody` in the simulation. Both fail with the proof.
+`TestAMajorityThatMovesBackDoesNotVouchForItself`, with real processes, and `TestALaggardThatAnsweredFromElsewhereVouchesForNobody` in the simulation. Both failed with the first proof.
 
 ## Cost
-Bug 49 is open again for restarts of a process: they wait as after a loss of power, until the missing sequencer returns or the operator gives it up.
+Bug 49 stays open for processes that all restart together: they wait as after a loss of power, until the missing sequencer returns or the operator gives it up.
 
 Two tests changed with it. `TestNobodyVouchesOnceASequencerHasComeAndGone` now gives up the absent sequencer if the leader has resigned before a restarted one heard it, which was a race.
 The half of `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` that still holds is `TestGivingUpASequencerThatWasAddedAndNeverRan`.

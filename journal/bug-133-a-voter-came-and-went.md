@@ -1,5 +1,7 @@
 # Bug 133: a sequencer that had moved while a voter came and went was vouched for, and saved transactions were lost
 
+**The proof that this page speaks of has been replaced** by [a simpler one](bug-49-a-majority-waits-for-a-dead-sequencer.md#fix). In that, a peer does not vouch once it has applied a change, or taken a snapshot, beyond the commit on the restarted disk. The tests stay.
+
 ## How it showed
 A tester of the fix of [bug 117](bug-117-a-memo-that-was-left-behind.md) found it, with real processes and the memo's file swapped as a move would.
 One of three sequencers moved while there was a fourth, and never ran at the same time as one of the first three, the laggard. The fourth was removed, and more was saved without the laggard.

@@ -1,5 +1,7 @@
 # Bug 139: a laggard vouched for a sequencer among other voters than it had missed, and saved records were lost
 
+**The proof that this page speaks of has been replaced** by [a simpler one](bug-49-a-majority-waits-for-a-dead-sequencer.md#fix). The first rule below stays. For the second, vouchers are now always counted among the voters that the disk named at the start. The tests stay.
+
 ## How it showed
 A tester of the fix of [bug 133](bug-133-a-voter-came-and-went.md) found it by reading, and showed it in the simulation of consensus. It was not shown with real processes.
 In both cases there are four voters, one of which is removed. A laggard hears nothing of that, nor of a mover's life on another machine. The mover returns to the machine and the disk that it had left, the laggard vouches for it,

@@ -1,7 +1,6 @@
 # Bug 49: a majority of sequencers with whole disks waited for a dead one for ever
 
-**Open.** The proof that is described below has been switched off, because it could lose saved records: see [bug 132](bug-132-a-majority-moves-and-returns.md). `weft node give-up` remains.
-`TestAMajorityWithIntactDisksCarriesOn` and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` are expected to fail, and the check of the promises reports this wait as a limit.
+**Fixed where processes restart beside others that keep running. Open for the rest,** which takes `weft node give-up`: a loss of power, and processes that all restart together.
 
 ## How it showed
 A reviewer of the log found it, and the documents admitted it. Of three sequencers one was dead, and another's process restarted. Nothing was saved again. So too with four of five up.
@@ -10,17 +9,29 @@ A reviewer of the log found it, and the documents admitted it. Of three sequence
 A sequencer could not tell its disk from an old copy. The dead one and its own earlier life may have been a quorum, so it had to hear the dead one.
 
 ## Fix
-It is mended where a sequencer can prove that it has forgotten nothing. The proof has two parts (`consensus/memo.go`).
+A sequencer that can prove that it has forgotten nothing needs only a quorum (`consensus/memo.go`). A *life* is one run of its process, and has a random number.
 
-1. **A memo in the machine's memory** has the end of the durable Raft log and the highest term. It is written before any message leaves, so it covers every promise
-   made on this machine. The disk must have that record. The memo is a file in `/dev/shm` that must be on a tmpfs, this user's alone, of this boot and of this log. It is named
-   by the node's identity and not by its folder. It counts only once a life has recovered and saved all that it had to; a life that finds an old disk replaces it at once.
-2. **A quorum vouches that there was no life elsewhere.** The memo alone would be wrong for a sequencer that ran on another machine, and then came back to the disk that it had left.
-   So lives on one machine share a random *lineage*, which they announce each second. A peer that is surveyed under any other stops vouching for it, and keeps that in its own memo.
-   A life elsewhere has surveyed so many peers that every quorum has one of them. An announcement counts only if it echoes a number that the peer drew after that survey, so a late one does no harm.
+1. **A memo in the machine's memory** has the end of the durable Raft log and the highest term. It is written before any message leaves. So a disk that has that record has kept every promise
+   of the memo's author. The memo is a file in `/dev/shm` that must be on a tmpfs, this user's alone, of this boot and of this log.
+2. **Peers that have kept running vouch that no life came between.** Each sequencer counts, in its process's memory alone, how often the life that surveys it under a name has changed.
+   A life that has recovered notes in its memo each peer's life, and that one's count. The next life takes a peer as a *voucher* if the same life of it answers, with a count that is higher by exactly one.
+   With the vouchers it must make a quorum of the voters that its disk names, and it needs at least one.
+3. **The voters must not have changed.** Neither its own log nor a voucher's may hold a change of voters that is not known to be committed. A voucher must have recovered, and have applied no change beyond the commit on this disk.
 
-With both, a sequencer ends its survey after 0.3 s without a floor. It does not vote in the memo's term, nor in any that it heard of: its peers' votes can have made it lead before its own disk had the term.
-It no longer waits for a learner either, since it would know of a promotion.
+It then ends its survey after 0.3 s without a floor, and waits for no learner. It does not vote in the memo's term, nor in any that it heard of: its peers' votes can have made it lead before its own disk had the term.
+
+## Why that is safe
+Take the first proof that is wrong. Let L be the memo's author, V the voters on the disk, and M the first life after L that ended its survey, and so could make promises.
+
+- M was not vouched for. Each life replaces its machine's memo, and inherits no vouchers, so M did not have L's. With the memo of an earlier life its proof would have been wrong, and before this one.
+- So M heard all the voters, or more than half of them besides itself. Each voucher has run since before L ended. If M heard one, that one has counted M, and its count is too high. It remains to show that M heard one.
+- If M counted among V, those that it heard and the vouchers are too many to be apart.
+- If it counted among later voters, a quorum of V had saved the next change. L's log does not have that, so a voucher's does, by rule 3 a contradiction.
+- If it counted among earlier voters, a quorum of those had saved a change that none of those that M heard had applied. Then no leader speaks for them (bug 139), so M heard all voters and learners, and so all of V.
+
+A late or repeated survey can only raise a count, which costs the proof and nothing else. A late report is of another life, and is ignored. A peer that was given up had stopped, so its life vouches for nobody.
+
+The argument assumes what the survey always did. No machine's memory is put back. Two processes never run as one sequencer at once. And the operator's word in `give-up` is true.
 
 ## No automatic way is safe for the rest
 Take A, B and C, with A gone. In one story A and B saved a record while C was cut off, and B's machine came back with yesterday's disk. In the other the record was never made, and B's machine only
@@ -28,31 +39,40 @@ lost power. B and C have the same disks and the same empty memories in both. If 
 which the promises allow. Asking the hosts does not settle it: the only other node to have seen the record may be a gateway on A's machine. With five, one gone and two old disks tell the same two stories.
 
 So that takes the operator's word. `weft node give-up NAME` says what it assumes, and has each waiting sequencer count the others as all. It lasts for that life, or until the named one is heard.
-It is refused unless a majority is left whose disks are not known to be empty or old. This remainder stays in the README's known issues, with `TestAMajorityCarriesOnByItselfAfterALossOfPower`.
-So does the wait of a process that restarts amid a change of voters, with `TestRestartedProcessesGoOnAmidAChangeOfVoters`.
+It is refused unless a majority is left whose disks are not known to be empty or old.
+
+**Processes that all restart together** have the disks and memos that they would have if they had all run on other machines meanwhile, and returned to what they had left. They must do the same in both cases,
+and in the second, going on loses records that the missing one still has. That was [bug 132](bug-132-a-majority-moves-and-returns.md). It takes a majority of old disks, so counts that are kept on disk could keep the letter of the promises.
+But they would turn a wait that one command ends into a loss, so they were not built. A lone voter is the same case: elsewhere it may have given its learner a vote.
+
+These stay in the README's known issues. Their tests are expected to fail: `TestAMajorityCarriesOnByItselfAfterALossOfPower`, the last case of `TestAMajorityWithIntactDisksCarriesOn` (four of five at once),
+`TestProcessesThatAllRestartTogetherGoOn`, `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` and `TestRestartedProcessesGoOnAmidAChangeOfVoters`.
 
 ## Tests
-- The case that first showed it: `TestAMajorityWithIntactDisksCarriesOn`.
-- In the simulation of consensus: `TestAMajorityOfRestartedProcessesGoesOn`, `TestAMemoProvesNothingOfADiskThatHasForgotten`, `TestARestartedLeaderNeverLeadsItsTermAgain`, `TestAnIntactNodeDoesNotWaitForALearner`,
-  `TestGivingUpAfterALossOfPower`, and `TestRandomFaultsWithMemos`, which mixes restarts, losses of power, old disks and moves between two machines. It passed with 1,500 seeds.
-  With any one of four rules taken out (the check of the disk, the vouching, the term, the echo), one of these tests fails.
-- With real processes: `TestARestartOnAnOldDiskStillWaits`, `TestGivingUpASequencerAfterALossOfPower`, `TestASequencerThatWasAddedAndNeverRanStopsNoRestart`. The file: `TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot`.
+- The case that first showed it: `TestAMajorityWithIntactDisksCarriesOn`, but for its last case. Also with real processes: `TestSequencersRestartInTurnWhileOneIsDead`, `TestARestartOnAnOldDiskStillWaits`,
+  `TestGivingUpASequencerAfterALossOfPower`, and those of bugs 117, 132 and 133. The check of the promises counts the wait in `three-sequencers` as a broken promise.
+- In the simulation of consensus: `TestRestartedProcessesGoOnWhileAMinorityIsDead`, and the attacks in `memo_test.go` and `voters_test.go`, which include all those on the first proof.
+  Thirteen conditions of the proof were taken out in turn, and each time one of them failed.
+- Every simulated run fails as soon as a life is vouched for that has missed another, whether or not a record is then lost. `TestRandomMovesOfAllNodes` moves every node among three machines,
+  amid changes of voters, give-ups and messages that come again much later. It passed with 2,000 seeds, in which 4,009 lives were vouched for. The other random runs with memos passed with 1,400.
+- The file: `TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot`.
 
-`TestDeadSequencerIsMovedByHand` now deletes the memo, as a restart of the machine would, to reach the wait that it is about. The lab's loss of power deletes it too.
-The check of the promises now counts this wait as a broken promise, where it was a documented limit.
+Three tests of the first proof went with it. `TestAMajorityOfRestartedProcessesGoesOn` is now the two that are named above for restarts in turn and all together, and the random runs with memos end with restarts in turn.
+`TestALateAnnouncementOfAnEarlierLifeIsIgnored` became `TestALateSurveyDoesNotHideALifeElsewhere`. `TestAnIntactNodeDoesNotWaitForALearner` has two voters, where it had one.
+`TestDeadSequencerIsMovedByHand` deletes the memo, as a restart of the machine would, to reach the wait that it is about. The lab's loss of power deletes it too.
 
 ## Cost
-One small write to memory after each sync of the Raft log, and a message a second to each other sequencer; not measured. `Survey` has one more field, `Report` five, and there is one new method.
-
-## What the proof assumes
-- No machine's memory is put back. A running process that is put back was never safe either.
-- No majority runs elsewhere at once, and then returns to machines that have not been restarted, with the disks that it left there. See [bug 132](bug-132-a-majority-moves-and-returns.md), for which the proof is now off.
+One small write to memory after each sync of the Raft log; not measured. A sequencer surveys a voter every 30 ms until that one's present life has answered, so also one that has been down since its own start.
+`Survey` has one more field, `Report` three, and there is one new method.
 
 ## Attempts that failed
+**The first proof** let a peer vouch from its own memo, across its own restart, so that all could restart together. The lives on one machine shared a *lineage*, which they announced under challenges.
+It was broken four times: bugs [117](bug-117-a-memo-that-was-left-behind.md), [133](bug-133-a-voter-came-and-went.md), [139](bug-139-vouched-for-among-other-voters.md) and 132. The last could not be mended, and it was deleted.
+
 The checksum of the last record of the Raft log's files was rejected as the memo. It would pass a folder whose snapshot had been put back, and the simulation could not cover it.
-At first a late announcement was told by the order in which lives were first heard. Two of 1,500 seeds then had the present life taken for an earlier one, and it waited for the dead sequencer.
 
 ## Review
+### Of the first proof
 A tester who had not written the fix attacked the proof and the command.
 - Sequencers that moved and came back passed the proof on old disks, in five ways: [bug 117](bug-117-a-memo-that-was-left-behind.md).
 - The command took a disk that was known to be old: [bug 118](bug-118-giving-up-on-a-known-old-disk.md).
@@ -62,5 +82,7 @@ A tester who had not written the fix attacked the proof and the command.
 - By reading: the Raft log is synced as it is read, so the memo never names a write that a loss of power could take; and a start that can't open the memo ends its lineage.
 - The changed tests are as strict as before. Without memos the simulation draws what it drew. Deleting the memo in `TestDeadSequencerIsMovedByHand` and in the lab's loss of power keeps the wait that they tested, and the check of the promises has become stricter.
 
-A second tester looked for losses where the code before this fix would have waited, and found two: [bug 133](bug-133-a-voter-came-and-went.md), which is fixed, and [bug 132](bug-132-a-majority-moves-and-returns.md), for which the proof is now off.
+A second tester looked for losses where the code before this fix would have waited, and found two: [bug 133](bug-133-a-voter-came-and-went.md), which is fixed, and [bug 132](bug-132-a-majority-moves-and-returns.md).
 A third found [bug 139](bug-139-vouched-for-among-other-voters.md) in the simulation, which is fixed.
+
+### Of the present proof

@@ -2,8 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"weft.dev/weft/internal/model/protocol"
@@ -11,44 +9,26 @@ import (
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
-// stampFile is in the sequencer's own folder. It has a random number, which is drawn anew
-// whenever the folder is used without the memo that has the same one: on another machine, for example.
-const stampFile = "stamp"
-
 // A memo is what a sequencer keeps in its machine's memory. Terms and indexes say nothing of another log's.
 type memo struct {
-	Log, Stamp uint64
+	Log uint64
 	*consensus.Memo
 }
 
 // recall returns the memo of the last life on this machine, if that was of the same log.
-// It has no lineage if the disk has been used elsewhere since.
-func (s *sequencer) recall() (*consensus.Memo, error) {
+func (s *sequencer) recall() *consensus.Memo {
 	var last memo
 	if roster, _ := s.env.Roster(); !s.memo.Load(&last) || last.Log != roster.Log {
-		last = memo{}
+		return nil
 	}
-	if err := s.env.LoadNote(stampFile, &s.stamp); err != nil {
-		return nil, err
-	}
-	if s.stamp != 0 && s.stamp == last.Stamp || s.stamp == 0 && s.memo == nil {
-		return last.Memo, nil
-	}
-	if last.Memo != nil {
-		last.Lineage = 0
-	}
-	s.stamp = rand.Uint64() | 1
-	if err := s.env.SaveNote(stampFile, s.stamp); err != nil {
-		return nil, fmt.Errorf("note that this folder is used on this machine: %w", err)
-	}
-	return last.Memo, nil
+	return last.Memo
 }
 
 // output takes Raft's work. If the memo can't be brought up to date there is none, now or later, and the sequencer ends.
 func (s *sequencer) output() consensus.Output {
 	out := s.raft.Output()
 	if out.Memo != nil && s.memoFailure == nil {
-		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.stamp, out.Memo})
+		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), out.Memo})
 	}
 	if s.memoFailure != nil {
 		s.env.Stop(s.memoFailure)

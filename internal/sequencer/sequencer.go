@@ -69,7 +69,6 @@ type sequencer struct {
 	standstill  standstill
 	memo        *node.Memo
 	memoFailure error
-	stamp       uint64 // see stampFile
 	relayedSeq  uint64 // the end of the relay's log at the start
 	lost        string // why this leader must not go on
 }
@@ -98,12 +97,8 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.beginStandstill()
 	s.memo = env.OpenMemo()
 	defer s.memo.Close()
-	recalled, err := s.recall()
-	if err != nil {
-		return err
-	}
 	s.raft, err = consensus.New(consensus.Config{
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: recalled, MayBegin: s.mayBegin,
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
 	}, stored)
 	if err != nil {

@@ -175,7 +175,7 @@ func (s *sequencer) inDoubt() bool {
 // noteSurvey learns of a peer's restart.
 func (s *sequencer) noteSurvey(peer uint64, survey *protocol.Survey) {
 	st := &s.standstill
-	if survey == nil || st.lives[peer] == survey.Life {
+	if survey == nil || survey.Recovered || st.lives[peer] == survey.Life {
 		return
 	}
 	st.lives[peer], st.restarted[peer] = survey.Life, true

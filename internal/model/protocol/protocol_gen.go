@@ -8800,7 +8800,7 @@ func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Survey.Life)
 		o = msgp.AppendUint64(o, z.Survey.Round)
-		o = msgp.AppendUint64(o, z.Survey.Lineage)
+		o = msgp.AppendBool(o, z.Survey.Recovered)
 	}
 	if z.Report == nil {
 		o = msgp.AppendNil(o)
@@ -8896,9 +8896,9 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Survey", "Round")
 			return
 		}
-		z.Survey.Lineage, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Survey.Recovered, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Survey", "Lineage")
+			err = msgp.WrapError(err, "Survey", "Recovered")
 			return
 		}
 	}
@@ -8928,7 +8928,7 @@ func (z *RaftRequest) Msgsize() (s int) {
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	}
 	if z.Report == nil {
 		s += msgp.NilSize
@@ -9624,8 +9624,8 @@ func (z ReplayRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendUint64(o, z.OwnLife)
@@ -9646,15 +9646,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Members")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Lineage)
-	o = msgp.AppendBool(o, z.Vouches)
+	o = msgp.AppendUint64(o, z.Counted)
+	o = msgp.AppendBool(o, z.Steady)
 	o = msgp.AppendBool(o, z.Forgot)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Vouchers)))
-	for za0001 := range z.Vouchers {
-		o = msgp.AppendUint64(o, z.Vouchers[za0001])
-	}
-	o = msgp.AppendUint64(o, z.Challenge)
-	o = msgp.AppendUint64(o, z.Echo)
 	return
 }
 
@@ -9666,8 +9660,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9750,47 +9744,19 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Members")
 		return
 	}
-	z.Lineage, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Counted, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
+		err = msgp.WrapError(err, "Counted")
 		return
 	}
-	z.Vouches, bts, err = msgp.ReadBoolBytes(bts)
+	z.Steady, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Vouches")
+		err = msgp.WrapError(err, "Steady")
 		return
 	}
 	z.Forgot, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Forgot")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vouchers")
-		return
-	}
-	if cap(z.Vouchers) >= int(zb0004) {
-		z.Vouchers = (z.Vouchers)[:zb0004]
-	} else {
-		z.Vouchers = make([]uint64, zb0004)
-	}
-	for za0001 := range z.Vouchers {
-		z.Vouchers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Vouchers", za0001)
-			return
-		}
-	}
-	z.Challenge, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Challenge")
-		return
-	}
-	z.Echo, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Echo")
 		return
 	}
 	o = bts
@@ -9799,7 +9765,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Vouchers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -13753,7 +13719,7 @@ func (z Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
-	o = msgp.AppendUint64(o, z.Lineage)
+	o = msgp.AppendBool(o, z.Recovered)
 	return
 }
 
@@ -13779,9 +13745,9 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Round")
 		return
 	}
-	z.Lineage, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Recovered, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
+		err = msgp.WrapError(err, "Recovered")
 		return
 	}
 	o = bts
@@ -13790,7 +13756,7 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Survey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

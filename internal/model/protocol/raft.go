@@ -56,11 +56,11 @@ type LogEnd struct {
 type Survey struct {
 	Life  uint64 // drawn anew at each start
 	Round uint64 // the next begins once every voter has answered
-	// Lineage is set if the sender's disk has all that its earlier lives on this machine promised. It names those lives.
-	Lineage uint64
+	// Recovered says that the sender has not just started. It asks only to be counted.
+	Recovered bool
 }
 
-// A Report answers a Survey. With a Life of 0 it only announces the sender's Lineage.
+// A Report answers a Survey.
 type Report struct {
 	Life     uint64 // the survey's
 	Round    uint64 // likewise
@@ -72,13 +72,9 @@ type Report struct {
 	Surveyed bool   // the sender has finished its own survey
 	Floor    LogEnd // what that found
 	Members  Membership
-	Lineage  uint64 // the sender's, once its disk has caught up
-	Vouches  bool   // the sender knows of no life of the asker that came after those of the survey's Lineage
+	Counted  uint64 // how many lives of the asker have surveyed this life of the sender. One that returns counts again
+	Steady   bool   // the sender has recovered, and has no change of voters under way
 	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
-	// Vouchers have vouched for the sender. They are given until its Lineage is.
-	Vouchers []uint64
-	// A Lineage is believed only with the Echo of the receiver's latest Challenge, since a message can outlast its sender.
-	Challenge, Echo uint64
 }
 
 // A Membership is Raft's configuration.

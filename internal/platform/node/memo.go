@@ -30,7 +30,7 @@ func (e *Env) OpenMemo() *Memo {
 	}
 	m, err := openMemo(e.memoPath, e.Dir)
 	if err != nil {
-		e.Log.Warn("this node can keep nothing in its machine's memory, so it can't notice that its disk is old", "err", err)
+		e.Log.Warn("this node can keep nothing in its machine's memory, so it can't tell after a restart whether its disk is old", "err", err)
 	}
 	return m
 }

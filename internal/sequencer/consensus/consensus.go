@@ -38,11 +38,6 @@ type Config struct {
 	Committed uint64
 	// Memo is the last that Output gave on this machine, or nil. An earlier one must never be given.
 	Memo *Memo
-	// TrustMemo lets a node go on with only a quorum, on the proof that Memo describes. A majority whose processes have restarted then does
-	// not wait for a dead sequencer; the time that this saves was not measured. No sequencer sets it, because that proof can lose a saved
-	// record if a majority has been on other machines at once. Without it a memo only tells a disk that is old. Turn it on only once a
-	// sequencer can't run on another machine under the same name. See journal/bug-132-a-majority-moves-and-returns.md.
-	TrustMemo bool
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
 
@@ -163,9 +158,8 @@ func (n *Node) Tick() {
 	if n.recovery.surveyed {
 		n.tickElection()
 	}
-	if n.ticks%announceTicks == 0 || n.continuity.due {
-		n.continuity.due = false
-		n.announce()
+	if n.recovery.done && n.ticks%surveyTicks == 0 {
+		n.seekVouchers()
 	}
 }
 

@@ -81,10 +81,7 @@ func (n *Node) changesVoters() bool {
 func (n *Node) applyChange(encoded []byte) []byte {
 	var change pb.ConfChange
 	must(proto.Unmarshal(encoded, &change))
-	before := slices.Sorted(slices.Values(n.members.Voters))
-	if n.setMembers(n.raft.ApplyConfChange(&change)); !slices.Equal(before, slices.Sorted(slices.Values(n.members.Voters))) {
-		n.forgetLineages()
-	}
+	n.setMembers(n.raft.ApplyConfChange(&change))
 	return change.Context
 }
 

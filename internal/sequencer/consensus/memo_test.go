@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/lab/known"
 )
 
@@ -29,25 +30,51 @@ func (w *world) stall(waiting *machine) {
 	}
 }
 
-func TestAMajorityOfRestartedProcessesGoesOn(t *testing.T) {
-	for size := 1; size <= 5; size++ {
+// Those that keep running make a quorum with each one that restarts. In turn, all of them restart.
+func TestRestartedProcessesGoOnWhileAMinorityIsDead(t *testing.T) {
+	for size := 2; size <= 7; size++ {
 		for dead := 0; dead <= (size-1)/2; dead++ {
-			for restarted := 1; restarted <= size-dead; restarted++ {
+			for restarted := 1; restarted <= size-dead-size/2; restarted++ {
 				w, leader, others := withMemos(t, 1, size)
 				all := append(others, leader)
-				for range 3 {
-					for _, m := range all[:dead] {
-						m.Node = nil
-					}
-					for _, m := range all[dead : dead+restarted] {
+				for _, m := range all[:dead] {
+					m.Node = nil
+				}
+				left := all[dead:]
+				for range 2 * len(left) {
+					for _, m := range left[:restarted] {
 						w.start(m)
 					}
-					w.progress(all[dead:]...)
-					slices.Reverse(all[dead:])
+					w.progress(left...)
+					left = slices.Concat(left[1:], left[:1])
 				}
 			}
 		}
 	}
+}
+
+// They have the same disks and memos as if they had all run elsewhere meanwhile.
+func TestProcessesThatAllRestartTogetherGoOn(t *testing.T) {
+	known.Bug(t, 49)
+	w, _, others := withMemos(t, 1, 5)
+	for _, m := range w.machines {
+		if m.Node = nil; slices.Contains(others, m) {
+			w.start(m)
+		}
+	}
+	w.progress(others...)
+}
+
+// It has surveyed all, and the leader dies before it has caught up.
+func TestAnIntactNodeDoesNotWaitForTheHolderOfItsFloor(t *testing.T) {
+	w, leader, others := withMemos(t, 1, 3)
+	w.quiet(5)
+	w.start(others[0])
+	w.isolate(leader)
+	leader.Propose([]byte("never saved"))
+	survey(others[0], leader, others[1])
+	leader.Node = nil
+	w.progress(others...)
 }
 
 // In each case the only other holder of some records is cut off, and the third node lacks them.
@@ -82,6 +109,7 @@ func TestAMemoProvesNothingOfADiskThatHasForgotten(t *testing.T) {
 				w.run(10)
 				w.start(forgetful)
 			}
+			w.stall(forgetful)
 			w.start(absent) // which must not make it vouch
 			w.stall(forgetful)
 			w.heal()
@@ -90,18 +118,101 @@ func TestAMemoProvesNothingOfADiskThatHasForgotten(t *testing.T) {
 	}
 }
 
-func TestALateAnnouncementOfAnEarlierLifeIsIgnored(t *testing.T) {
-	w, peer, others := withMemos(t, 1, 3)
-	mover := others[0]
-	late := Message{From: mover.id, Report: mover.report(peer.id)}
-	mover.memo = nil
-	w.start(mover)
+// A survey of the life that wrote the memo arrives after those of a life elsewhere.
+func TestALateSurveyDoesNotHideALifeElsewhere(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 3)
+	mover, laggard := others[0], others[1]
+	late := Message{From: mover.id, Survey: &protocol.Survey{Life: mover.recovery.life}}
+	left := w.move(mover)
+	w.isolate(laggard)
+	w.progress(holder, mover)
+	laggard.Step(late)
+	w.part(holder)
+	w.moveBack(mover, left)
+	w.stall(mover)
+}
+
+// The laggard's new life counts the life elsewhere as its first, and so reaches the count that the memo expects.
+func TestAPeerThatHasRestartedVouchesForNobody(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 3)
+	mover, laggard := others[0], others[1]
+	left := w.move(mover)
+	if w.start(laggard); laggard.answers(holder).Steady {
+		t.Error("it would vouch before it has recovered")
+	}
 	w.progress(w.machines...)
 	w.run(5)
-	peer.Step(late)
-	if got := peer.continuity.Peers[mover.id]; got != mover.continuity.Lineage || got == late.Report.Lineage {
-		t.Errorf("the peer vouches for %x; the lineage was %x, and is %x", got, late.Report.Lineage, mover.continuity.Lineage)
+	w.isolate(laggard)
+	w.progress(holder, mover)
+	w.part(holder)
+	w.moveBack(mover, left)
+	w.stall(mover)
+}
+
+func (m *machine) answers(asker *machine) *protocol.Report {
+	m.Step(Message{From: asker.id, Survey: &protocol.Survey{Life: asker.recovery.life}})
+	return m.out.Messages[len(m.out.Messages)-1].Report
+}
+
+// The mover's own acknowledgement made a fourth voter, of which the laggard knows nothing.
+func TestADiskWithAChangeUnderWayIsNotVouchedFor(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 3)
+	mover, laggard, added := others[0], others[1], w.add()
+	if _, err := holder.ProposeChange(pb.ConfChangeAddLearnerNode, added.id, nil); err != nil {
+		t.Fatal(err)
 	}
+	w.progress(w.machines...)
+	w.isolate(laggard)
+	end, err := holder.ProposeChange(pb.ConfChangeAddNode, added.id, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.serve(holder)
+	for _, message := range w.flight {
+		w.deliver(message)
+	}
+	w.flight, w.cut[[2]uint64{holder.id, mover.id}] = nil, true
+	if w.quiet(3); holder.applied.Index < end.Index || mover.applied.Index >= end.Index {
+		t.Fatal("setting up: the mover should have the change, and not know that it is committed")
+	}
+	w.part(laggard)
+	left := w.move(mover)
+	w.part(mover, laggard)
+	w.moveBack(mover, left)
+	w.stall(mover)
+}
+
+// The life at home was only paused, and runs for a moment after the one elsewhere.
+func TestALifeThatWakesIsNotCountedAfresh(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 3)
+	mover, laggard := others[0], others[1]
+	paused := *mover
+	w.move(mover)
+	w.isolate(laggard)
+	w.progress(holder, mover)
+	w.part(holder)
+	paused.tookPart, w.flight = mover.tookPart, nil
+	*mover = paused
+	survey(mover, laggard)
+	w.serve(mover)
+	w.start(mover)
+	w.stall(mover)
+}
+
+// After a loss of power it has surveyed all, and is stopped before its disk has what it owes.
+func TestALifeThatHasNotCaughtUpLeavesNoVouchers(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 3)
+	forgetful, laggard := others[0], others[1]
+	old := forgetful.disk
+	w.isolate(laggard)
+	w.progress(holder, forgetful)
+	forgetful.disk, forgetful.memo, w.flight = old, nil, nil
+	w.start(forgetful)
+	survey(forgetful, holder, laggard)
+	w.serve(forgetful)
+	w.part(holder)
+	w.start(forgetful)
+	w.stall(forgetful)
 }
 
 // Its peers' votes can make a node lead before its own disk has the term.
@@ -110,6 +221,7 @@ func TestARestartedLeaderNeverLeadsItsTermAgain(t *testing.T) {
 	heir, term := others[0], leader.Status().Term+1
 	heir.Step(Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &leader.id, Term: new(term - 1)}})
 	heir.memo = heir.Output().Memo // and neither its write nor its messages have arrived yet
+	w.authors[heir.memo] = heir.recovery.life
 	w.start(heir)
 	w.isolate(leader)
 	w.until("it has been vouched for", func() bool { return heir.recovery.surveyed })
@@ -119,22 +231,24 @@ func TestARestartedLeaderNeverLeadsItsTermAgain(t *testing.T) {
 }
 
 func TestAnIntactNodeDoesNotWaitForALearner(t *testing.T) {
-	w, first, _ := withMemos(t, 1, 1)
+	w, first, others := withMemos(t, 1, 2)
 	never := w.add()
 	never.Node = nil
-	end, err := first.ProposeChange(pb.ConfChangeAddLearnerNode, never.id, nil)
-	if err != nil {
+	if _, err := first.ProposeChange(pb.ConfChangeAddLearnerNode, never.id, nil); err != nil {
 		t.Fatal(err)
 	}
-	w.until("it is applied", func() bool { return first.applied.Index >= end.Index })
+	w.progress(first, others[0])
 	w.start(first)
-	w.progress(first)
+	w.progress(first, others[0])
 
-	first.memo = nil
+	first.memo, others[0].memo = nil, nil
 	w.start(first)
+	w.start(others[0])
 	w.stall(first)
-	if err := first.GiveUp([]uint64{never.id}); err != nil {
-		t.Fatal(err)
+	for _, m := range w.machines[:2] {
+		if err := m.GiveUp([]uint64{never.id}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	w.progress(first)
 }
@@ -174,8 +288,8 @@ func TestGivingUpAfterALossOfPower(t *testing.T) {
 	}
 }
 
-// tormentWithMemos is torment where most starts are those of a process alone, and a node may move to a
-// second machine and back, to find the disk and the memo that it left there. It ends with a minority dead.
+// tormentWithMemos is torment where most starts are those of a process alone, and a node may move to a second machine
+// and back, to find the disk and the memo that it left there. It ends with a minority dead, and the rest restarted in turn.
 func tormentWithMemos(t *testing.T, seed uint64, allMove bool) *world {
 	w := newWorld(t, seed, 3+int(seed%3))
 	w.memos, w.loss, w.delay = true, 0.1*w.rand.Float64(), 0.9*w.rand.Float64()
@@ -228,14 +342,15 @@ func tormentWithMemos(t *testing.T, seed uint64, allMove bool) *world {
 		}
 	}
 	w.progress(w.machines...)
-	w.run(2 * announceTicks)
+	w.run(2 * surveyTicks)
 	dead := (len(w.machines) - 1) / 2
-	for i, m := range w.machines {
-		if m.Node = nil; i >= dead {
-			w.start(m)
-		}
+	for _, m := range w.machines[:dead] {
+		m.Node = nil
 	}
-	w.progress(w.machines[dead:]...)
+	for _, m := range w.machines[dead:] {
+		w.start(m)
+		w.progress(w.machines[dead:]...)
+	}
 	return w
 }
 
@@ -422,7 +537,7 @@ func TestNobodyVouchesAcrossAChangeThatWasUndone(t *testing.T) {
 				w.progress(quorum...)
 			}
 			change(pb.ConfChangeAddLearnerNode, w.machines...)
-			left, late := machine{disk: mover.disk, memo: mover.memo}, Message{From: mover.id, Report: mover.report(laggard.id)}
+			left, late := machine{disk: mover.disk, memo: mover.memo}, Message{From: mover.id, Survey: &protocol.Survey{Life: mover.recovery.life}}
 			if bySnapshot {
 				w.isolate(laggard)
 				change(pb.ConfChangeAddNode, holder, mover, added)

@@ -46,9 +46,7 @@ func (n *Node) remember(s Stored) error {
 			return err
 		}
 		n.handed = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
-		if n.setMembers(meta.ConfState); meta.GetIndex() > 1 { // it may stand for any changes
-			n.forgetLineages()
-		}
+		n.setMembers(meta.ConfState)
 		n.out.Committed = append(n.out.Committed, Record{n.handed, Restored, s.Snapshot.Data, n.members})
 	}
 	if s.State != nil {

@@ -31,10 +31,11 @@ const (
 //     survey, and among them the leader of the highest term, which could still
 //     count an old acknowledgement. A silent candidate could still count an old
 //     vote, at most one term on (see admit), so it adopts that next term.
-//   - Or it proves that it has forgotten nothing, which a quorum must vouch for (see Memo). It adopts their highest term, and has no floor.
+//   - Or it proves that it has forgotten nothing, which a quorum must vouch for (see Memo).
+//     It adopts their highest term, or its last life's, and has no floor.
 //
 // The voters that it knows may be a minority by now, which has gone back together. So unless a running
-// leader vouches for them, it must also hear each sequencer that may have become a voter since (see newcomers).
+// leader vouches for them, or it has that proof, it must also hear each sequencer that may have become a voter since (see newcomers).
 //
 // It never votes in the adopted term, and neither stands nor votes for a log
 // below the floor. The floor may name a record that was never committed and is
@@ -45,6 +46,7 @@ type recovery struct {
 	ticks   int
 	reports map[uint64]*protocol.Report
 	lives   map[uint64]uint64 // each peer's, as of its last survey
+	counted map[uint64]uint64 // how often that has changed: see Memo
 
 	givenUp map[uint64]bool // see GiveUp
 
@@ -77,7 +79,7 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 }
 
 func (n *Node) beginRecovery() {
-	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
+	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, counted: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
 	n.tickRecovery()
 }
 
@@ -99,7 +101,7 @@ func (n *Node) ask() {
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		if peer != n.ID {
-			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round, Lineage: n.continuity.Lineage}})
+			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round}})
 		}
 	}
 }
@@ -108,37 +110,27 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 	r := &n.recovery
 	if r.lives[peer] != survey.Life {
 		r.lives[peer] = survey.Life
+		r.counted[peer]++
 		if f, ok := n.follower(peer); ok {
 			n.forgetProgress(f)
 		}
 	}
-	vouches := n.vouch(peer, survey)
-	report := n.report(peer)
-	report.Life, report.Round, report.Vouches = survey.Life, survey.Round, vouches
-	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: report})
-}
-
-func (n *Node) report(peer uint64) *protocol.Report {
-	r, last, s := &n.recovery, n.last(), n.raft.BasicStatus()
 	// A leader that is changing the voters can't say who they are: an earlier life of the peer may have seen that change committed.
-	leads := s.Lead == n.ID && !n.changesVoters()
-	report := &protocol.Report{
-		OwnLife: r.life, Term: s.GetTerm(), Leads: leads, Last: last, Commit: max(s.GetCommit(), r.commit),
-		Surveyed: r.surveyed, Floor: r.floor, Members: *n.members, Forgot: n.continuity.Forgot,
-		Challenge: n.continuity.challenges[peer].number, Echo: n.continuity.echoes[peer],
-	}
-	if n.continuity.settled {
-		report.Lineage = n.continuity.Lineage
-	} else {
-		report.Vouchers = n.vouchers()
-	}
-	return report
+	last, s, changing := n.last(), n.raft.BasicStatus(), n.changesVoters()
+	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: &protocol.Report{
+		Life: survey.Life, Round: survey.Round, OwnLife: r.life, Term: s.GetTerm(), Leads: s.Lead == n.ID && !changing,
+		Last: last, Commit: max(s.GetCommit(), r.commit), Surveyed: r.surveyed, Floor: r.floor, Members: *n.members,
+		Counted: r.counted[peer], Steady: r.done && !changing, Forgot: n.continuity.Forgot,
+	}})
 }
 
 func (n *Node) hear(peer uint64, report *protocol.Report) {
 	r := &n.recovery
-	n.continuity.hearLineage(peer, report)
-	if last := r.reports[peer]; r.done || report.Life != r.life || last != nil && report.Round < last.Round {
+	if report.Life != r.life {
+		return
+	}
+	n.noteVoucher(peer, report)
+	if last := r.reports[peer]; r.done || last != nil && report.Round < last.Round {
 		return
 	}
 	delete(r.givenUp, peer)
@@ -203,11 +195,7 @@ func (n *Node) newcomers(members *protocol.Membership) []uint64 {
 	unnamed := slices.DeleteFunc(slices.Clone(n.Seeds), func(id uint64) bool {
 		return n.known[id] || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id)
 	})
-	// A node that is vouched for would know if one had been given a vote. But nobody vouches for a lone voter, and two could outvote it.
-	if !n.vouchedFor(members.Voters) || len(members.Voters) == 1 && len(members.Learners) > 1 {
-		unnamed = append(unnamed, members.Learners...)
-	}
-	return slices.DeleteFunc(unnamed, func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil || n.recovery.givenUp[id] })
+	return slices.DeleteFunc(append(unnamed, members.Learners...), func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil || n.recovery.givenUp[id] })
 }
 
 // mayBegin reports whether a node that has heard enough of the voters may end its survey, though no leader vouches for them.
@@ -258,7 +246,7 @@ func (n *Node) conclude() {
 	awaited := n.awaited(members.Voters)
 	t, voter := n.tally(awaited), slices.Contains(members.Voters, n.ID)
 	all := n.endRound(awaited)
-	intact := r.ticks > patienceTicks && members.Index > 0 && n.vouchedFor(members.Voters)
+	intact := r.ticks > patienceTicks && n.isIntact()
 	led := t.leaderTerm > 0 && t.leaderTerm == t.term
 	enough := led && t.surveyed > (len(members.Voters)-1)/2
 	switch {
@@ -268,8 +256,8 @@ func (n *Node) conclude() {
 		if all && behind(t.best, r.floor) {
 			r.floor = t.best
 		}
-	case intact && (led || n.mayBegin(members)):
-		n.join(t.term, protocol.LogEnd{}, led)
+	case intact && (led || n.MayBegin == nil || n.MayBegin(false)):
+		n.join(max(t.term, n.continuity.last.Term), protocol.LogEnd{}, led)
 	case all && !enough && !n.mayBegin(members):
 	case all && members.Index == 0:
 		if voter {

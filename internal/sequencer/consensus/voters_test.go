@@ -109,7 +109,6 @@ func TestAVoucherDoesNotCountAmongLaterVoters(t *testing.T) {
 }
 
 // One node moves among three machines, with its disk or to what is there, while voters come and go. No other disk is ever old.
-// Besides the world's checks, the mover must never pass its proof where it has missed a life that took part elsewhere.
 func TestRandomMovesWhileVotersChange(t *testing.T) {
 	for seed := uint64(20); seed < 20+*seeds/15; seed++ { // 23 showed bug 139
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -119,7 +118,7 @@ func TestRandomMovesWhileVotersChange(t *testing.T) {
 				w.add()
 			}
 			w.loss, w.delay = 0.1*w.rand.Float64(), 0.7*w.rand.Float64()
-			mover, at, left, missed := w.machines[0], 0, [3]machine{}, [3]bool{}
+			mover, at, left := w.machines[0], 0, [3]machine{}
 			for range 300 {
 				m := w.machines[w.rand.IntN(len(w.machines))]
 				switch fault := w.rand.IntN(20); {
@@ -142,8 +141,8 @@ func TestRandomMovesWhileVotersChange(t *testing.T) {
 				case fault <= 10:
 					left[at] = machine{disk: mover.disk, memo: mover.memo}
 					at = (at + 1 + w.rand.IntN(2)) % 3
-					if w.rand.IntN(3) == 0 { // the stamp then ends the lineage
-						left[at] = machine{disk: mover.disk}
+					if w.rand.IntN(3) == 0 {
+						left[at].disk = mover.disk
 					}
 					w.moveBack(mover, left[at])
 				case fault <= 16:
@@ -153,16 +152,7 @@ func TestRandomMovesWhileVotersChange(t *testing.T) {
 				}
 				for range w.rand.IntN(1 << w.rand.IntN(9)) {
 					snapshot := m.disk.Snapshot
-					if w.run(1); mover.Node != nil {
-						if missed[at] && mover.vouchedFor(mover.newestMembers().Voters) {
-							t.Fatalf("the mover is vouched for by %v on an old disk: %+v", mover.vouchers(), mover.members)
-						}
-						if mover.recovery.surveyed {
-							here := missed[at] && !mover.continuity.settled
-							missed = [3]bool{true, true, true}
-							missed[at] = here
-						}
-					}
+					w.run(1)
 					if m.disk.Snapshot != snapshot && w.rand.IntN(2) == 0 {
 						w.start(m)
 					}
@@ -196,7 +186,6 @@ func (w *world) changeAtRandom(m *machine) {
 // The laggard runs elsewhere only long enough to answer the mover's survey, so the disk that it returns to lacks nothing.
 func TestALaggardThatAnsweredFromElsewhereVouchesForNobody(t *testing.T) {
 	w, holder, others := withMemos(t, 1, 3)
-	w.wary = true // without this a committed record is replaced
 	mover, laggard := others[0], others[1]
 	leftMover, leftLaggard := machine{disk: mover.disk, memo: mover.memo}, machine{disk: laggard.disk, memo: laggard.memo}
 	w.flight, w.cut[[2]uint64{laggard.id, holder.id}], w.cut[[2]uint64{holder.id, laggard.id}] = nil, true, true

@@ -16,7 +16,7 @@ import (
 )
 
 // A world is nodes on a fake network with fake disks. It fails the test as soon
-// as two nodes commit different records, or a read misses a committed one.
+// as two nodes commit different records, a read misses a committed one, or a node is vouched for that has missed a life.
 type world struct {
 	t        *testing.T
 	rand     *rand.Rand
@@ -27,13 +27,13 @@ type world struct {
 	loss     float64
 	delay    float64 // the chance that a message or a write waits another step
 
-	log    map[uint64]Record // what anyone has committed
-	end    uint64
-	reads  []uint64 // for each token, end when it was asked
-	trace  uint32
-	counts map[string]int
-	memos  bool // the machines keep them; otherwise each start follows a loss of power
-	wary   bool // the nodes that start do not trust them, as no sequencer does
+	log     map[uint64]Record // what anyone has committed
+	end     uint64
+	reads   []uint64 // for each token, end when it was asked
+	trace   uint32
+	counts  map[string]int
+	memos   bool             // the machines keep them; otherwise each start follows a loss of power
+	authors map[*Memo]uint64 // the life that wrote each
 }
 
 type machine struct {
@@ -44,10 +44,13 @@ type machine struct {
 	state   *pb.HardState // perhaps not yet on the disk
 	applied Record
 	memo    *Memo
+
+	tookPart uint64 // the last life that ended its survey
+	missed   bool   // that was not the author of the memo that this life began with
 }
 
 func newWorld(t *testing.T, seed uint64, size int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]uint64]bool{}, log: map[uint64]Record{}, counts: map[string]int{}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]uint64]bool{}, log: map[uint64]Record{}, counts: map[string]int{}, authors: map[*Memo]uint64{}}
 	for id := range uint64(size) {
 		w.seeds = append(w.seeds, id+1)
 	}
@@ -65,11 +68,12 @@ func (w *world) add() *machine {
 }
 
 func (w *world) start(m *machine) {
-	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, TrustMemo: !w.wary, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
+	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	m.Node, m.unsaved, m.state, m.applied = node, nil, m.disk.State, Record{}
+	m.missed = w.authors[m.memo] != m.tookPart
 }
 
 func (w *world) isolate(m *machine) {
@@ -152,8 +156,16 @@ func (w *world) serve(m *machine) {
 		m.unsaved = m.unsaved[1:]
 	}
 	out := m.Output()
-	if w.memos {
-		m.memo = cmp.Or(out.Memo, m.memo)
+	if w.memos && out.Memo != nil {
+		m.memo, w.authors[out.Memo] = out.Memo, m.recovery.life
+	}
+	if m.missed && m.isIntact() {
+		w.t.Fatalf("node %d is vouched for, though it has taken part elsewhere: %+v", m.id, m.members)
+	}
+	if m.recovery.surveyed && m.tookPart != m.recovery.life {
+		if m.tookPart = m.recovery.life; m.isIntact() && m.recovery.ticks > patienceTicks {
+			w.counts["proofs"]++
+		}
 	}
 	w.flight, m.unsaved = append(w.flight, out.Messages...), append(m.unsaved, out.Writes...)
 	for _, r := range out.Committed {

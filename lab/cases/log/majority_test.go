@@ -23,7 +23,7 @@ func TestAMajorityWithIntactDisksCarriesOn(t *testing.T) {
 		{5, 1, 4}, // only their processes: for a loss of power, see TestGivingUpASequencerAfterALossOfPower
 	} {
 		t.Run(fmt.Sprintf("of %d, %d dead, %d restarted", c.sequencers, c.dead, c.restarted), func(t *testing.T) {
-			if c.restarted > 0 {
+			if c.dead+c.restarted == c.sequencers { // none kept running, to vouch for the others
 				known.Bug(t, 49)
 			}
 			shape := small

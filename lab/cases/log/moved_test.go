@@ -14,7 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 )
 
-// announced is long enough for sequencers to have told each other their lineages.
+// announced is long enough for the sequencers to have counted each other's lives.
 const announced = 2500 * time.Millisecond
 
 // leave kills a sequencer, whose next start is then as on another machine, with a copy of its disk.
