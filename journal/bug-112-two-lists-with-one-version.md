@@ -11,12 +11,15 @@ Of a file and a remembered list with the same version, the file won unseen.
 A node refuses to start if the two name different nodes, and says where the present list is. Addresses may differ, as a dev network may have to change its ports.
 So a file that lacks only a change of address is still taken, and that address has to be given again. The edit is seldom needed now: [`weft node give-up`](bug-49-a-majority-waits-for-a-dead-sequencer.md) does without it.
 
+A node with an empty folder has nothing to compare at its start, and one with an older list could learn the wrong one from it. So the log's list now wins a tie of versions (`Learn`, in `platform/node`).
+A sequencer takes it as it applies its log. Any other node gets a hash of the names with each answer of "no news" from its source, and asks the leader if its own list has another.
+A node whose own file has that version then stops with the same error. One that had only heard the wrong list goes on with the right one.
+
 ## Tests
-`TestAFileThatReusesAVersionIsRefused`.
+`TestAFileThatReusesAVersionIsRefused`, `TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion`, and with running sequencers `TestTheLogsListWinsOverAnotherOfItsVersion`.
 
 ## Cost
-None.
+`Roster` has one more field, which is sent only in those answers, and which an older node ignores.
 
 ## Review
-Only by reading. A folder that has learned no list of that version has nothing to compare, so a node with an empty disk still takes such a file,
-and keeps its list when it hears the log's. That is open, with `TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion`, which is expected to fail. No fix has been tried.
+Only by reading. It found that a node with an empty disk still took such a file, and kept its list when it heard the log's. That has been fixed since, as above.

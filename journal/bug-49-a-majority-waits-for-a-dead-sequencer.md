@@ -54,7 +54,7 @@ These stay in the README's known issues. Their tests are expected to fail: `Test
 - In the simulation of consensus: `TestRestartedProcessesGoOnWhileAMinorityIsDead`, and the attacks in `memo_test.go` and `voters_test.go`, which include all those on the first proof.
   Thirteen conditions of the proof were taken out in turn, and each time one of them failed.
 - Every simulated run fails as soon as a life is vouched for that has missed another, whether or not a record is then lost. `TestRandomMovesOfAllNodes` moves every node among three machines,
-  amid changes of voters, give-ups and messages that come again much later. It passed with 2,000 seeds, in which 4,009 lives were vouched for. The other random runs with memos passed with 1,400.
+  amid changes of voters, give-ups and messages that come again much later. It passed with 2,000 seeds, in which 4,009 lives were vouched for. The other random runs with memos passed with 1,399.
 - The file: `TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot`.
 
 Three tests of the first proof went with it. `TestAMajorityOfRestartedProcessesGoesOn` is now the two that are named above for restarts in turn and all together, and the random runs with memos end with restarts in turn.

@@ -10364,46 +10364,64 @@ func (z *Returned) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Log"
-	o = append(o, 0x86, 0xa3, 0x4c, 0x6f, 0x67)
-	o = msgp.AppendUint64(o, z.Log)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o, err = z.Nodes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Names == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Log"
+		o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+		o = msgp.AppendUint64(o, z.Log)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0001 := range z.Nodes {
+			o, err = z.Nodes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0001)
+				return
+			}
 		}
-	}
-	// string "Retired"
-	o = append(o, 0xa7, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
-	for za0002 := range z.Retired {
-		o = msgp.AppendString(o, z.Retired[za0002])
-	}
-	// string "OldestOperator"
-	o = append(o, 0xae, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
-	o = msgp.AppendUint64(o, z.OldestOperator)
-	// string "Quarantines"
-	o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x73)
-	// map header, size 2
-	// string "Version"
-	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Quarantines.Version)
-	// string "List"
-	o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantines.List)))
-	for za0003 := range z.Quarantines.List {
-		o, err = z.Quarantines.List[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Quarantines", "List", za0003)
-			return
+		// string "Retired"
+		o = append(o, 0xa7, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
+		for za0002 := range z.Retired {
+			o = msgp.AppendString(o, z.Retired[za0002])
+		}
+		// string "OldestOperator"
+		o = append(o, 0xae, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
+		o = msgp.AppendUint64(o, z.OldestOperator)
+		// string "Quarantines"
+		o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x73)
+		// map header, size 2
+		// string "Version"
+		o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Quarantines.Version)
+		// string "List"
+		o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantines.List)))
+		for za0003 := range z.Quarantines.List {
+			o, err = z.Quarantines.List[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Quarantines", "List", za0003)
+				return
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Names"
+			o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendUint64(o, z.Names)
 		}
 	}
 	return
@@ -10531,6 +10549,12 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Names":
+			z.Names, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10557,6 +10581,7 @@ func (z *Roster) Msgsize() (s int) {
 	for za0003 := range z.Quarantines.List {
 		s += z.Quarantines.List[za0003].Msgsize()
 	}
+	s += 6 + msgp.Uint64Size
 	return
 }
 

@@ -30,6 +30,8 @@ type Roster struct {
 	OldestOperator uint64
 
 	Quarantines Quarantines
+	// Names is a hash of the nodes' names. It is set only where WatchRoster leaves out Nodes.
+	Names uint64 `msg:",omitempty" json:"-"`
 }
 
 // Revision grows whenever the nodes that may be trusted change.

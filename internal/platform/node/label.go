@@ -9,11 +9,11 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -71,17 +71,19 @@ func (e *Env) checkVersion() error {
 	if err != nil || found == nil || found.Roster.Version == 0 || found.Roster.Version != e.Cluster.Version {
 		return err
 	}
-	names := func(nodes []cluster.Node) (names []string) {
-		for _, n := range nodes {
-			names = append(names, n.Name)
-		}
-		return slices.Sorted(slices.Values(names))
-	}
-	if slices.Equal(names(found.Roster.Nodes), names(e.Cluster.Nodes)) {
+	if hashNames(found.Roster.Nodes) == hashNames(e.Cluster.Nodes) {
 		return nil
 	}
 	return fmt.Errorf("the cluster file has version %d, but this node has learned another list of nodes under that version: the file was edited from an "+
 		"out-of-date copy, or is another network's. Edit the present one; its list is in %s", e.Cluster.Version, e.FS.PathJoin(e.Dir, labelFile))
+}
+
+// hashNames tells lists apart that name different nodes. Addresses may differ under one version, as a dev network may have to change its ports.
+func hashNames(nodes []cluster.Node) (sum uint64) {
+	for _, n := range nodes {
+		sum += xxhash.Sum64String(n.Name)
+	}
+	return sum
 }
 
 // A Folder is that of a stopped node, for a tool that puts data into it.

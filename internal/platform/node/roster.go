@@ -66,7 +66,10 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	if r.Quarantines.Version > next.Quarantines.Version {
 		next.Quarantines = r.Quarantines
 	}
-	if r.Version > next.Version {
+	// A file that was edited by hand may have given another list the log's version. A roster with the log's name and
+	// the nodes of a version that this node has already is from the log itself, or from its leader. So it wins.
+	corrects := r.Version == next.Version && r.Version > 0 && r.Log != 0 && r.Nodes != nil && hashNames(r.Nodes) != hashNames(next.Nodes)
+	if r.Version > next.Version || corrects {
 		next.Version, next.Nodes = r.Version, r.Nodes
 		e.Log.Info("the list of nodes has changed", "version", r.Version, "nodes", len(r.Nodes))
 	} else if next.Log == k.current.Log && !isNewer(&next, &k.current) {
@@ -75,10 +78,13 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	// Any node but a sequencer may come back with an old list, and so can do without its disk here. But its
 	// data must never be ahead of the log's name, and it starts again from the label after a change of its quarantine.
 	needed := e.Self.Role == cluster.Sequencer || k.current.Log == 0 || next.Quarantines.Holds(e.Self.Name) != k.current.Quarantines.Holds(e.Self.Name)
-	if err := e.remember(next, needed); err != nil {
+	if err := e.remember(next, corrects || needed); err != nil {
 		return err
 	}
-	e.useRoster(next)
+	if e.useRoster(next); corrects {
+		e.Network.SetNodes(next.Nodes)
+		return e.checkVersion()
+	}
 	return nil
 }
 
@@ -162,7 +168,7 @@ func serveRoster(e *Env) {
 			r, _ = e.Roster()
 		}
 		if r.Version <= known.Version {
-			r.Nodes = nil
+			r.Nodes, r.Names = nil, hashNames(r.Nodes)
 		}
 		return &r, nil
 	})
@@ -282,6 +288,9 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	}
 	if sequencer {
 		r.Log = 0
+	}
+	if !sequencer && r.Version == known.Version && r.Version > 0 && r.Names != 0 && r.Names != hashNames(known.Nodes) {
+		_ = e.Network.UpdateRoster(ctx) // the leader says which list is right, or else after the next answer
 	}
 	if e.learnOrStop(r) == nil && first {
 		e.noteAnswer()

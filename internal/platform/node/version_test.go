@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/lab/known"
 )
 
 func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
@@ -40,7 +39,6 @@ func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
 
 // An empty folder has no list to compare the file with, and the log's list is then no newer than the file's.
 func TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion(t *testing.T) {
-	known.Bug(t, 112)
 	c := nodetest.New(t, cluster.Shape{Gateways: 2})
 	c.File.Version = 1
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-1" })

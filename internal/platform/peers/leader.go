@@ -202,7 +202,7 @@ func (n *Network) askHead() (*protocol.Head, error) {
 		_, err = n.Moves(ctx)
 	}
 	if err == nil && n.roster.isBehind(head.Roster) {
-		err = n.updateRoster(ctx)
+		err = n.UpdateRoster(ctx)
 	}
 	if err == nil {
 		n.reachHead(head)

@@ -37,7 +37,8 @@ func (n *Network) SetRevision(revision uint64) { n.roster.revision.Store(revisio
 // Revision is that of the roster in force at this node.
 func (n *Network) Revision() uint64 { return n.roster.revision.Load() }
 
-func (n *Network) updateRoster(ctx context.Context) error {
+// UpdateRoster has the leader's roster learned.
+func (n *Network) UpdateRoster(ctx context.Context) error {
 	roster, _, err := AskLeader(ctx, n, protocol.LatestRoster, &protocol.None{})
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func (n *Network) submitPiece(ctx context.Context, piece *protocol.SubmitRequest
 		if n.Revision() != request.Trust.Roster {
 			continue
 		}
-		if err := n.updateRoster(ctx); err != nil {
+		if err := n.UpdateRoster(ctx); err != nil {
 			return nil, ambiguous, err
 		}
 	}
