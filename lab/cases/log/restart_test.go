@@ -93,14 +93,14 @@ func TestARestartOnAnOldDiskStillWaits(t *testing.T) {
 }
 
 func TestSequencersRestartInTurnWhileOneIsDead(t *testing.T) {
-	n := logStart(t, devnet.Config{Shape: logTiny})
-	var saved logSaved
+	n := start(t, devnet.Config{Shape: tiny})
+	var saved savedCalls
 	saved.bump(n, 2)
 	dead, left := n.roles()
-	n.do(launch.Kill, dead)
+	n.Do(launch.Kill, dead)
 	for i := range 6 {
 		saved.bump(n, 1)
-		n.do(launch.Kill, left[i%2])
+		n.Do(launch.Kill, left[i%2])
 		n.rejoin(left[i%2])
 	}
 	saved.bump(n, 1)
