@@ -1,6 +1,6 @@
 # Bug 72: resends feed an overload
 
-**Open in part.** Refusals now give true reasons, and a resend adds no work to the pool. A large enough backlog still makes the rate collapse.
+**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. They still have to be read, so a large enough backlog makes the rate collapse.
 
 ## How it showed
 
@@ -15,9 +15,23 @@ Clients give up after 2 s and send again. Once the backlog is large, receipts st
 | A transaction that ended between two of its client's calls was forgotten. The resend queued for a core, had its signature checked, and was looked for in the log and at the hosts | The pool keeps such results for ten seconds, up to 64 MiB, and answers at once (`txpool/results.go`) |
 | Transactions that waited for their client's stake were run again every 320 ms | They queue: see [bug 87](bug-87-a-stake-taken-out-of-turn.md) |
 | Each call registered with its context on the pool's loop, and a step's time-outs were encoded ahead of its questions to hosts | A connection registers once, and answers have goroutines of their own (`submit/callers.go`) |
-| **Each call has to be read, parsed and answered** | About 18 µs, where it was 20. **This is what is left** |
+| Each resend was parsed, hashed, taken through the pool's loop and timed out there. One that the pool had no room for became a new job each time | Beyond its client's allowance it is put off, at a fifth of that cost: see below |
+| **Each call has to be read and answered** | About 5 µs. **This is what is left** |
 
-Clients with a fixed time-out call at a rate that goes with the number in flight, whatever they are told. So 150,000 in flight cost the gateway 1.3 cores, and the transactions get what is left.
+Clients with a fixed time-out call at a rate that goes with the number in flight, whatever they are told. Once the gateway reads more slowly than that, calls queue in front of it for longer than the time-out.
+Then every receipt comes too late to count, so the rate is nothing, and stays so.
+
+### Resends that are put off
+
+`jsonrpc/resends.go` remembers a keyed hash of each lone send on a WebSocket that was answered "unknown": of its client, and its text without the id. When that text comes again it is served as before, within an allowance for each client:
+10,000 at once, 2,000 a second, and one for each receipt. Beyond that it is not parsed, and gets "unknown" when its time-out is over, or after 5 s. The pool says when an outcome has come that nobody waited for, and that send is then served at its next try.
+
+So what resends cost the pool goes with its receipts, and not with its backlog. This neither submits nor refuses anything, and "unknown" promises nothing, so no answer can become wrong.
+
+### What is left
+
+No gateway can make a call free, and none can slow down a client that ignores what it is told. So for any gateway some backlog is too large. Resends over HTTP or in batches are not put off.
+Lone ones over HTTP are bounded by `connections`, to an eighth of the sends that a client may have in flight.
 
 ## Measurements
 
@@ -32,7 +46,19 @@ The network and the generator shared four cores of a busy machine, with 2 groups
 | Now | 14,000 | after 2 s | 1,600; 3,100; not recorded | the run was ended first; in 50 s; within 60 s |
 | Now | 20,000 | after 2 s | 250 | not in 60 s, with 309,000 in flight |
 
-The aim was half of the rate without resends, and no backlog after a minute. The first is not met, and the second only for the smaller overload.
+Those were before resends were put off. The next are all the whole runs since, on a machine that was half as fast and had twice as much work as cores. The figures are the receipts a second in each 15 s, of which the first is the overload.
+
+| Cores | Offered | Resends | Put off | Receipts a second | In flight at the peak, and at the end |
+|---|---|---|---|---|---|
+| 4, shared | 14,000 | no | no | 2,744; 3,218; 3,388; 3,724; 4,205 | 168,000; 10,000 |
+| 4, shared | 14,000 | after 2 s | no | 1,872; 13; 0; 0; 0 | 183,000; 242,000 |
+| 4, shared | 14,000 | after 2 s | yes | 1,638; 1,667; 2,203; 2,422; 2,447 | 184,000; 114,000 |
+| 4, shared | 24,000 | no | yes | 1,696; 2,460; 2,963; 3,039; 3,266 | 334,000; 218,000 |
+| 4, shared | 24,000 | after 2 s | yes, but counted as `sends` | 1,020; 221; 5; 0; 0 | 326,000; 401,000 |
+
+With room of their own, a shorter run of the last still gave only about 300 receipts a second. The generator then took over a core of the four.
+
+The aim was half of the rate without resends, and no backlog after a minute. The first is now met at 14,000. The second is not, and on this machine it was not without resends either.
 
 ## Attempts that failed
 
@@ -43,13 +69,16 @@ The aim was half of the rate without resends, and no backlog after a minute. The
 
 ## Tests
 
-On the scripted network, in `internal/gateway/txpool`: `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
+`jsonrpc/resends_test.go` counts the resends that are served, and `TestResendsBeyondTheirAllowanceAreNotServed` fails if none is put off. On the scripted network, in `internal/gateway/txpool`: `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
 
 `TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` is expected to fail, and is near the edge: it passed in its last run. That took 104 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
 ## Cost
 
 Up to 64 MiB at a gateway, and a lock for each answer. The words of refusals have changed, so a client that looked for "is down" has to look for "is not answering in time".
+
+A resend that is put off can't get its receipt, or a refusal: the next one does, a time-out later. A transaction that the pool had no room for gets in again only within the allowance.
+With the default limits the hashes take up to about 64 MiB, and the calls that wait as much again. Each send on a WebSocket takes two more locks and a few allocations.
 
 ## Review
 

@@ -55,7 +55,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		case refused:
 			done(nil, refusal)
 		case err != nil && !result.Saved:
-			done(nil, unknown(result, err))
+			done(nil, unknownAfter(sendWait, result, err))
 		default:
 			if err == nil {
 				countIfLarge(ctx, result)
@@ -86,7 +86,7 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		case refused:
 			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: result.Tx.Hash})
 		case err != nil:
-			done(nil, unknown(result, err))
+			done(nil, unknownAfter(wait, result, err))
 		case countIfLarge(ctx, result):
 			go b.giveLargeReceipt(ctx, result, done)
 		default:
@@ -159,7 +159,7 @@ func patience(params []gjson.Result) (time.Duration, error) {
 }
 
 // unknown is the answer to a send that has neither a receipt nor a refusal.
-func unknown(result txpool.Result, cause error) error {
+func unknown(result txpool.Result, cause error) *jsonrpc.Error {
 	why := "timed out"
 	if !errors.Is(cause, context.DeadlineExceeded) {
 		why = "outcome unknown (" + cause.Error() + ")"
@@ -170,6 +170,15 @@ func unknown(result txpool.Result, cause error) error {
 	}
 	hash := result.Tx.Hash.Hex()
 	return &jsonrpc.Error{Code: codeUnknown, Message: why + ": transaction " + hash + " " + state, Data: hash}
+}
+
+// unknownAfter is unknown for a send that the pool has given up, and that its client will repeat.
+func unknownAfter(patience time.Duration, result txpool.Result, cause error) error {
+	failure := unknown(result, cause)
+	if !result.Saved {
+		failure.Hash, failure.Patience = result.Tx.Hash, patience
+	}
+	return failure
 }
 
 func rawTransaction(params []gjson.Result, most int) ([]byte, error) {

@@ -97,6 +97,20 @@ func TestALargeReceiptThatIsMissedCountsAsManyCallsToo(t *testing.T) {
 	}
 }
 
+func TestAnUnknownSaysHowItsResendsMayBePutOff(t *testing.T) {
+	api, err := New(&cluster.File{}, nil, nil, slowPipeline{}, nil, promauto.With(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for params, want := range map[string]time.Duration{`["0x02"]`: syncWait, `["0x02",2000]`: 2 * time.Second} {
+		api.Sends["eth_sendRawTransactionSync"](t.Context(), gjson.Parse(params).Array(), func(_ jsonrpc.Result, err error) {
+			if failure, ok := err.(*jsonrpc.Error); !ok || failure.Patience != want {
+				t.Errorf("%s: got %#v", params, err)
+			}
+		})
+	}
+}
+
 func TestALargeReceiptDoesNotHoldUpThePipeline(t *testing.T) {
 	send := newSendAPI(t, 1<<20).Sends["eth_sendRawTransactionSync"]
 	returned, answered := make(chan struct{}), make(chan bool, 1)

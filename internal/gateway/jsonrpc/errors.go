@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/gateway/share"
 )
@@ -27,6 +30,10 @@ type Error struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
 	Data    any    `json:"data,omitempty"`
+
+	// These are set if a send that is not saved may be repeated: its transaction, and how long it was willing to wait. See resends.
+	Hash     common.Hash   `json:"-"`
+	Patience time.Duration `json:"-"`
 }
 
 // Errorf returns an Error without data.

@@ -41,8 +41,9 @@ type exchange struct {
 	from   *client
 	socket *socket // nil over HTTP
 
-	request       []byte // until it is parsed
-	endTurn       func() // may be called repeatedly. See awaitTurn
+	request       []byte   // until it is parsed
+	text          sendText // of a socket's request
+	endTurn       func()   // may be called repeatedly. See awaitTurn
 	held          holding
 	batchReads    *batchReads // nil unless it is a batch
 	madeReplyRoom atomic.Bool // see holdDecoded

@@ -72,6 +72,7 @@ type Server struct {
 	stall                         time.Duration
 	sends, sockets, subscriptions *share.Pool
 	reads                         *runningReads
+	resends                       *resends
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
 
@@ -110,6 +111,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		sockets:        share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),
 		reads:          newRunningReads(limits.Reads),
+		resends:        newResends(limits.Sends),
 		subscriptions:  share.NewPool(limits.Subscriptions),
 		heldBytes:      share.NewPool(limits.HeldBytes),
 		heldReplyBytes: share.NewPool(limits.HeldBytes),

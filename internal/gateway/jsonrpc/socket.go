@@ -78,7 +78,14 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			}
 			return
 		}
+		text := s.resends.textOf(name, request)
+		if text.key != 0 && s.putOffResend(k, name, from, text) {
+			s.heldBytes.Return(name, s.weightOf(request))
+			recycle(request)
+			continue
+		}
 		e := s.newExchange(name, from, k).of(request)
+		e.text = text
 		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
 			e.endTurn()
 			e.held.release()
@@ -93,7 +100,11 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 func (e *exchange) start() {
 	k, parsed := e.socket, e.parse()
 	if c, err := parseCall(parsed); err == nil && e.api.Sends[c.method] != nil {
-		e.send(k.ctx, &c, e.api.Sends[c.method], func(reply []byte) {
+		send := e.api.Sends[c.method]
+		if e.text.key != 0 && e.text.id == c.id {
+			send = e.resends.watched(send, e.name, e.text.key)
+		}
+		e.send(k.ctx, &c, send, func(reply []byte) {
 			k.push(reply)
 			e.held.release()
 			k.calls.end()

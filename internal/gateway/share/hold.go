@@ -82,13 +82,19 @@ func HandOver(ctx context.Context) {
 
 type missedKey struct{}
 
-// WithMissed returns the context for a send whose client is to be charged for its outcome even if it has stopped waiting.
-func WithMissed(ctx context.Context, charge func(*entry.Outcome)) context.Context {
-	return context.WithValue(ctx, missedKey{}, charge)
+// WithMissed returns the context for a send that has tell called if its outcome comes when no call waits for it, as to charge for that.
+func WithMissed(ctx context.Context, tell func(*entry.Outcome)) context.Context {
+	if first := Missed(ctx); first != nil {
+		return context.WithValue(ctx, missedKey{}, func(o *entry.Outcome) {
+			first(o)
+			tell(o)
+		})
+	}
+	return context.WithValue(ctx, missedKey{}, tell)
 }
 
-// Missed returns what WithMissed was given, or nil.
+// Missed returns a function that calls all that WithMissed was given, or nil.
 func Missed(ctx context.Context) func(*entry.Outcome) {
-	charge, _ := ctx.Value(missedKey{}).(func(*entry.Outcome))
-	return charge
+	tell, _ := ctx.Value(missedKey{}).(func(*entry.Outcome))
+	return tell
 }
