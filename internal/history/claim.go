@@ -225,5 +225,12 @@ func (h *historian) readThrough(ctx context.Context, request *protocol.ReadThrou
 			return nil, err
 		}
 	}
+	if through >= request.Last && request.LastHash != 0 && request.Last >= h.env.Cluster.History.DroppedBeforeBlock {
+		if b, err := h.catalog.Block(ctx, request.Last); err != nil {
+			return nil, err
+		} else if b.Hash != request.LastHash {
+			return nil, fmt.Errorf("history's block %d ends with the hash %016x, and the caller's with %016x", b.Number, b.Hash, request.LastHash)
+		}
+	}
 	return &protocol.ReadThroughReply{Through: through}, nil
 }

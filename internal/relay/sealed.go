@@ -108,14 +108,14 @@ func (s seal) renew(nodes []*peers.Member, claims map[string]*protocol.SealedRep
 	return seal{bound.Block, bound.Position, asked.Add(sealLife), holders, copies}
 }
 
-// mayPrune reports whether the oldest era is due, and history has just read its blocks through and found them whole.
+// mayPrune reports whether the oldest era is due, and history has just read its blocks through and found them whole and the same.
 func (r *Relay) mayPrune(ctx context.Context) bool {
 	s := r.recent.seal().live()
 	if !r.archive.Due(s.block) {
 		return false
 	}
 	first, last := r.archive.OldestEra()
-	lacking := s.copies
+	lacking, hash := s.copies, r.archive.OldestEraHash()
 	var failures error
 	for _, m := range s.holders {
 		if lacking == 0 {
@@ -123,7 +123,7 @@ func (r *Relay) mayPrune(ctx context.Context) bool {
 		}
 		// All relays prune the same blocks at about the same time, and one reading serves them all.
 		maxAge := min(r.env.Cluster.Retention()/8, time.Minute)
-		_, err := peers.ReadThrough(ctx, m, protocol.ReadThroughRequest{First: first, Last: last, MaxAgeMs: maxAge.Milliseconds()})
+		_, err := peers.ReadThrough(ctx, m, protocol.ReadThroughRequest{First: first, Last: last, MaxAgeMs: maxAge.Milliseconds(), LastHash: hash})
 		if failures = errors.Join(failures, err); err == nil {
 			lacking--
 		}

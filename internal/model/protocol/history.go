@@ -55,6 +55,9 @@ type ReadThroughRequest struct {
 	MaxAgeMs int64
 	// Dropped has the node also read the indexes of blocks that the operator has dropped, which may be all that is left of those.
 	Dropped bool
+	// LastHash, unless it is 0, is that of the last batch of block Last, which covers all before it.
+	// The reading fails if the store has another block of that number, as after a fork.
+	LastHash uint64
 }
 
 // A ReadThroughReply says up to which block the node has found all whole, or dropped by the operator.

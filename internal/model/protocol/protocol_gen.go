@@ -9259,9 +9259,9 @@ func (z ReadThroughReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadThroughRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "First"
-	o = append(o, 0x84, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = append(o, 0x85, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
 	o = msgp.AppendUint64(o, z.First)
 	// string "Last"
 	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
@@ -9272,6 +9272,9 @@ func (z *ReadThroughRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Dropped"
 	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Dropped)
+	// string "LastHash"
+	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendUint64(o, z.LastHash)
 	return
 }
 
@@ -9317,6 +9320,12 @@ func (z *ReadThroughRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Dropped")
 				return
 			}
+		case "LastHash":
+			z.LastHash, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastHash")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9331,7 +9340,7 @@ func (z *ReadThroughRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadThroughRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + msgp.Int64Size + 8 + msgp.BoolSize
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + msgp.Int64Size + 8 + msgp.BoolSize + 9 + msgp.Uint64Size
 	return
 }
 

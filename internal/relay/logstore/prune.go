@@ -29,6 +29,18 @@ func (a *Archive) OldestEra() (first, last uint64) {
 	return a.layout.Eras[0].Block, a.layout.Eras[1].Block - 1
 }
 
+// OldestEraHash returns that of the last batch that Prune would drop, or 0 if it can't be read. The era must be Due.
+func (a *Archive) OldestEraHash() (hash uint64) {
+	_ = a.Read(func(v *View) error { // damage there is one more reason to prune
+		last, err := v.Proof(v.Eras[1].Seq - 1)
+		if err == nil && last.Block == v.Eras[1].Block-1 {
+			hash = last.Hash
+		}
+		return err
+	})
+	return hash
+}
+
 // Prune drops the oldest era, which must be Due, but spares what each group g
 // needs to restart after position durable[g]. It refuses while an attempt of
 // that era is unsettled, because that one's sender could no longer be counted,
