@@ -233,7 +233,7 @@ func (h *historian) reachesLog(ctx context.Context) bool {
 	return false
 }
 
-// checkStore makes sure that the store is there and holds this network's history. It labels one that is new.
+// checkStore makes sure that the store is there and holds this network's history. It labels one that is new, or has lost its label.
 func (h *historian) checkStore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
@@ -249,6 +249,9 @@ func (h *historian) checkStore(ctx context.Context) error {
 		if err == nil && len(found) == 0 {
 			err = AddLabel(ctx, h.store, roster.Log)
 		}
+	case len(found) == 0 && err == nil && holdsLog(ctx, h.store, roster.Log):
+		h.standing.listAgain() // more than the label may have gone
+		err = AddLabel(ctx, h.store, roster.Log)
 	case len(found) == 0:
 		err = fmt.Errorf("%w; if it is lost for good, delete %s to start a new one", cmp.Or(err, errors.New("it is empty, but was in use")), note)
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
 )
 
 // labels is a store's directory for one empty object, whose name says which log the store holds.
@@ -32,6 +35,21 @@ func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
 		}
 	}
 	return logs, nil
+}
+
+// holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.
+func holdsLog(ctx context.Context, store objects.Store, log uint64) bool {
+	ends, err := catalog.ReadEnds(ctx, store)
+	if _, ended := ends[log]; ended || err != nil {
+		return false
+	}
+	return slices.ContainsFunc([]string{segment.Indexes, segment.Segments}, func(directory string) bool { // indexes are far fewer
+		listed, _ := store.List(ctx, directory, "") // the next check tries again
+		return slices.ContainsFunc(listed, func(object objects.Object) bool {
+			ref, ok := segment.ParseRef(object.Name, object.Bytes)
+			return ok && ref.Log == log
+		})
+	})
 }
 
 // RemoveOtherLabels leaves a store to the history nodes of one log.
