@@ -1,16 +1,25 @@
 # Bug 107: a recovery loses what no surviving disk has
 
-**Open.** It is from the inventory of documented limits, and is what [bug 16](bug-16-recovery-ignores-survivors.md) leaves.
+**Open,** and outside the fault model. It is from the inventory of documented limits, and is what [bug 16](bug-16-recovery-ignores-survivors.md) leaves.
 
 ## How it shows
 Every sequencer and relay loses its disk, which is more than the promises cover. `weft recover` keeps what history and the backup have, and says where that ends. Later transactions are gone, though they had receipts.
 Their signed bytes can run again, perhaps with another result, and their blocks' numbers are used again.
 
 ## Why no fix is possible
-The signed transactions are then on no disk: hosts keep only results. One more synchronous copy would only raise the number of disks that must be lost, as more sequencers do.
-Nor can the new log refuse the lost transactions, or skip their blocks, since nothing that is left says which they were.
+The signed transactions are then on no disk. One more synchronous copy would only raise the number of disks that must be lost, as more sequencers do.
+
+Hosts may survive, and have the results. To go on from their state was considered, and would be worse. A result has neither its sender nor its nonce: only sequencers and relays count those.
+So the new log would keep a transaction's effects while its nonce was free again, and it or a rival for that nonce would take effect a second time. The blocks could be neither served nor run again, and a group without a survivor would have half of each such transaction.
+Gateways keep no transactions on their disks.
+
+## What was mended
+A surviving host does know how far the log had got, but `weft recover` refused its folder, and passed over the hosts in a machine's. So it could not say whether anything was lost at all.
+It now reads them, and says the furthest position that any survivor had reached. `TestASurvivingHostTellsHowFarTheLostLogHadGot` fails without that. A host that crashed knows that as of its last sync.
 
 The rest of that row of the inventory is fixed: what survivors have is kept (bugs 16, 101 and 105), and a frozen history node's late segment counts for nothing ([bug 15](bug-15-a-late-segment-of-the-old-log.md)).
 
 ## Test
 `TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft`, which is expected to fail.
+
+## Review

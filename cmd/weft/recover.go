@@ -21,6 +21,7 @@ const recoverHelp = `Begin to bring back a whole network, after most of its sequ
 
 It ends the old log after all that history and the survivors have, and says which position that is.
 Name every relay's and sequencer's folder that is left with --log: they have what history had not sealed.
+A host's folder has none of that, but tells how much is lost.
 The backup and history's store then belong to a new log that goes on from there, and --out gets a
 cluster file with new certificates, so that no node of the old network can join.
 Then run "weft restore" on each machine. docs/recovery.md has every step.`
@@ -35,7 +36,7 @@ func recoverCommand() *cobra.Command {
 	requiredFlag(cmd, &out, "out", "a new folder for the cluster file and the certificates")
 	cmd.Flags().StringVar(&machinesFile, "machines", "", `a list of other machines, as for "weft init" (default: the old names, addresses and ports)`)
 	cmd.Flags().StringSliceVar(&folders, "history", nil, "a history node's store that has survived, and may be further than the backup; may be repeated")
-	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a relay or a sequencer that has survived, or of its machine; may be repeated")
+	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a relay, a sequencer or a host that has survived, or of its machine; may be repeated")
 	cmd.Flags().BoolVar(&options.UntilGap, "until-gap", false, "if blocks are missing or damaged everywhere, recover up to them and give up all that follows")
 	portFlags(cmd, &ports)
 
@@ -81,7 +82,7 @@ func recoverCommand() *cobra.Command {
 		if err := writeRecovered(path, unfinished, &next); err != nil {
 			return fmt.Errorf(`the old log is ended, but %s is not ready: run "weft recover" again: %w`, out, err)
 		}
-		printRecovery(recovery, from, out, len(logs) > 0)
+		printRecovery(recovery, from, out)
 		return nil
 	}
 	return cmd
@@ -118,14 +119,14 @@ func placeAgain(file *cluster.File, machinesFile string, ports deploy.Ports) ([]
 	return deploy.Place(machines, shape, ports)
 }
 
-func printRecovery(r *backup.Recovery, from, out string, hadLogs bool) {
+func printRecovery(r *backup.Recovery, from, out string) {
 	clock := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
 	fmt.Printf("Recovered up to position %d, the end of block %d, of %s.\n", r.Position, r.Block, clock(r.Time))
 	fmt.Println("Every transaction after that is lost, even if it had a receipt. Its sender may send it again.")
 	if r.Known > r.Position {
 		fmt.Printf("The old log had reached position %d at least.\n", r.Known)
 	}
-	if !hadLogs {
+	if r.Logs == 0 {
 		fmt.Println("If a relay's or a sequencer's folder has survived, run this again with --log FOLDER before you go on: it has the rest.")
 	}
 	for _, gap := range r.Gaps {

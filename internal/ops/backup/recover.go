@@ -39,8 +39,10 @@ type Recovery struct {
 	Unfinished int
 	// TeamsTime is when the teams were last saved.
 	TeamsTime time.Time
-	// Known is the furthest position of any snapshot or index. If that is beyond Position, something is certainly lost.
+	// Known is the furthest position of any snapshot, index or survivor. If that is beyond Position, something is certainly lost.
 	Known entry.Position
+	// Logs counts the relays and sequencers whose folders were given.
+	Logs int
 	// Gaps are old blocks that history lacks, and that nobody has dropped. No state depends on them.
 	Gaps []catalog.Gap
 	// Nodes are the recovered network's. NewGroups were added after the list was last saved, so the recovery has laid out their hosts.
@@ -48,7 +50,7 @@ type Recovery struct {
 	NewGroups []entry.Group
 }
 
-// A NodeFolder is that of a relay or a sequencer, or of a machine with such nodes.
+// A NodeFolder is that of a relay, a sequencer or a host, or of a machine with such nodes.
 type NodeFolder struct {
 	FS  vfs.FS
 	Dir string
@@ -76,6 +78,7 @@ type recovery struct {
 	takenOver []objects.Store // by the new log; own is the last
 	stores    []objects.Store // all that are read; own is the first
 	survivors remnants
+	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 }
 
 // Recover is RecoverWith when only stores of history have survived.
@@ -107,7 +110,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err := b.checkStopped(ctx); err != nil {
 		return nil, err
 	}
-	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering")}
+	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}}
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
 		return nil, err
@@ -148,11 +151,15 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 		}
 	}
 	for _, given := range r.Logs {
-		folders, err := logFolders(folder{given.FS, given.Dir})
+		folders, err := nodeFolders(folder{given.FS, given.Dir})
 		if err != nil {
 			return err
 		}
 		for _, from := range folders {
+			if !holdsLog(from) {
+				r.hearHost(from)
+				continue
+			}
 			survivor, err := r.openRemnant(ctx, from, r.work.numbered("log-", uint64(len(r.survivors))))
 			if err != nil {
 				return fmt.Errorf("reading %s: %w", from.path, err)
@@ -302,6 +309,10 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	}
 	for _, o := range p.all.inUse() {
 		r.Known = max(r.Known, o.ref.Last)
+	}
+	r.Known, r.Logs = max(r.Known, p.reached[p.base.Log], p.reached[former.Log]), len(p.survivors)
+	for _, survivor := range p.remnants {
+		r.Known = max(r.Known, survivor.archive.Head().Position)
 	}
 	if err := p.root().in(teamsFile).writeChecked(teams); err != nil {
 		return nil, err

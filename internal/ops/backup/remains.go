@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -35,23 +37,37 @@ func (r *remnant) String() string {
 // lastSeq returns that of its last batch, or 0 if it has none.
 func (r *remnant) lastSeq() uint64 { return max(r.archive.Head().Seq, r.raft.Head.Seq) }
 
-// logFolders returns the folders of relays and sequencers: the given one, or else those of the machine that it is the folder of.
-func logFolders(f folder) (found []folder, _ error) {
-	holdsLog := func(f folder) bool { return f.in(archiveFolder).exists() || f.in(sequencer.RaftFolders[0]).exists() }
-	if holdsLog(f) {
+func holdsLog(f folder) bool {
+	return f.in(archiveFolder).exists() || f.in(sequencer.RaftFolders[0]).exists()
+}
+
+// nodeFolders returns the folders of relays, sequencers and hosts: the given one, or else those of the machine that it is the folder of.
+func nodeFolders(f folder) (found []folder, _ error) {
+	isNodes := func(f folder) bool { return holdsLog(f) || f.in(host.StateFolder).exists() }
+	if isNodes(f) {
 		return []folder{f}, nil
 	}
 	names, _ := f.fs.List(f.in("nodes").path) // without any, the error below says what is wrong
 	slices.Sort(names)
 	for _, name := range names {
-		if own := f.in("nodes").in(name); holdsLog(own) {
+		if own := f.in("nodes").in(name); isNodes(own) {
 			found = append(found, own)
 		}
 	}
 	if found == nil {
-		return nil, fmt.Errorf("%s is not the folder of a relay or a sequencer, nor of a machine that has one", f.path)
+		return nil, fmt.Errorf("%s is not the folder of a relay, a sequencer or a host, nor of a machine that has one", f.path)
 	}
 	return found, nil
+}
+
+// hearHost notes how far a host had followed the log. It has none of the log itself, so all that it can tell is how much is lost.
+func (r *recovery) hearHost(from folder) {
+	proof, err := store.ReachedBy(from.fs, from.in(host.StateFolder).path)
+	if err != nil {
+		r.Log.Warn("can't tell how far a host had got", "folder", from.path, "error", err)
+		return
+	}
+	r.reached[proof.Log] = max(r.reached[proof.Log], proof.Position)
 }
 
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.

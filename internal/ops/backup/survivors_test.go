@@ -372,3 +372,21 @@ func TestAnIndexOfBothDroppedAndLostBlocksIsCut(t *testing.T) {
 	_, err = recovered.Attempts(t.Context(), dropped.Entry.Hash, recovery.Block)
 	mustFail(t, err, "no longer in history's store")
 }
+
+// Hosts keep results, from which no transaction can be brought back. But the operator must learn that some are lost.
+func TestASurvivingHostTellsHowFarTheLostLogHadGot(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
+	r.Stop("history-0")
+	r.Run(200)
+	r.Check()
+	r.Stop("host-0-0")
+	disk := r.CopyDisk("host-0-0")
+	wipeAll(r)
+	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
+	if mustSucceed(t, err); recovery.Known < r.Last() || recovery.Position >= r.Last() {
+		t.Errorf("position %d had a receipt, but the recovery ends at %d, and knows of %d", r.Last(), recovery.Position, recovery.Known)
+	}
+}

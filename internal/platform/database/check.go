@@ -34,7 +34,7 @@ func Verify(ctx context.Context, disk vfs.FS, dir string) error {
 	if _, err := checkCatalog(disk, dir); err != nil {
 		return asDamage("the catalog", err)
 	}
-	db, err := openToRead(disk, dir)
+	db, err := OpenToRead(disk, dir)
 	if err != nil {
 		return asDamage("the catalog", err)
 	}
@@ -63,8 +63,8 @@ func asDamage(what string, err error) error {
 	return err
 }
 
-// openToRead opens a database in such a way that nothing is read in the background, and nothing is written.
-func openToRead(disk vfs.FS, dir string) (*pebble.DB, error) {
+// OpenToRead opens a database in such a way that nothing is read in the background, and nothing is written.
+func OpenToRead(disk vfs.FS, dir string) (*pebble.DB, error) {
 	options := Options(disk, slog.New(slog.DiscardHandler), func(error) {})
 	options.ReadOnly, options.DisableTableStats = true, true
 	return pebble.Open(dir, options)

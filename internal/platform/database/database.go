@@ -121,7 +121,7 @@ type blobGuard struct {
 
 // findMissing looks for the blob files that a closed database should have. Pebble checks only its tables on opening.
 func (g *blobGuard) findMissing(dir string) error {
-	db, err := openToRead(g.FS, dir)
+	db, err := OpenToRead(g.FS, dir)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return nil
 	} else if err != nil {
