@@ -12,5 +12,16 @@ Without the index, such a hash can't be told from one in the lost blocks, for wh
 To answer for every position, some machine must keep every old value, on a disk that grows without end. An [archive host](../docs/history.md#old-state) is that machine. It can be added at any time, and is built from history, so
 nothing is lost meanwhile. Whether to pay for it is the operator's choice.
 
+## What was mended
+An index is made from its blocks, so it must not be lost while they are there. That held for merged indexes, in whose place the segments' own are used. It did not hold for those:
+
+- A segment whose only copy had damage in its index waited for an operator, and held pruning back. It is now built again from its records, and stored if that gives the checksum in its name (`reindex`, in `history/catalog/damage.go`).
+  Damage in a segment's footer still needs another copy, since the footer says where the records are.
+- One damaged index failed the search for any hash, even for one that another index had. It now fails only a search that finds nothing elsewhere (`lookUp`, in `history/catalog/read.go`).
+
+`TestTheDamagedIndexOfAnOnlySegmentIsMadeAgainFromItsRecords` and `TestADamagedIndexHidesNoTransactionOfAnotherSegment` fail without these. A node now reads a damaged segment's index once more each time that it checks that segment again.
+
 ## Tests
 `TestOldStateIsReadWithoutAnArchiveHost` and `TestAnUnknownHashIsNullThoughAnIndexIsLost`, which are expected to fail.
+
+## Review

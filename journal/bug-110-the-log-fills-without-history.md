@@ -11,5 +11,7 @@ While history is down no fix is possible: disks are finite, and the relays then 
 A gap that no node can fill means that every copy of some blocks is gone, which is outside the fault model. Pruning could go on beyond it. But whatever destroyed those copies, such as a bucket's rule of expiry, would then
 destroy the next ones too. So the relays keep theirs until a person has looked, and one setting ends the wait. Alerts come long before any refusal.
 
+The gaps that can be filled are: from the relays, from another node's store, and from a segment's own records if only [its index](bug-109-what-no-node-keeps.md#what-was-mended) is damaged. A [lost label](bug-162-a-lost-label.md) no longer stops history either.
+
 ## Test
 `TestTransactionsAreTakenHoweverLongHistoryIsDown`, which is expected to fail.

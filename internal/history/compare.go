@@ -43,10 +43,14 @@ func (c *comparer) givenUp(block uint64) bool {
 	return c.contradicted[block] && block < c.env.Cluster.History.DroppedBeforeBlock
 }
 
-func (c *comparer) compare(own summary, given *entry.Settlement) error {
+func (own summary) agrees(given *entry.Settlement) bool {
 	// A void gives no receipt, so the sequencers' own settlements of voids have no checksum.
 	sameReceipt := given.Verdict == entry.Void || given.Receipt == own.Receipt
-	if given.Verdict == own.Verdict && given.GasUsed == own.GasUsed && sameReceipt {
+	return given.Verdict == own.Verdict && given.GasUsed == own.GasUsed && sameReceipt
+}
+
+func (c *comparer) compare(own summary, given *entry.Settlement) error {
+	if own.agrees(given) {
 		return nil
 	}
 	describe := func(s *entry.Settlement) string {
@@ -76,18 +80,28 @@ func (c *comparer) compareBlock(b *block, records []*segment.Record) (err error)
 }
 
 // compareLate compares settlements with the records of earlier blocks, which may be sealed already.
+// A sealed one that differs is given to no client from then on.
 func (c *comparer) compareLate(ctx context.Context, late []*entry.Settlement) error {
 	for _, given := range late {
 		own, known := c.unsettled[given.Position]
 		delete(c.unsettled, given.Position)
-		if !known {
-			r, err := c.catalog.Record(ctx, given.Position)
-			if code := rpc.CodeOf(err); code == rpc.Pruned || code == rpc.NotReady {
-				continue // it is in a gap, so no receipt is stored
-			} else if err != nil {
-				return err
+		if known && own.agrees(given) {
+			continue
+		}
+		r, err := c.catalog.Record(ctx, given.Position)
+		switch code := rpc.CodeOf(err); {
+		case err == nil:
+			sealed := summarize(r)
+			if !sealed.agrees(given) {
+				c.catalog.Dispute(given.Position)
 			}
-			own = summarize(r)
+			if !known {
+				own = sealed
+			}
+		case code != rpc.Pruned && code != rpc.NotReady:
+			return err
+		case !known:
+			continue // it is in a gap, so no receipt is stored
 		}
 		if c.givenUp(own.block) {
 			continue

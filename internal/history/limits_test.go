@@ -29,7 +29,6 @@ func (n *network) must(err error) {
 
 // The test plays a gateway that settles late, with a log that the transaction never made.
 func TestHistoryGivesNoOtherReceiptThanALateSettlements(t *testing.T) {
-	known.Bug(t, 108)
 	n := start(t, 1, cluster.HistorySettings{})
 	n.Stop("gateway-0") // or it would adopt the attempt
 	gateway := n.Dial("gateway-0")
@@ -53,9 +52,27 @@ func TestHistoryGivesNoOtherReceiptThanALateSettlements(t *testing.T) {
 	given := entry.Outcome{Position: place.Position, Verdict: entry.Committed, GasUsed: 21_000, Logs: []entry.Log{{Address: to}}}
 	submit(protocol.SubmitRequest{Settled: []entry.Settlement{given.Settlement(sender, 0)}})
 	n.awaitState("history-0", "differs from the one given")
-	if stored, err := protocol.Await.Call(t.Context(), n.operator.History()[0].Peer, &protocol.AwaitRequest{Position: place.Position}); err == nil && len(stored.Logs) != 1 {
-		t.Errorf("history gives a receipt with %d logs", len(stored.Logs))
+	node := n.operator.History()[0].Peer
+	check := func() {
+		if stored, err := protocol.Await.Call(t.Context(), node, &protocol.AwaitRequest{Position: place.Position}); err == nil && len(stored.Logs) != 1 {
+			t.Errorf("history gives a receipt with %d logs", len(stored.Logs))
+		}
+		if page, err := protocol.Logs.Call(t.Context(), node, &protocol.LogsRequest{First: place.Position, Last: place.Position}); err == nil && len(page.Events) != 1 {
+			t.Errorf("history gives %d events", len(page.Events))
+		}
+		if _, err := protocol.Block.Call(t.Context(), node, &protocol.BlockRequest{Number: place.Block, List: true}); err == nil {
+			t.Error("history lists the block with its own verdict and gas")
+		}
 	}
+	check()
+
+	// That lasts, also once sealing has passed the settlement and no writer meets it again.
+	n.dropBefore(place.Block + 1)
+	head, err = n.operator.Latest(t.Context())
+	n.must(err)
+	n.until("sealing goes on", func() bool { return n.sealed().Block > head.Block })
+	n.dropBefore(place.Block + 1)
+	check()
 }
 
 // sealWrongSide restarts the history node with a last segment whose block the log never had.

@@ -49,10 +49,11 @@ type Catalog struct {
 
 	listed atomic.Bool // until then, to have no segments says nothing about the store
 
-	update  sync.Mutex
-	current atomic.Pointer[contents]
-	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
-	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
+	update   sync.Mutex
+	current  atomic.Pointer[contents]
+	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
+	disputed sync.Map                           // from entry.Position, likewise
+	wholeAt  *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
 	files   *lru.Cache[segment.Ref, *segment.File]
 	pages   *lru.SizeConstrainedCache[pageKey, []byte]

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // damageNotes is a store's directory with an empty object for each segment that has been found damaged.
@@ -36,6 +37,7 @@ func (c *Catalog) ShareDamage(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	c.shareDisputes(ctx, notes)
 	for key, noted := range c.damaged.Range {
 		switch ref := key.(segment.Ref); {
 		case ref.Level > 0: // an index is replaced without anybody's help, and holds no pruning back
@@ -61,6 +63,7 @@ func (c *Catalog) ShareDamage(ctx context.Context) error {
 }
 
 // Recheck reads the damaged objects again, and forgets the damage of those that are whole now.
+// It mends a segment whose damage is all in its index.
 func (c *Catalog) Recheck(ctx context.Context) {
 	for _, ref := range c.Damaged() {
 		switch err := c.readWhole(ctx, ref, nil); {
@@ -70,8 +73,39 @@ func (c *Catalog) Recheck(ctx context.Context) {
 			}
 		case errors.Is(err, fs.ErrNotExist) && slices.Contains(c.Segments(ref.LastBlock-1), ref):
 			_ = c.relist(ctx) // likewise
+		case ref.Level == 0 && segment.VerifyIndex(ctx, &source{c, ref, ref.Name()}, ref.Bytes, nil) != nil:
+			_ = c.reindex(ctx, ref) // or else it stays damaged
 		}
 	}
+}
+
+// reindex builds a segment again from its blocks, code and records. It stores that only if it has the checksum in the segment's name.
+func (c *Catalog) reindex(ctx context.Context, ref segment.Ref) error {
+	f, err := c.open(ctx, ref)
+	if err != nil {
+		return err
+	}
+	builder := segment.NewBuilder()
+	for number := ref.FirstBlock; number <= ref.LastBlock; number++ {
+		block, err := f.Block(ctx, number)
+		if err != nil {
+			return err
+		}
+		code, err := f.Code(ctx, number)
+		records := make([]*segment.Record, block.Last+1-block.First)
+		for i := 0; i < len(records) && err == nil; i++ {
+			records[i], err = f.Record(ctx, block.First+entry.Position(i))
+		}
+		if err != nil {
+			return err
+		}
+		builder.Add(block, records, code)
+	}
+	built, data := builder.Finish()
+	if built.ID != ref.ID || built.Bytes != ref.Bytes {
+		return segment.ErrDamaged
+	}
+	return c.Put(ctx, ref, data)
 }
 
 // acquit forgets the damage of an object that is whole now.

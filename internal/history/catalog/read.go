@@ -162,16 +162,24 @@ func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []seg
 // never does, lookUp succeeds only if it has searched every block up to through: "no such thing" must be certain.
 func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, take func(values []uint64) (found bool, err error)) error {
 	_, err := persist(ctx, c, func(s *contents) (found bool, err error) {
-		for first, last := uint64(0), uint64(0); last != math.MaxUint64; first = last + 1 {
+		var unread error // of a damaged index, which matters only if the others don't have the hash
+		for indexes, first, last := s.indexes, uint64(0), uint64(0); last != math.MaxUint64; first = last + 1 {
 			var values []uint64
-			if values, last, err = c.search(ctx, s.indexes, []segment.Term{t}, first, math.MaxUint64, maxCandidates); err != nil {
-				return false, err
+			for values, last, err = c.search(ctx, indexes, []segment.Term{t}, first, math.MaxUint64, maxCandidates); err != nil; {
+				if !slices.ContainsFunc(indexes, c.isDamaged) {
+					return false, err
+				}
+				unread, indexes = err, slices.DeleteFunc(slices.Clone(indexes), c.isDamaged)
+				values, last, err = c.search(ctx, indexes, []segment.Term{t}, first, math.MaxUint64, maxCandidates)
 			}
 			some, err := take(values)
 			if err != nil {
 				return false, err
 			}
 			found = found || some
+		}
+		if !found && unread != nil {
+			return false, unread
 		}
 		if gaps := s.unindexed(); !found && len(gaps) > 0 && gaps[0].First <= through {
 			return false, rpc.Errorf(rpc.Pruned, "pruned history unavailable: history has no index of blocks %d to %d, which may hold this hash", gaps[0].First, gaps[0].Last)

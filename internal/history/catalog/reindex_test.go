@@ -1,0 +1,46 @@
+package catalog_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/history/segment"
+)
+
+func TestTheDamagedIndexOfAnOnlySegmentIsMadeAgainFromItsRecords(t *testing.T) {
+	store := newStore(t)
+	ref := small.seal(t, open(t, store), 1, 30)
+	flip(t, store, ref, ref.Bytes-5000)
+	c := open(t, store)
+	if must(t, c.Scrub(t.Context(), always)); len(c.Damaged()) != 1 {
+		t.Fatalf("the damage found is %v", c.Damaged())
+	}
+	must(t, c.ShareDamage(t.Context()))
+	c.Recheck(t.Context())
+
+	c = open(t, store)
+	if must(t, errors.Join(c.ShareDamage(t.Context()), c.Scrub(t.Context(), always))); c.Intact() != ref {
+		t.Fatalf("there is still %v", c.Damaged())
+	}
+	small.check(t, c, rand.New(rand.NewPCG(1, 1)), 30)
+}
+
+func TestADamagedIndexHidesNoTransactionOfAnotherSegment(t *testing.T) {
+	store := newStore(t)
+	refs := []segment.Ref{small.seal(t, open(t, store), 1, 10), small.seal(t, open(t, store), 11, 20), small.seal(t, open(t, store), 21, 30)}
+	flip(t, store, refs[1], refs[1].Bytes-20)
+	c := open(t, store)
+	for _, whole := range []segment.Ref{refs[0], refs[2]} {
+		if attempts, err := c.Attempts(t.Context(), hashAt(whole.First), 30); len(attempts) != 1 || err != nil {
+			t.Errorf("position %d is found as %v, %v", whole.First, attempts, err)
+		}
+	}
+	for _, hash := range []common.Hash{hashAt(refs[1].First), {1}} {
+		if attempts, err := c.Attempts(t.Context(), hash, 30); !errors.Is(err, segment.ErrDamaged) {
+			t.Errorf("a hash that may be in the damaged segment gives %v, %v", attempts, err)
+		}
+	}
+}
