@@ -19,7 +19,7 @@ A copy leaves a source that still fails 10 s after a first failure, with no succ
 
 ## Cost
 
-A hanging source costs 42 s. If two segments in a row hang on the only source, what follows them is not copied. That is [bug 130](bug-130-two-segments-that-hang.md).
+If two segments in a row hung on the only source, what followed them was not copied. That was [bug 130](bug-130-two-segments-that-hang.md), since whose fix a hanging source costs 62 s.
 
 ## Review
 

@@ -1,12 +1,22 @@
-# Bug 130: two segments in a row that hang keep later ones from being copied
+# Bug 130: two segments in a row that hang kept later ones from being copied
 
-**Open.** It is what the author of the fix of [bug 106](bug-106-a-copy-stays-with-a-hanging-source.md) had left.
+## How it showed
+The author of the fix of [bug 106](bug-106-a-copy-stays-with-a-hanging-source.md) had left it. Reads of two neighbouring segments hang on the only node that has them.
+A new history node or a backup then got nothing that followed those two, however often it tried.
 
-## How it shows
-Reads of two neighbouring segments hang on the only node that has them. A copy takes that for a hanging disk and leaves, and the next begins at the same place. Nothing is lost: the new node is not ready, and a backup fails.
+## Cause
+A copy took two such failures for a hanging disk and left, and the next began at the same place.
 
-## What is left to try
-A copy could remember where it left each source, and go on from there the next time. A backup of one round would have to keep that in its folder. This has not been tried.
+## Fix
+Before a copy leaves, it tries one segment that it draws from the rest. If that arrives, it goes back from there to where the failures end, and then on (`copyGap`, in `history/catalog/copy.go`).
+It remembers nothing, so a backup of one round does as well as a running node. If the draw hits another segment that hangs, the next copy draws anew.
 
-## Test
-`TestACopyGoesOnPastTwoSegmentsThatHang`, which is expected to fail.
+The two segments themselves are still missing, so the node is not ready and the backup fails, until a good copy is put in their place.
+
+## Tests
+`TestACopyGoesOnPastTwoSegmentsThatHang` and `TestACopyTakesAllThatFollowsTwoSegmentsThatHang` fail without the fix. `TestABackupLeavesAHistoryNodeWhoseReadsHang`, of bug 106, still passes.
+
+## Cost
+A source whose disk hangs costs 62 s, and no longer 42. To make up for that, a segment that has just failed is not tried again for its index.
+
+## Review

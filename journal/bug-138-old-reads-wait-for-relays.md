@@ -1,19 +1,24 @@
-# Bug 138: old reads wait for relays that are behind
+# Bug 138: old reads waited for relays that are behind
 
-**Open.** No fix has been tried yet.
-
-## How it shows
+## How it showed
 
 The check of the promises found it, in `growth` with seed 23. Two of five sequencers ran on old disks, cut off from the others. Reads of pruned blocks took 1 to 3.7 s, and one `eth_getLogs` by a block's hash 6.6 s. No answer was wrong.
 
 ## Cause
 
-An old block is first asked of the relays, and "pruned" is final only once each has been asked. One that is behind answers pings and holds the question, so each costs its full patience. A read may ask four such questions in a row.
+An old block was first asked of the relays, and "pruned" was final only once each had been asked. One that is behind answers pings and holds the question, so each cost its full patience. A read may ask four such questions in a row.
 
-## What is left to try
+## Fix
 
-To ask history beside the remaining relays at the first "pruned", as [bug 42](bug-42-receipts-passing-into-history.md) does for outcomes.
+The first "pruned" sends the question on to history, and relays that were holding it are asked last for a while (`AskLogVia`, in `peers/history.go`).
+Another relay may still have the block, so all are asked beside history if that fails, or has not answered in 250 ms.
 
 ## Tests
 
-`TestAnOldBlockDoesNotWaitForRelaysThatAreBehind`, in `internal/gateway/chain`, is expected to fail.
+`TestAnOldBlockDoesNotWaitForRelaysThatAreBehind`, in `internal/gateway/chain`, fails without the fix. `TestABlockThatOneRelayHasPrunedComesFromAnotherWhileHistoryIsDown` guards the other way.
+
+## Cost
+
+While history is down, a block that only some relays have pruned may take 250 ms longer. An old read usually asks one relay now, and not all.
+
+## Review

@@ -11,12 +11,10 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 )
 
 // Three relays have pruned the block. Two are behind: they answer pings, and hold the question until they have caught up.
 func TestAnOldBlockDoesNotWaitForRelaysThatAreBehind(t *testing.T) {
-	known.Bug(t, 138)
 	nodes := nodetest.New(t, cluster.Shape{Gateways: 1, Sequencers: 5, History: 1})
 	serve := func(ctx context.Context, env *node.Env) error {
 		protocol.Block.Handle(env.Server, func(context.Context, *protocol.BlockRequest) (*protocol.BlockReply, error) {
@@ -44,5 +42,32 @@ func TestAnOldBlockDoesNotWaitForRelaysThatAreBehind(t *testing.T) {
 	}
 	if quickest >= slowPatience {
 		t.Errorf("the block came from history after %v at best", quickest)
+	}
+}
+
+// Relays prune at slightly different times. While history is down, the one that still has a block must be found.
+func TestABlockThatOneRelayHasPrunedComesFromAnotherWhileHistoryIsDown(t *testing.T) {
+	for _, keeper := range []string{"sequencer-0", "sequencer-1", "sequencer-2"} {
+		nodes := nodetest.New(t, cluster.Shape{Gateways: 1, Sequencers: 3, History: 1})
+		nodes.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
+			protocol.Block.Handle(env.Server, func(context.Context, *protocol.BlockRequest) (*protocol.BlockReply, error) {
+				if env.Self.Name == keeper {
+					return &protocol.BlockReply{Number: 1}, nil
+				}
+				return nil, rpc.Errorf(rpc.Pruned, "ask history")
+			})
+			<-ctx.Done()
+			return nil
+		})
+		c := New(nodes.Dial("gateway-0"), share.NewWork(1))
+		var err error
+		for range 5 { // the keeper may still be starting
+			if _, err = c.blockAt(t.Context(), &protocol.BlockRequest{Number: 1}); err == nil {
+				break
+			}
+		}
+		if err != nil {
+			t.Errorf("with the block at %s: %v", keeper, err)
+		}
 	}
 }

@@ -126,24 +126,19 @@ func (c *Chain) blockAt(ctx context.Context, request *protocol.BlockRequest) (*p
 // Neither is charged by the gateway's clock, which would also count the wait for a node that is paused.
 func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc.Method[Request, Reply], request *Request,
 	patience time.Duration, costOf func(*Reply) time.Duration) (reply *Reply, old bool, err error) {
-	reply, err = inTurn(ctx, c.lookups, method, func(ctx context.Context) (*Reply, time.Duration, error) {
-		reply, err := peers.Ask(ctx, c.network.Relays(), method, request, patience)
-		if err != nil {
-			return nil, RequestCost, err
+	return peers.AskLogVia(ctx, c.network, method, request, patience, func(ctx context.Context, old bool, ask func(context.Context) (*Reply, error)) (*Reply, error) {
+		work, leastCost := c.lookups, time.Duration(0)
+		if old {
+			work, leastCost = c.work, oldLookupCost
 		}
-		return reply, costOf(reply), nil
+		return inTurn(ctx, work, method, func(ctx context.Context) (*Reply, time.Duration, error) {
+			reply, err := ask(ctx)
+			if err != nil { // history may be down, and then has done no work
+				return nil, RequestCost, err
+			}
+			return reply, max(costOf(reply), leastCost), nil
+		})
 	})
-	if rpc.CodeOf(err) != rpc.Pruned {
-		return reply, false, err
-	}
-	reply, err = inTurn(ctx, c.work, method, func(ctx context.Context) (*Reply, time.Duration, error) {
-		reply, err := peers.AskHistory(ctx, c.network, method, request)
-		if err != nil { // history may be down, and then has done no work
-			return nil, RequestCost, err
-		}
-		return reply, max(costOf(reply), oldLookupCost), nil
-	})
-	return reply, true, err
 }
 
 // inTurn asks a source at the client's turn, and charges what ask says. As with a search, the work goes on if the client leaves.

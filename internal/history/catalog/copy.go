@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -114,39 +115,55 @@ func (c *Catalog) mend(ctx context.Context, from *rpc.Peer, bad segment.Ref) err
 
 // copyGap copies the node's segments that overlap a gap or, with indexes, the objects that its searches use there.
 // It passes over one that the node can't give, since the others may be the last copies too.
-// But it leaves a node that goes on failing for passTime: one whose disk hangs lists from memory, and takes readTimeout for each object.
+//
+// A node whose disk hangs lists from memory, and takes readTimeout for each object. So after passTime of failures
+// it gets one more try, at an object that is drawn from the rest, and is left if that fails too.
 func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes bool, progress func(segment.Ref)) error {
 	var passedOver error
 	var failingSince time.Time // the end of the first failure since the last success
-	for reached := gap.First - 1; ; {
+	fetch := func(ref segment.Ref) error {
+		if indexes && ref.Level == 0 && ref.LastBlock >= c.from { // it has just been tried as a segment
+			return nil
+		}
+		if progress(ref); ref.Level == 0 {
+			return c.copySegment(ctx, from, ref)
+		}
+		return c.copyIndex(ctx, from, ref)
+	}
+	mayPass := func(err error) bool { return errors.Is(err, ErrSource) && !errors.Is(err, context.DeadlineExceeded) }
+	for reached := gap.First - 1; reached < gap.Last; {
 		offered, err := listObjects(ctx, from, reached, indexes)
-		if len(offered) == 0 {
+		if offered = slices.DeleteFunc(offered, func(r segment.Ref) bool { return r.FirstBlock > gap.Last }); len(offered) == 0 {
 			return cmp.Or(err, passedOver)
 		}
-		for _, ref := range offered {
-			if ref.FirstBlock > gap.Last {
-				return passedOver
-			}
-			progress(ref)
-			if ref.Level == 0 {
-				err = c.copySegment(ctx, from, ref)
-			} else {
-				err = c.copyIndex(ctx, from, ref)
-			}
-			if reached = ref.LastBlock; err == nil {
-				failingSince = time.Time{}
-				continue
-			}
-			if failingSince.IsZero() {
-				failingSince = time.Now()
-			}
-			if !errors.Is(err, ErrSource) || errors.Is(err, context.DeadlineExceeded) || time.Since(failingSince) > passTime {
+		if !failingSince.IsZero() && time.Since(failingSince) > passTime {
+			drawn := rand.IntN(len(offered))
+			if err := fetch(offered[drawn]); err != nil {
 				return err
 			}
-			passedOver = cmp.Or(passedOver, err)
+			for i := drawn - 1; i >= 0 && err == nil; i-- { // back to where the failures end
+				err = fetch(offered[i])
+			}
+			if err != nil && !mayPass(err) {
+				return err
+			}
+			reached, offered, failingSince = offered[drawn].LastBlock, offered[drawn+1:], time.Time{}
+		}
+		for _, ref := range offered {
+			reached = ref.LastBlock
+			if err = fetch(ref); err == nil {
+				failingSince = time.Time{}
+				continue
+			} else if !mayPass(err) {
+				return err
+			}
+			if passedOver = cmp.Or(passedOver, err); failingSince.IsZero() {
+				failingSince = time.Now()
+			}
 			break // the next listing shows whether the node is still there
 		}
 	}
+	return passedOver
 }
 
 func listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes bool) (refs []segment.Ref, _ error) {

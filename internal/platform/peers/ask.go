@@ -34,11 +34,21 @@ func Ask[Request, Reply any](ctx context.Context, members []*Member, method *rpc
 // Go is Ask with a callback, which must not block. It notices the end of the
 // context only when it would ask again. The request must not change.
 func Go[Request, Reply any](ctx context.Context, members []*Member, method *rpc.Method[Request, Reply], request *Request, patience time.Duration, done func(*Reply, error)) {
+	(&question[Request, Reply]{ctx: ctx, method: method, request: request, patience: patience, done: done}).start(members)
+}
+
+// askUntilPruned is Ask for a caller that has another source: the first Pruned is final.
+func askUntilPruned[Request, Reply any](ctx context.Context, members []*Member, method *rpc.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
+	return rpc.Wait(ctx, func(done func(*Reply, error)) {
+		(&question[Request, Reply]{ctx: ctx, method: method, request: request, patience: patience, done: done, prunedIsFinal: true}).start(members)
+	})
+}
+
+func (q *question[Request, Reply]) start(members []*Member) {
 	if len(members) == 0 {
-		done(nil, rpc.Errorf(rpc.NotReady, "there is no node to ask"))
+		q.done(nil, rpc.Errorf(rpc.NotReady, "there is no node to ask"))
 		return
 	}
-	q := &question[Request, Reply]{ctx: ctx, members: members, method: method, request: request, patience: patience, done: done}
 	q.members, q.list = members[:min(len(members), maxAsked)], listOf(members)
 	hedges.earn()
 	q.advance()
@@ -53,6 +63,8 @@ type question[Request, Reply any] struct {
 	method   *rpc.Method[Request, Reply]
 	request  *Request
 	patience time.Duration
+
+	prunedIsFinal bool
 
 	mu      sync.Mutex
 	done    func(*Reply, error) // nil once called
@@ -165,7 +177,11 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 		q.finish(nil, err)
 		return
 	}
-	switch rpc.CodeOf(err) {
+	code := rpc.CodeOf(err)
+	if code == rpc.Pruned && q.prunedIsFinal {
+		code = 0 // it is as good an answer
+	}
+	switch code {
 	case 0:
 		q.members[i].failing.Store(false)
 		for j, m := range q.members {

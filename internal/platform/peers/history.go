@@ -112,11 +112,56 @@ func (n *Network) Locate(ctx context.Context, seq uint64, hash common.Hash) (*pr
 
 // AskLog asks the relays and, if they have pruned the answer, history.
 func AskLog[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request, patience time.Duration) (reply *Reply, old bool, err error) {
-	if reply, err = Ask(ctx, n.Relays(), method, request, patience); rpc.CodeOf(err) == rpc.Pruned {
-		reply, err = AskHistory(ctx, n, method, request)
-		return reply, true, err
+	return AskLogVia(ctx, n, method, request, patience, func(ctx context.Context, _ bool, ask func(context.Context) (*Reply, error)) (*Reply, error) {
+		return ask(ctx)
+	})
+}
+
+// AskLogVia is AskLog for a caller that accounts for each request. via must make the request, which goes to history if it is old.
+//
+// The first relay that has pruned the answer sends the question on to history, since one that is behind would hold it.
+// But another relay may still have the answer. So if history fails or is slow, all relays are asked beside it.
+func AskLogVia[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request, patience time.Duration,
+	via func(ctx context.Context, old bool, ask func(context.Context) (*Reply, error)) (*Reply, error)) (reply *Reply, old bool, err error) {
+	reply, err = via(ctx, false, func(ctx context.Context) (*Reply, error) {
+		return askUntilPruned(ctx, n.Relays(), method, request, patience)
+	})
+	if rpc.CodeOf(err) != rpc.Pruned {
+		return reply, false, err
 	}
-	return reply, false, err
+	type answer struct {
+		reply *Reply
+		old   bool
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, historyFailed := make(chan answer, 2), make(chan struct{})
+	go func() {
+		reply, err := via(ctx, true, func(ctx context.Context) (*Reply, error) { return AskHistory(ctx, n, method, request) })
+		if answers <- (answer{reply, true, err}); err != nil {
+			close(historyFailed)
+		}
+	}()
+	go func() {
+		select {
+		case <-time.After(historyPatience):
+		case <-historyFailed:
+		case <-ctx.Done():
+			answers <- answer{err: ctx.Err()}
+			return
+		}
+		reply, err := via(ctx, false, func(ctx context.Context) (*Reply, error) { return Ask(ctx, n.Relays(), method, request, patience) })
+		answers <- answer{reply, false, err}
+	}()
+	for range 2 {
+		if a := <-answers; a.err == nil {
+			return a.reply, a.old, nil
+		} else if a.old { // history's failure says whether the answer is gone for good
+			err = a.err
+		}
+	}
+	return nil, true, err
 }
 
 func (n *Network) sealedOutcome(ctx context.Context, p entry.Position, done func(*entry.Outcome, error)) {
