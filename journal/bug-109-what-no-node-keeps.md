@@ -16,7 +16,8 @@ nothing is lost meanwhile. Whether to pay for it is the operator's choice.
 An index is made from its blocks, so it must not be lost while they are there. That held for merged indexes, in whose place the segments' own are used. It did not hold for those:
 
 - A segment whose only copy had damage in its index waited for an operator, and held pruning back. It is now built again from its records, and stored if that gives the checksum in its name (`reindex`, in `history/catalog/damage.go`).
-  Damage in a segment's footer still needs another copy, since the footer says where the records are.
+  Damage in a segment's footer still needs another copy, since the footer says where the records are. A first version used a footer that the node still had in memory. It then mended the segment that
+  `TestNothingIsPrunedOverKnownDamageInASharedStore` damages, or did not, by chance; and that test goes on to delete the segment. Now the footer is always read from the store.
 - One damaged index failed the search for any hash, even for one that another index had. It now fails only a search that finds nothing elsewhere (`lookUp`, in `history/catalog/read.go`).
 
 `TestTheDamagedIndexOfAnOnlySegmentIsMadeAgainFromItsRecords` and `TestADamagedIndexHidesNoTransactionOfAnotherSegment` fail without these. A node now reads a damaged segment's index once more each time that it checks that segment again.

@@ -81,7 +81,7 @@ func (c *Catalog) Recheck(ctx context.Context) {
 
 // reindex builds a segment again from its blocks, code and records. It stores that only if it has the checksum in the segment's name.
 func (c *Catalog) reindex(ctx context.Context, ref segment.Ref) error {
-	f, err := c.open(ctx, ref)
+	f, err := segment.Open(ctx, &source{c, ref, ref.Name()}, ref.Bytes) // what can be mended must not depend on a footer in memory
 	if err != nil {
 		return err
 	}
