@@ -109,6 +109,9 @@ func runDev(ctx context.Context, config devnet.Config, withDemo bool) error {
 	}
 	defer n.Stop()
 	fmt.Printf("Starting %v in %s\n", n.File.Shape(), config.Dir)
+	if n.Overruled(config.Shape) {
+		fmt.Println(`Those are the nodes as "weft node" has left them, whatever the flags say. Only it can change them now`)
+	}
 	if config.RTT > 0 {
 		fmt.Printf("A round trip between nodes takes %v more\n", config.RTT)
 	}

@@ -176,7 +176,16 @@ func orElse(s, other cluster.Shape) cluster.Shape {
 	}
 }
 
+// Overruled reports whether a network that is resumed has other numbers of nodes than were asked for.
+func (n *Network) Overruled(want cluster.Shape) bool {
+	have := n.File.Shape()
+	wanted := orElse(want, have)
+	wanted.History = cmp.Or(want.History, have.History)
+	return wanted != have
+}
+
 // reshape changes the numbers of gateways, lanes, relays and history nodes.
+// Once "weft node" has made a change the list is the log's, and stays as it is: nodes refuse another list under the same version.
 func reshape(file *cluster.File, want cluster.Shape) error {
 	have := file.Shape()
 	switch want = orElse(want, have); {
@@ -184,6 +193,8 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 		return nil
 	case want.Groups != have.Groups:
 		return fmt.Errorf("has %d groups, not %d", have.Groups, want.Groups)
+	case file.Version > 0:
+		return nil
 	case want.Sequencers != have.Sequencers:
 		return fmt.Errorf("has %d sequencers, not %d", have.Sequencers, want.Sequencers)
 	case want.Replicas != have.Replicas:
