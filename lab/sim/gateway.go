@@ -138,8 +138,8 @@ func (g *gateway) receive(r *txpool.Request) {
 func (g *gateway) adoptOrphans() {
 	request := &protocol.OrphansRequest{Gateway: g.name, AgeMs: uint32(orphanAge.Milliseconds())}
 	for ; ; g.sleep(adoptEvery) {
-		for _, e := range readLeader(g.node, func(m *order.Machine) []*entry.Entry { return m.Orphans(request).Entries }) {
-			g.loop.post(func() { g.pool.Adopt(e) })
+		if orphans := readLeader(g.node, func(m *order.Machine) *protocol.OrphansReply { return m.Orphans(request) }); len(orphans.Entries) > 0 {
+			g.loop.post(func() { g.pool.AdoptAll(orphans) })
 		}
 	}
 }

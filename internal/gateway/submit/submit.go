@@ -93,8 +93,8 @@ func (p *Pipeline) adoptOrphans(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		for _, e := range orphans.Entries {
-			p.world.Post(func() { p.pool.Adopt(e) })
+		if len(orphans.Entries) > 0 {
+			p.world.Post(func() { p.pool.AdoptAll(orphans) })
 		}
 		// Under overload all are only slow: don't list them so often.
 		time.Sleep(time.Duration(len(orphans.Entries)) * adoptEvery / 1000)

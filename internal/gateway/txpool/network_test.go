@@ -55,9 +55,10 @@ type network struct {
 	down      [groups]bool // it gives no witnesses; its entries are recomputed
 	noPages   bool         // as if contracts were too large for any page to help
 	moved     map[common.Address]entry.Group
-	noHistory bool          // a search that finds nothing at the relays fails
-	relaySeq  uint64        // unless it is 0, relays have the log only this far
-	hostsTake time.Duration // for an outcome, give or take a half, however many they are asked for
+	noHistory bool           // a search that finds nothing at the relays fails
+	pruned    entry.Position // nobody has an outcome up to here
+	relaySeq  uint64         // unless it is 0, relays have the log only this far
+	hostsTake time.Duration  // for an outcome, give or take a half, however many they are asked for
 	logTakes  time.Duration
 	stalled   bool                  // the leader does nothing, so no block begins
 	farBy     [groups]time.Duration // how much longer than usual each takes to give a witness

@@ -204,6 +204,9 @@ func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 	due := max(e.doneAt, n.now+n.hostsTake*time.Duration(50+place.Position*37%100)/100)
 	slow := n.slowFor != nil && slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Address == *n.slowFor })
 	l.ask(outcomes, func() bool { return n.now < due || slow && n.slowFor != nil }, func() func() {
+		if place.Position <= n.pruned {
+			return func() { done(nil, errors.New("pruned")) }
+		}
 		return func() { done(e.outcome, nil) }
 	})
 }
@@ -277,9 +280,7 @@ func (g *gateway) flush() { g.settle(g.Flush) }
 
 func (g *gateway) adoptOrphans() {
 	g.n.send(200*ms, g.isStopped, func() {
-		for _, e := range g.n.rules.Orphans(&protocol.OrphansRequest{Gateway: g.name, AgeMs: 600}).Entries {
-			g.Adopt(e)
-		}
+		g.AdoptAll(g.n.rules.Orphans(&protocol.OrphansRequest{Gateway: g.name, AgeMs: 600}))
 		g.adoptOrphans()
 	})
 }

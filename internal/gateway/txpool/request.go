@@ -88,19 +88,47 @@ func (p *Pool) Abandon(r *Request, err error) {
 
 // Adopt takes over an attempt that its gateway or lane seems to have dropped: what is saved runs even if nobody waits for it.
 func (p *Pool) Adopt(e *entry.Entry) {
+	if j := p.adopt(e); j != nil {
+		p.follow(j, &e.Place)
+	}
+}
+
+// AdoptAll is Adopt for a page of orphans. One that is settled as void is tried again at once: no node but the sequencers need have kept anything of it.
+func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
+	voids := orphans.Void // in the order of the entries
+	for _, e := range orphans.Entries {
+		if len(voids) == 0 || voids[0] != e.Position {
+			p.Adopt(e)
+			continue
+		}
+		voids = voids[1:]
+		if j := p.adopt(e); j != nil {
+			s := j.sender
+			if s.free = max(s.free, j.tx.Nonce+1); !s.known {
+				s.next = j.tx.Nonce
+			}
+			p.noteVoid(j, e.Position)
+			p.tryAgain(j)
+		}
+	}
+}
+
+// adopt returns a new job for an entry's transaction, or nil if it has one already, or there is no room.
+func (p *Pool) adopt(e *entry.Entry) *job {
 	if p.find(e.Hash) != nil {
-		return
+		return nil
 	}
 	tx, err := evm.Decode(e.Raw, e.Sender)
 	if err != nil {
-		return
+		return nil
 	}
 	tx.Hash = e.Hash
-	if j := p.newJob(tx, ""); j != nil {
+	j := p.newJob(tx, "")
+	if j != nil {
 		p.counts.Adopted++
 		p.joinSender(j)
-		p.follow(j, &e.Place)
 	}
+	return j
 }
 
 func (p *Pool) answer(r *Request, result Result, err error) {

@@ -296,7 +296,7 @@ func (p *Pool) awaitProbe(j *job) {
 // refuseAfterGap refuses the jobs that have waited for too long for a nonce that is not here.
 func (p *Pool) refuseAfterGap(s *sender) {
 	patience, now := gapPatience, p.clock.Now()
-	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 {
+	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 || s.free > s.next { // or it is saved, and has yet to be tried again
 		return
 	}
 	if now-p.room.troubledAt < gapPatience || now < s.first().client.lateUntil || p.fetcher.Suspects() {

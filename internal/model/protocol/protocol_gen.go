@@ -7641,9 +7641,9 @@ func (z *Offered) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrphansReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Entries"
-	o = append(o, 0x81, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
+	o = append(o, 0x82, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		if z.Entries[za0001] == nil {
@@ -7655,6 +7655,12 @@ func (z *OrphansReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+	}
+	// string "Void"
+	o = append(o, 0xa4, 0x56, 0x6f, 0x69, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Void)))
+	for za0002 := range z.Void {
+		o = msgp.AppendUint64(o, uint64(z.Void[za0002]))
 	}
 	return
 }
@@ -7707,6 +7713,29 @@ func (z *OrphansReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Void":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Void")
+				return
+			}
+			if cap(z.Void) >= int(zb0003) {
+				z.Void = (z.Void)[:zb0003]
+			} else {
+				z.Void = make([]entry.Position, zb0003)
+			}
+			for za0002 := range z.Void {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Void", za0002)
+						return
+					}
+					z.Void[za0002] = entry.Position(zb0004)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7729,6 +7758,7 @@ func (z *OrphansReply) Msgsize() (s int) {
 			s += z.Entries[za0001].Msgsize()
 		}
 	}
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Void) * (msgp.Uint64Size))
 	return
 }
 

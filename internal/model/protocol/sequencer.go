@@ -261,4 +261,6 @@ type OrphansRequest struct {
 // An OrphansReply holds a page of attempts, in nonce order for each sender.
 type OrphansReply struct {
 	Entries []*entry.Entry
+	// Void has the positions of those that are settled as void. Their outcomes may have been pruned.
+	Void []entry.Position
 }

@@ -186,6 +186,9 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 			}
 			if orphaned(a) {
 				reply.Entries, size = append(reply.Entries, a.Entry), size+a.Entry.Msgsize()
+				if a.Verdict == entry.Void {
+					reply.Void = append(reply.Void, a.Entry.Position)
+				}
 			}
 		}
 	}
