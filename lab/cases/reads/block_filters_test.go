@@ -24,8 +24,8 @@ func TestBlockFiltersShareTheRoomOfABatchOfPolls(t *testing.T) {
 		ids = append(ids, c.Call("eth_newBlockFilter").Str)
 	}
 	last := testnet.Quantity(c.Call("eth_blockNumber")) + blocks
-	for range 3 {
-		c.Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, hostile.Log(events/3, 1000)))
+	for range 45 { // small ones, since a page of events mostly ends with a transaction
+		c.Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, hostile.Log(events/45, 1000)))
 	}
 	for testnet.Quantity(c.Call("eth_blockNumber")) < last {
 		time.Sleep(50 * time.Millisecond)
