@@ -45,5 +45,5 @@ The changed tests are as strict as before. The cursors' test fails if time ends 
 It passed if `Check` was called in place of `Finish`, so `TestNoCheckStandsInForFinish` was added. So was `TestALeaseEndsIfItsHolderIsNoMember`.
 
 The check of the promises now lets a poll wait for such a holder (`strandedFilters`). That excuses waits and errors, and never a skip or a repeat. It covers only a filter that was being polled at a gateway within 250 ms of that one's being paused or cut off.
-A client can't see whether the lease was finishing, so it is wider than the fix needs: it also covers a poll that had no events, and a cut from only the sequencers or only the gateways. And it lasts for the whole fault, even once the filter has moved again.
+At first it also covered a poll that had no events, and a cut from only the sequencers or only the gateways, and lasted even once the filter had moved again. It has been narrowed since, and the wait is [bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md).
 `TestTheEventsOfAReplyThatWasNeverWrittenComeAgain` shows that a lease which is not finishing ends while its holder is still away.

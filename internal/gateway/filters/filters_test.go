@@ -142,6 +142,18 @@ func TestNoPollOvertakesAHolderThatMayHaveWritten(t *testing.T) {
 	}
 }
 
+// The other nodes see the same as if it had written the reply. See TestNoPollOvertakesAHolderThatMayHaveWritten.
+func TestAFilterGoesOnWithoutAGatewayThatFrozeBeforeItsLastBytes(t *testing.T) {
+	known.Bug(t, 155)
+	c, a, b := apart(t)
+	c.Start("gateway-0", func(ctx context.Context, _ *node.Env) error { // its port is open, and that is all
+		<-ctx.Done()
+		return nil
+	})
+	finishing(t, a)
+	poll(t, b, 30, 10).Settle(true)
+}
+
 func TestALeaseEndsIfItsHolderIsKnownToBeDead(t *testing.T) {
 	for _, how := range []string{"its port refuses", "it has started again"} {
 		t.Run(how, func(t *testing.T) {

@@ -1,0 +1,40 @@
+# Bug 155: a filter waits for a gateway that went silent as it wrote a reply (still open)
+
+## How it showed
+It is the price of the fix of [bug 126](bug-126-a-lease-was-broken-after-its-write.md), and that fix's author recorded it. A gateway freezes or is cut off between marking a poll's lease as finishing and saying how its write ended.
+Polls of that one filter then fail with "try again", until the gateway is back, dead or removed. But a gateway stores nothing, so nothing should wait for one (O4, L1, R6).
+
+## Cause
+The write to the client and the word to other nodes can't be one step.
+
+## Why no fix can work
+Take two runs. In one the gateway freezes just before the last bytes, and in the other just after. Every other node sees the same in both, and the client's next poll is the same.
+That poll has four possible answers.
+
+| Answer | What it breaks |
+|---|---|
+| The same events | In the second run they come twice (E3). In the first too, if the gateway wakes and writes. That was bug 126 |
+| The events after them | In the first run they are skipped if the gateway never writes, and otherwise come out of order (E2) |
+| An empty list | It says that nothing has happened since the last poll |
+| An error, or none | Only time is lost |
+
+A pause may cost time but never a right answer, so it is the last. To send the last bytes from another node would only move the moment there.
+
+## What the check of the promises excuses
+The check counts these polls, and does not fail for them (`strandedFilters`, in `lab/promises/progress.go`). All of this must hold.
+
+- A poll of the same filter was under way at a gateway, within 250 ms of a fault there. It gave changes, or its reply was lost. One that was empty or an error has never had a finishing lease.
+- That gateway was paused, or lost both the log and the other gateways. Either would carry its word.
+- No later poll has given changes yet, and the fault has not been over for 5 s.
+- The poll that is excused only waited, or was told of "another poll of this filter".
+
+A client can't see whether the lease was finishing just then, so the 250 ms remain wider than the bug. A skip or a repeat is never excused.
+
+## Tests
+`TestAFilterGoesOnWithoutAGatewayThatFrozeBeforeItsLastBytes`, in `internal/gateway/filters`, is expected to fail. It can't pass together with `TestNoPollOvertakesAHolderThatMayHaveWritten`.
+`TestAPollMayWaitOnlyForAGatewayThatWentOutOfReachInAPollOfItsFilter`, in `lab/promises`, has a case for each condition above.
+
+## Cost
+None: only the check changed.
+
+## Review
