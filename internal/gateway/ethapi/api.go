@@ -56,6 +56,9 @@ type backend struct {
 // costlyAtOnce bounds one client's costly requests at each source: see share.Work.
 const costlyAtOnce = 8
 
+// fewSubscriptions of one client take some tens of milliseconds to match, even if each wants all of the largest page of events.
+const fewSubscriptions = 32
+
 // largeAtOnce bounds the replies of many megabytes that are being put together.
 const largeAtOnce = 8
 
@@ -113,7 +116,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 	}
 	b.hub = subscriptions.NewHub(subscriptions.Config{
 		Source: b.chain, EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
-		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, Metrics: metrics,
+		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, FewSubscriptions: fewSubscriptions, Metrics: metrics,
 	})
 	reads := rpc.NewServer()
 	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}

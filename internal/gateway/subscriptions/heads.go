@@ -21,6 +21,7 @@ func (h *Hub) Heads(client string, head chain.Head) (*Subscription, error) {
 	if err != nil {
 		return nil, err
 	}
+	h = s.hub
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.heads == nil {

@@ -3,6 +3,7 @@
 //
 // While nobody subscribes, a Hub asks nothing of anybody. Otherwise its cost to other nodes
 // depends on which groups are watched and have new entries, and not on the number of subscriptions.
+// It is up to twice as much while some client has more than a few: see Hub.crowd.
 //
 // A subscription gets every match that was saved after Logs or Heads returned, once, in the order of
 // the log. If it can't go on without a gap, Take returns an error, and never anything more.
@@ -54,7 +55,9 @@ type Config struct {
 	MemoryBytes int
 	// BacklogBytes is the most that may wait for one subscription.
 	BacklogBytes int
-	Metrics      promauto.Factory
+	// FewSubscriptions is how many of a client's subscriptions are served apart from all clients' further ones. If it is 0, all are served together.
+	FewSubscriptions int
+	Metrics          promauto.Factory
 }
 
 // A Hub is safe for concurrent use.
@@ -64,6 +67,12 @@ type Hub struct {
 
 	active   *prometheus.GaugeVec
 	followed prometheus.Counter
+
+	// crowd serves each client's subscriptions beyond its first few, and is nil in a crowd. A match takes time under a hub's lock,
+	// so a client multiplies that time by its number of subscriptions. The crowd has its own lock and followers, and shares only the memory.
+	crowd   *Hub
+	seating sync.Mutex     // is taken last
+	few     map[string]int // how many subscriptions each client has here, and not in the crowd
 
 	// changing is taken before mu to add or close a subscription, so that the followers never wait behind more than one of those.
 	changing sync.Mutex
@@ -75,7 +84,8 @@ type Hub struct {
 
 // NewHub returns a hub without subscriptions.
 func NewHub(config Config) *Hub {
-	return &Hub{
+	h := &Hub{
+		few:    map[string]int{},
 		config: config,
 		memory: share.NewPool(config.MemoryBytes),
 		active: config.Metrics.NewGaugeVec(prometheus.GaugeOpts{
@@ -84,6 +94,35 @@ func NewHub(config Config) *Hub {
 		followed: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "weft_gateway_followed_events_total", Help: "Events fetched to be matched against subscriptions.",
 		}),
+	}
+	if config.FewSubscriptions > 0 {
+		h.crowd = &Hub{config: config, memory: h.memory, active: h.active, followed: h.followed}
+	}
+	return h
+}
+
+// seat returns the hub that is to serve a client's new subscription. If that is h, it is counted until unseat.
+func (h *Hub) seat(client string) *Hub {
+	if h.crowd == nil {
+		return h
+	}
+	h.seating.Lock()
+	defer h.seating.Unlock()
+	if h.few[client] >= h.config.FewSubscriptions {
+		return h.crowd
+	}
+	h.few[client]++
+	return h
+}
+
+func (h *Hub) unseat(client string) {
+	if h.crowd == nil {
+		return
+	}
+	h.seating.Lock()
+	defer h.seating.Unlock()
+	if h.few[client]--; h.few[client] == 0 {
+		delete(h.few, client)
 	}
 }
 

@@ -98,6 +98,7 @@ func (h *Hub) Logs(client string, head chain.Head, query Query) (*Subscription, 
 	if s.Subscription, err = h.newSubscription(client, s.filterBytes()); err != nil {
 		return nil, err
 	}
+	h = s.hub
 	h.changing.Lock()
 	defer h.changing.Unlock()
 	h.mu.Lock()

@@ -34,11 +34,12 @@ type Subscription struct {
 	wakeReader   func() // set while the reader waits
 }
 
+// newSubscription returns one that its own hub must serve, which is h or its crowd.
 func (h *Hub) newSubscription(client string, filterBytes int) (*Subscription, error) {
 	if !h.memory.Take(client, filterBytes) {
 		return nil, ErrNoRoom
 	}
-	return &Subscription{hub: h, client: client, chargedBytes: filterBytes}, nil
+	return &Subscription{hub: h.seat(client), client: client, chargedBytes: filterBytes}, nil
 }
 
 // Take returns up to limit messages, which the caller must not change. If it has neither a message nor
@@ -90,6 +91,7 @@ func (s *Subscription) end(why error) {
 	s.hub.memory.Return(s.client, s.chargedBytes)
 	s.failure, s.ready, s.chargedBytes = why, nil, 0
 	s.leave()
+	s.hub.unseat(s.client)
 	s.wake()
 }
 
