@@ -2,7 +2,7 @@
 //
 // A filter is a query and a cursor; its events stay with the hosts. Up to three gateways, its
 // keepers, have the query in memory. They are chosen by rendezvous hashing of its ID, so every gateway
-// knows them. A gateway that starts takes its copies from the others, and a filter therefore
+// knows them. A gateway takes its copies from the others when it starts, and before one is removed. A filter therefore
 // lasts as long as one of its keepers is running at any time. The cursor is in the sequencers'
 // replicated state, so gateways that can't reach each other still agree on it.
 //
@@ -22,6 +22,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -83,6 +84,7 @@ func (r *Registry) Serve(server *rpc.Server) {
 	protocol.ListFilters.Handle(server, func(_ context.Context, request *protocol.ListFiltersRequest) (*protocol.ListFiltersReply, error) {
 		return &protocol.ListFiltersReply{Filters: r.own.pageAfter(request.After)}, nil
 	})
+	protocol.CopyFilters.Handle(server, r.copyFilters)
 }
 
 func (r *Registry) answer(request *protocol.KeepFilterRequest) *protocol.KeepFilterReply {
@@ -106,7 +108,7 @@ func (r *Registry) Restore(ctx context.Context) {
 	var copying sync.WaitGroup
 	for _, other := range others {
 		copying.Go(func() {
-			if !r.restoreFrom(ctx, other) {
+			if r.restoreFrom(ctx, other, r.keepersOf) != nil {
 				go r.restoreLater(ctx, other.Name)
 			}
 		})
@@ -116,23 +118,42 @@ func (r *Registry) Restore(ctx context.Context) {
 
 func (r *Registry) restoreLater(ctx context.Context, name string) {
 	for wait.For(ctx, restorePause) {
-		if other := r.network.Member(name); other == nil || r.restoreFrom(ctx, other) {
+		if other := r.network.Member(name); other == nil || r.restoreFrom(ctx, other, r.keepersOf) == nil {
 			return
 		}
 	}
 }
 
-func (r *Registry) restoreFrom(ctx context.Context, other *peers.Member) (done bool) {
+// copyFilters answers protocol.CopyFilters.
+func (r *Registry) copyFilters(ctx context.Context, request *protocol.CopyFiltersRequest) (*protocol.CopyFiltersReply, error) {
+	if len(request.From) > 0 {
+		if _, err := r.network.Latest(ctx); err != nil { // which brings the list of nodes up to date
+			return nil, err
+		}
+	}
+	among := slices.DeleteFunc(slices.Clone(r.network.WithRole(cluster.Gateway)), func(m *peers.Member) bool { return !slices.Contains(request.Among, m.Name) })
+	for _, other := range r.network.Others(r.network.WithRole(cluster.Gateway)) {
+		if !slices.Contains(request.From, other.Name) {
+			continue
+		}
+		if err := r.restoreFrom(ctx, other, func(id string) []*peers.Member { return keepersAmong(among, id) }); err != nil {
+			return nil, fmt.Errorf("copying from %s: %w", other.Name, err)
+		}
+	}
+	return &protocol.CopyFiltersReply{Kept: r.own.size()}, nil
+}
+
+func (r *Registry) restoreFrom(ctx context.Context, other *peers.Member, keepersOf func(id string) []*peers.Member) error {
 	isSelf := func(m *peers.Member) bool { return m.Name == r.self }
 	for after := ""; ; {
 		call, cancel := context.WithTimeout(ctx, keeperTimeout)
 		page, err := protocol.ListFilters.Call(call, other.Peer, &protocol.ListFiltersRequest{After: after})
 		cancel()
 		if err != nil || len(page.Filters) == 0 {
-			return err == nil
+			return err
 		}
 		for _, f := range page.Filters {
-			if slices.ContainsFunc(r.keepersOf(f.ID), isSelf) {
+			if slices.ContainsFunc(keepersOf(f.ID), isSelf) {
 				r.own.apply(&protocol.KeepFilterRequest{ID: f.ID, Install: &f, Granted: true})
 			}
 			after = f.ID
@@ -237,7 +258,11 @@ func (r *Registry) tell(keepers []*peers.Member, request *protocol.KeepFilterReq
 
 // keepersOf returns a filter's keepers, in the same order at every gateway.
 func (r *Registry) keepersOf(id string) []*peers.Member {
-	gateways := slices.Clone(r.network.WithRole(cluster.Gateway))
+	return keepersAmong(r.network.WithRole(cluster.Gateway), id)
+}
+
+func keepersAmong(gateways []*peers.Member, id string) []*peers.Member {
+	gateways = slices.Clone(gateways)
 	slices.SortFunc(gateways, func(a, b *peers.Member) int {
 		return cmp.Compare(xxhash.Sum64String(id+a.Name), xxhash.Sum64String(id+b.Name))
 	})

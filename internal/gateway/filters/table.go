@@ -66,6 +66,12 @@ func (t *table) apply(request *protocol.KeepFilterRequest) *protocol.KeepFilterR
 	return reply
 }
 
+func (t *table) size() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.byID)
+}
+
 func (t *table) hasRoom(client string) bool {
 	return fair.HasRoom(t.counts[client], t.limit-len(t.byID))
 }

@@ -12,6 +12,9 @@ var (
 	ListFilters = rpc.Define[ListFiltersRequest, ListFiltersReply](106, "ListFilters", gateway)
 )
 
+// CopyFilters has a gateway take copies from others, before one is removed. It fails unless it has gone through all of theirs.
+var CopyFilters = rpc.Define[CopyFiltersRequest, CopyFiltersReply](104, "CopyFilters", operator)
+
 // Only the leader answers these. The log decides how far each filter has got, so that gateways can't disagree.
 var (
 	// ReadCursor reads from a state that holds all that was saved before the call.
@@ -107,4 +110,16 @@ type ListFiltersRequest struct {
 // A ListFiltersReply is empty at the end.
 type ListFiltersReply struct {
 	Filters []InstalledFilter
+}
+
+// A CopyFiltersRequest names gateways.
+type CopyFiltersRequest struct {
+	From []string
+	// Among are those that stay and run. The gateway takes the filters that it would keep if there were no others.
+	Among []string
+}
+
+// A CopyFiltersReply says how many copies the gateway has afterwards.
+type CopyFiltersReply struct {
+	Kept int
 }

@@ -1757,6 +1757,158 @@ func (z *ContractSize) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CopyFiltersReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Kept"
+	o = append(o, 0x81, 0xa4, 0x4b, 0x65, 0x70, 0x74)
+	o = msgp.AppendInt(o, z.Kept)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyFiltersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Kept":
+			z.Kept, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kept")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopyFiltersReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopyFiltersRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "From"
+	o = append(o, 0x82, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.From)))
+	for za0001 := range z.From {
+		o = msgp.AppendString(o, z.From[za0001])
+	}
+	// string "Among"
+	o = append(o, 0xa5, 0x41, 0x6d, 0x6f, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Among)))
+	for za0002 := range z.Among {
+		o = msgp.AppendString(o, z.Among[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyFiltersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "From":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			if cap(z.From) >= int(zb0002) {
+				z.From = (z.From)[:zb0002]
+			} else {
+				z.From = make([]string, zb0002)
+			}
+			for za0001 := range z.From {
+				z.From[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", za0001)
+					return
+				}
+			}
+		case "Among":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Among")
+				return
+			}
+			if cap(z.Among) >= int(zb0003) {
+				z.Among = (z.Among)[:zb0003]
+			} else {
+				z.Among = make([]string, zb0003)
+			}
+			for za0002 := range z.Among {
+				z.Among[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Among", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyFiltersRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.From {
+		s += msgp.StringPrefixSize + len(z.From[za0001])
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Among {
+		s += msgp.StringPrefixSize + len(z.Among[za0002])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

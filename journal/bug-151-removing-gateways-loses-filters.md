@@ -1,0 +1,23 @@
+# Bug 151: removing or replacing gateways lost filters that were in use
+
+## How it showed
+A tester of the operator's tools added three gateways to three, and then removed the old ones between two polls. 40 of 1,000 filters were "not found", on which viem misses events. No node had failed.
+
+## Cause
+A removal makes other gateways keepers, but only a poll gave them their copies. So each removal could take one of a filter's three.
+
+## Fix
+Before a gateway is removed, `weft node` has each other one that is ready take the copies that it would keep without it, from every gateway that answers (`handOverFilters`, and `CopyFilters`).
+So after each removal a filter has three copies again, or one at every ready gateway, also if the one that goes was down already.
+
+If that fails, and the gateway runs and has copies, the removal is refused. `--force` skips all this, so that nothing can delay shutting out a stolen key.
+
+## Tests
+`TestFiltersOutlastTheRemovalOfTheirKeepers` and `TestAGatewayWithTheLastCopyOfAFilterIsRemovedOnlyByForce`, in `lab/cases/reads`. The tester's program passes in both its forms.
+
+## Cost
+A removal takes a moment longer, and can be refused while gateways can't reach each other. The protocol has one more method.
+
+Commands that remove three gateways at the same time, or with `--force`, can still lose a filter. So does a new address for a network's only gateway, which is a restart.
+
+## Review
