@@ -1,7 +1,7 @@
 # Bug 142: one flipped bit in a node's cluster file gave wrong answers
 
 ## How it showed
-A developer of the hosts went through every file that a host or a relay reads, to see which of the documented wrong answers need no node that computes wrongly. All have checksums but `cluster.json`.
+A developer of the hosts went through every file that a host or a relay reads, to see which of the documented wrong answers need no node that computes wrongly. All that hold data have checksums, but `cluster.json` has none. Two lesser files are [bug 159](bug-159-a-damaged-file-of-options.md).
 With real processes, and one flipped bit in that file:
 
 - A host started on an empty disk with the chain id 31336. It copied a replica, said that it was ready, and stored what `CHAINID` gave it. `eth_getStorageAt` returned that. As a witness it would have stayed in the log.

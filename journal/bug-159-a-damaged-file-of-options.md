@@ -5,16 +5,18 @@ A developer of the hosts flipped one bit in every byte of every file of a small 
 But with 181 of the 3,087 flips in Pebble's `OPTIONS` file the store did not open. A host then sets it aside, even its group's last, and a relay does the same with its archive.
 A running node with such a file could give no copy either, and its scrub found nothing.
 
+The plan of an unfinished copy, `plan.json`, had no checksum either. With a flipped bit in a file's name, a copy that was resumed had a wrong mark of its version, and passed its check.
+
 ## Cause
 That file is text without a checksum. Pebble parses the last one when it opens a database or makes a checkpoint, only to see that the comparer and the merger have the same names as before.
 
 ## Fix
-Those never change here, and a folder's version is marked elsewhere. So `database` gives Pebble an empty file in its place.
+Those never change here, and a folder's version is marked elsewhere. So `database` gives Pebble an empty file in its place. A plan has a checksum, and a copy whose plan is damaged begins again.
 
 ## Tests
-`TestDamagedOptionsCostNeitherTheDatabaseNorItsCopies`, in `internal/platform/database`, and `TestNoFlippedBitBecomesAnAnswer`, in `internal/host/store`, which tries one byte in 23. It was not shown with real processes.
+`TestDamagedOptionsCostNeitherTheDatabaseNorItsCopies`, in `internal/platform/database`, and `TestNoFlippedBitBecomesAnAnswer`, in `internal/host/store`, which tries one byte in 23. `TestDoesNotResumeByADamagedPlan` is in `internal/platform/snapshot`. None of this was shown with real processes.
 
 ## Cost
-None. A copy's file of options is empty until the copy is opened.
+Format: one more field in a plan. A copy's file of options is empty until the copy is opened.
 
 ## Review

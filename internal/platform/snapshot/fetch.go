@@ -62,6 +62,13 @@ func (p Progress) String() string {
 type plan struct {
 	Source string
 	protocol.Snapshot
+	Sum uint64 // of the rest: an empty file, whose name says something, is made without asking the source
+}
+
+func (p plan) sum() uint64 {
+	p.Sum = 0
+	text, _ := json.Marshal(p) // it holds only names and numbers
+	return xxhash.Sum64(text)
 }
 
 // A sourceError is a failure that another source might not have.
@@ -128,7 +135,7 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 		if err != nil {
 			return sourceError{err}
 		}
-		p = &plan{source.Name, *snapshot}
+		p = &plan{Source: source.Name, Snapshot: *snapshot}
 		if err := r.savePlan(p); err != nil {
 			return err
 		}
@@ -187,7 +194,7 @@ func (r *receiver) loadPlan() (p plan) {
 		return plan{}
 	}
 	defer file.Close()
-	if json.NewDecoder(file).Decode(&p) != nil {
+	if json.NewDecoder(file).Decode(&p) != nil || p.Sum != p.sum() {
 		return plan{}
 	}
 	return p
@@ -200,6 +207,7 @@ func (r *receiver) savePlan(p *plan) error {
 	if err := errors.Join(r.fs.RemoveAll(r.dir), r.fs.MkdirAll(r.dir, 0o755), SyncFolder(r.fs, r.fs.PathDir(r.dir))); err != nil {
 		return err
 	}
+	p.Sum = p.sum()
 	return WriteFile(r.fs, r.path(planName), func(w io.Writer) error { return json.NewEncoder(w).Encode(p) })
 }
 

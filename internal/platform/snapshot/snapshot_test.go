@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -79,7 +81,7 @@ func (s *scene) serve(ctx context.Context, env *node.Env) error {
 		if err := db.Flush(); err != nil {
 			return err
 		}
-		return db.Checkpoint(dir)
+		return errors.Join(db.Checkpoint(dir), format.Mark(env.FS, dir, 1))
 	})
 	return nil
 }
@@ -172,4 +174,24 @@ func TestServesNothingOutsideASnapshot(t *testing.T) {
 	if rpc.CodeOf(err) != rpc.Invalid {
 		t.Fatal(err)
 	}
+}
+
+// No other check covers the names and sizes of a copy's files, and a database's version is marked by a name.
+func TestDoesNotResumeByADamagedPlan(t *testing.T) {
+	s := newScene(t)
+	ctx, die := context.WithCancel(t.Context())
+	if _, err := s.fetch(ctx, die); err == nil {
+		t.Fatal("it was not interrupted")
+	}
+	file, err := s.receiver.FS.OpenReadWrite("/copy.part/plan.json", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	plan, err := io.ReadAll(file)
+	must(t, err)
+	_, err = file.WriteAt([]byte{'1' ^ 2}, int64(bytes.Index(plan, []byte("format-1"))+len("format-")))
+	must(t, errors.Join(err, file.Close()))
+	must(t, snapshot.Fetch(t.Context(), s.receiver, s.sources, "/copy", nil))
+	if version, err := format.Of(s.receiver.FS, "/copy"); version != 1 {
+		t.Errorf("the copy has version %d: %v", version, err)
+	}
+	s.check(t, 2)
 }
