@@ -1,17 +1,20 @@
 package node_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
@@ -56,5 +59,36 @@ func TestABadDiskKeepsOnlyASequencerFromANewList(t *testing.T) {
 				t.Errorf("once its disk worked again, it saved version %d", roster.Version)
 			}
 		})
+	}
+}
+
+// The leader's list has the log's name, which must be on the disk first.
+func TestAGatewayThatWaitsForItsDiskIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	leader := c.Start("sequencer-0", idle)
+	protocol.Latest.Handle(leader.Server, func(context.Context, *protocol.None) (*protocol.Head, error) {
+		return &protocol.Head{Roster: 1}, nil
+	})
+	protocol.LatestRoster.Handle(leader.Server, func(context.Context, *protocol.None) (*protocol.Roster, error) {
+		return &protocol.Roster{Log: 1, Version: 1, Nodes: c.File.Nodes}, nil
+	})
+	mended := make(chan struct{})
+	defer close(mended)
+	c.SetFS("gateway-0", errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "label") {
+			<-mended
+		}
+		return nil
+	})))
+	gateway := c.Start("gateway-0", func(ctx context.Context, env *node.Env) error {
+		env.SetReady()
+		env.ReadyWhileLed(ctx)
+		return nil
+	})
+	for deadline := time.Now().Add(30 * time.Second); !strings.HasPrefix(gateway.NotReady(), "no sequencer answers"); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it says %q", gateway.NotReady())
+		}
 	}
 }

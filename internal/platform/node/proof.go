@@ -21,7 +21,9 @@ const (
 	stuckAfter     = 1500 * time.Millisecond
 	showAgainAfter = time.Second
 	askLeaderEvery = time.Second
-	lookEvery      = 250 * time.Millisecond
+	// Latest gives up after 5 s, unless it waits for this node's own disk.
+	leaderOverdue = 6 * time.Second
+	lookEvery     = 250 * time.Millisecond
 )
 
 // Testify answers protocol.AskProof with a proof.
@@ -107,7 +109,9 @@ func (e *Env) ReadyWhileLed(ctx context.Context) {
 		return ""
 	})
 	for pause := askLeaderEvery; wait.For(ctx, pause); {
-		_, err := e.Network.Latest(ctx) // it tries for seconds
+		asking, cancel := context.WithTimeout(ctx, leaderOverdue)
+		_, err := e.Network.Latest(asking)
+		cancel()
 		pause = askLeaderEvery
 		if unled.Store(err != nil); err != nil {
 			pause = askLeaderEvery / 50

@@ -12,6 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -23,7 +26,7 @@ const (
 	pageTimeout  = 5 * time.Second
 	// A host needs a moment to store its newest entries and to read a page.
 	hostPatience = 250 * time.Millisecond
-	// maxLag is how long the new group may take to reach the log's end. After the
+	// maxLag is how long the new group may take to reach the log's end, besides the round trips. After the
 	// switch, the range's transactions would wait about as long.
 	maxLag       = 300 * time.Millisecond
 	maxPageCodes = 32
@@ -122,12 +125,23 @@ func keepPace(ctx context.Context, n *peers.Network, move *protocol.MoveState) (
 		if move.Phase != protocol.Copying {
 			return head.Position, nil
 		}
-		asked := time.Now()
-		_, err = peers.Ask(ctx, n.Hosts(move.To), protocol.Digest, &protocol.DigestRequest{At: head.Position}, peers.Patience)
-		if err != nil || time.Since(asked) < maxLag {
+		took, err := awaitStored(ctx, n, move.To, head.Position)
+		if err != nil || took < maxLag {
+			return head.Position, err
+		}
+		// Now the answer is at hand, so it takes only a round trip. The host had needed another, to its relay.
+		roundTrip, err := awaitStored(ctx, n, move.To, head.Position)
+		if err != nil || took < maxLag+2*roundTrip {
 			return head.Position, err
 		}
 	}
+}
+
+// awaitStored returns how long it took to hear that a group has stored a position.
+func awaitStored(ctx context.Context, n *peers.Network, g entry.Group, p entry.Position) (time.Duration, error) {
+	asked := time.Now()
+	_, err := peers.Ask(ctx, n.Hosts(g), protocol.Digest, &protocol.DigestRequest{At: p}, peers.Patience)
+	return time.Since(asked), err
 }
 
 // scan reads the page at the move's cursor. The values are as of a position, and so are witnesses.
@@ -138,8 +152,9 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 		return nil, err
 	}
 	page := &protocol.MovePage{After: move.Last, Scanned: move.Scanned, Start: move.Next, Next: found.Next}
+	var hashes []common.Hash
 	for i, k := range found.Keys {
-		if !move.Range.Contains(k.Address) || len(page.Code) == maxPageCodes {
+		if !move.Range.Contains(k.Address) || len(hashes) == maxPageCodes {
 			page.Next = &k
 			break
 		}
@@ -148,15 +163,28 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 		}
 		page.Claims = append(page.Claims, entry.Claim{Key: k, Witness: entry.Witness{Value: found.Values[i], AsOf: at}})
 		if copying && k.Kind == entry.Code {
-			code, err := peers.Ask(ctx, n.Hosts(group), protocol.Code, &protocol.CodeRequest{Hash: found.Values[i]}, peers.Patience)
-			if err != nil {
-				return nil, err
-			}
-			page.Code = append(page.Code, code.Code)
+			hashes = append(hashes, found.Values[i])
 		}
 	}
 	if page.Next != nil && !move.Range.Contains(page.Next.Address) {
 		page.Next = nil
 	}
-	return page, nil
+	page.Code, err = fetchCode(ctx, n, group, hashes)
+	return page, err
+}
+
+// fetchCode asks for all at once, because the page's witnesses are good for only two seconds.
+func fetchCode(ctx context.Context, n *peers.Network, g entry.Group, hashes []common.Hash) ([][]byte, error) {
+	code := make([][]byte, len(hashes))
+	var calls errgroup.Group
+	for i, hash := range hashes {
+		calls.Go(func() error {
+			reply, err := peers.Ask(ctx, n.Hosts(g), protocol.Code, &protocol.CodeRequest{Hash: hash}, hostPatience)
+			if err == nil {
+				code[i] = reply.Code
+			}
+			return err
+		})
+	}
+	return code, calls.Wait()
 }

@@ -1,7 +1,7 @@
-# Bug 165: a change of the list of nodes stopped a node whose disk was full or hung
+# Bug 160: a change of the list of nodes stopped a node whose disk was full or hung
 
 ## How it showed
-A tester of the core's promises suspected it from the code, and a developer of the hosts showed it on real processes. A gateway, which stores nothing that it needs, served well with such a disk until another node was removed.
+A tester of the core's promises suspected it from the code, and a tester of the operator's tools and a developer of the hosts each showed it on real processes. The commit of the fix calls it bug 165. A gateway, which stores nothing that it needs, served well with such a disk until another node was removed.
 With a full disk it then exited. With one that hung it finished no more transactions, for as long as the disk hung, and its `/readyz` still said that it was ready.
 
 ## Cause
@@ -11,6 +11,7 @@ A node saved each new list in its folder's label before it used it, under the lo
 A node waits a quarter of a second for its label. Then it goes by the new list all the same, and tries to save that every second (`remember`, in `platform/node/label.go`). If it crashes first, it comes back with an old list, as from an old disk.
 
 It still waits for the disk where the label must come first: for the log's name, for a change of its own quarantine, and always in a sequencer.
+A gateway that waits there is no longer ready, since its question to the leader now has a deadline of its own.
 
 ## Tests
 `TestABadDiskKeepsOnlyASequencerFromANewList`, in `internal/platform/node`, and with real processes `TestAGatewayWithABadDiskFollowsTheListOfNodes`, in `lab/cases/disks`.

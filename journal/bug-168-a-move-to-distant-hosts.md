@@ -1,0 +1,21 @@
+# Bug 168: a move never ended if its hosts were far from the leader
+
+## How it showed
+A tester of the core's promises suspected it from the code, and a developer of the hosts showed it on real processes. With a round trip of 320 ms from the leader, the move of one contract had copied no key after a minute.
+With 160 ms, neither had that of a range with a hundred contracts. The leader logged "a move is held up" every five seconds. `--rtt` allows only 20 ms, so no test had met it.
+
+## Cause
+- Before each page the leader waits until the new group is within 300 ms of the log's end. It counted the round trips of its own question as lag.
+- It fetched the code of a page's 32 contracts one after another. By then the page's witnesses were too old, or its five seconds were over.
+
+## Fix
+After a slow answer the leader asks again, which now takes only a round trip, and allows for two of those. It fetches a page's code all at once. Both are in `sequencer/mover`.
+
+## Test
+`TestAMoveEndsThoughItsHostsAreFarFromTheLeader`, in `lab/cases/hosts`, has both cases.
+
+## Cost
+A new group that answers every call slowly may be further behind at the switch, by twice that delay. A page still has to reach the log within the two seconds for which a witness is good, so hosts must be within about 0.4 s of the leader.
+That limit is by reckoning, and was not measured.
+
+## Review
