@@ -12,8 +12,19 @@ It says that it is down only if history fails too, and says why. A group that ha
 
 ## Still open without history
 Such a network has nowhere to get what was pruned: `TestWithoutHistoryAGroupOutlivesAllButAnOldDisk`, which is expected to fail. No fix is possible there.
-A host may return with a disk of any age, and then needs every entry since. Some node would have to keep all entries for ever, which is what history is.
-To keep them only while a host is away does not cover an old copy of a disk, and one dead host would at last fill the relays' disks and stop the network.
+
+Say that one host stays away while its group goes on. What the group does meanwhile must be kept somewhere besides its two other disks, or it is lost with them. A network without history has three choices:
+
+1. Keep all of it until that host returns or is removed. No disk has room for that, and an old copy of a disk may be from any time. To keep it all is what history is.
+2. Stop the group when the room runs out. Then one dead host stops it, which breaks the promise that a minority may fail.
+3. Drop it at some point. That is what happens, and `retentionSeconds` is that point.
+
+A second developer looked for a way round this.
+- *Relays keep a group's entries for every listed host, up to some number of bytes.* That only moves the point, as a longer retention does. And each pruning copies all that it spares, so it would cost more than a longer retention.
+- *Another group's hosts, or the relays, take a copy of the state in place of the absent host.* That is a fourth replica on a machine that was not sized for it. `weft node replace` does it on one that is.
+- *The state is put together from what others have.* Other groups store only their own keys, and relays only code and nonces. After the pruning no node has the lost values, nor the transactions that made them.
+
+The host with the old disk gives no wrong answer meanwhile. It says that it is down, and `weft status` has named it since it went away.
 
 ## Tests
 `TestAGroupThatTheLogNoLongerReachesTurnsToHistory` and `TestAStrandedHostSaysWhyHistoryIsOfNoHelp`, in `internal/host`. With real processes,

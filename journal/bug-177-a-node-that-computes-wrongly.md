@@ -1,0 +1,39 @@
+# Bug 177: a node that computes wrongly answers before it is caught
+
+**Open,** and outside the fault model: nodes crash, pause and have bad disks, but here one's program, processor or memory is wrong. It is from the inventory of documented limits.
+[Bug 108](bug-108-history-keeps-what-it-sealed.md) is history's side of it.
+
+## How it shows
+- A host gives wrong values until it is outvoted, which takes about 4 s, or for as long as its replicas are away. A witness that it gave meanwhile stays in the log. A replica that has copied it votes with it.
+- A gateway or lane gives a wrong receipt. [Quarantine](../docs/quarantine.md) follows within seconds, and a later entry may have used the output by then.
+- A fault of the compiled traces passes until a sample finds it.
+- A release that changes the log's rules without saying so forks the log, and hosts may run a few batches of the wrong side before they stop.
+
+## What of it a disk could cause
+That part is inside the model, so a developer of the hosts looked for it in every file that a host or a relay reads.
+
+| File | What a flipped bit does |
+|---|---|
+| `cluster.json` | It gave all of these but the third: wrong values, wrong witnesses and a fork. That is mended: [bug 142](bug-142-a-damaged-cluster-file.md) |
+| Tables and blob files | Each block has a checksum, so the read fails. A copy is read through before it is used: [bug 1](bug-01-copies-spread-damage.md) |
+| The catalog | It is set right, or the database goes back to an older state, which is like an old disk |
+| Pebble's options, and the plan of a copy | It gave no wrong answer, but could cost a store. That is mended: [bug 159](bug-159-a-damaged-file-of-options.md) |
+| `label`, `reached` | Each has a checksum, and counts as missing |
+| Certificates | The node does not start, or nobody talks to it |
+| The program itself | This bug. Keep it on a file system with checksums |
+
+An old disk holds a true prefix of the log's results, and a host answers only for the positions that it has. One from a lost branch of the log [is refused](bug-06-a-log-that-has-gone-back-is-continued.md).
+
+One bit was flipped in each of the 13,000 bytes of a small store, and no answer was wrong (`TestNoFlippedBitBecomesAnAnswer`; for relays, `TestADamagedArchiveGivesNoWrongAnswer`).
+Then, on real processes under `weft-lab review load`, 150 bits were flipped within two minutes in the files of four hosts, a relay and a sequencer's archive, running or stopped. Two of the hosts were of one group.
+All 15,940 receipts and 23,148 reads were right, every node was ready again at the end, and `weft verify` found no mismatch.
+
+## Why the rest stays
+A node can't tell that it has computed wrongly. Only another's result shows it, so each witness, read and receipt would have to wait for a second node.
+For hosts that breaks another promise: a group goes on while one of its hosts does. It would not help against a wrong release either, which is wrong on all of them.
+For receipts it is the round trip through the hosts, and then a paused group would hold up every transaction that was already saved for it, and all that follow those.
+
+## Test
+`TestAHostThatHasComputedWronglyGivesNoWitness`, in `internal/host`, which is expected to fail. That such a node is caught is shown by `TestAnOutvotedHostRebuilds`, `TestPlantedWrongRun` and `TestASequencerThatDerivesAnotherLogStops`.
+
+## Review
