@@ -26,6 +26,19 @@ On real processes the longest wait is now 0.1 s.
 A flood that outlasts an outage is held back later: only once the group has worked off the outage. At twice the hosts' speed, with two stalls of 6 s, they caught up after 94 s.
 A gateway that has given the group no work during the outage knows nothing of it, and takes the backlog for an overload. So does any after a shorter stall. No format changes.
 
+## What is left, and attempts that failed
+
+A gateway that has not seen a long stall still takes a dear backlog for an overload. All that it sees is a group which gets through fewer entries than now come, and a flood looks the same until the group has reached the new ones.
+Two fixes were built. Each passes the test that is expected to fail, with waits of 1.5 ms in place of 9 s, and every other test of the brakes that was run. But each brings [bug 68](bug-68-calls-that-need-no-witness.md) back, which delays everybody who uses that group, so both were left out.
+
+| On the scripted network | The hosts' worst lag under a flood at three times their speed, through four gateways in turn | At four times, after a stall of 2 s |
+|---|---|---|
+| As it is | 7 s | 9 s |
+| A standstill of half a second counts as an outage | 41 s | 34 s |
+| A gateway that was idle spares whatever is in the log already | 33 s | 9 s |
+
+Hosts could instead say where their last outage ended. That was not built. It needs a host to tell a pause or a hanging disk from being swamped, and would still leave the short stall, as in the last column.
+
 ## Review
 
 What "Cost" says of an idle gateway and of a short stall is still open. On the scripted network, first transactions then wait for 9 s: `TestNoGatewayTakesADearBacklogForAnOverload` is marked as expected to fail.
