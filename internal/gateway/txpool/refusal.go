@@ -90,6 +90,11 @@ func (p *Pool) findOriginal(j *job) {
 
 // checkFunds refuses a transfer that the sender can't afford at the end of the log. A witness may be out of date.
 func (p *Pool) checkFunds(j *job) {
+	if j.tx.Nonce > 0 && !j.sender.known { // until then any nonce passes for the next
+		p.probe(j.sender)
+		p.awaitProbe(j)
+		return
+	}
 	if j.sender.first().tx.Nonce < j.tx.Nonce || !j.sender.isNext(j) { // an earlier transaction may yet bring the money
 		p.rest(j, forSender)
 		p.watchSender(j.sender)
