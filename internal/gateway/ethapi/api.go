@@ -74,13 +74,17 @@ func (b *backend) awaitRoom(ctx context.Context) error {
 	return b.large.Take(ctx, identity.Of(ctx))
 }
 
-// largeOutputBytes is how much a call may return without a turn.
-const largeOutputBytes = 256 << 10
+// largeJSONBytes is how long the reply to a call may be, and still be encoded at once.
+const largeJSONBytes = 64 << 10
 
-// awaitEncoding takes a turn if a call has much output, of which encoding makes ten copies. The caller waits for nothing afterwards.
-func (b *backend) awaitEncoding(ctx context.Context, outputBytes int) error {
-	if outputBytes <= largeOutputBytes {
+// awaitEncoding comes before a call's result is encoded, which may take far longer than its run, and makes many copies. If that is large,
+// it waits until the client has paid for what it has reserved, and then takes a turn. The caller waits for nothing afterwards.
+func (b *backend) awaitEncoding(ctx context.Context, jsonBytes int) error {
+	if jsonBytes <= largeJSONBytes {
 		return nil
+	}
+	if err := b.awaitDebt(ctx); err != nil {
+		return err
 	}
 	return b.largeOutputs.Take(ctx, identity.Of(ctx))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -50,11 +51,12 @@ type block struct {
 	TotalDifficulty hexutil.Uint64 `json:"totalDifficulty"`
 }
 
-func newHeader(b *chain.Span) header {
-	h := b.Ancestry.Header()
+func newHeader(b *chain.Span) header { return headerOf(b.Ancestry.Header(), b.Ancestry.Hash(), b.Last) }
+
+func headerOf(h *types.Header, hash common.Hash, last entry.Position) header {
 	return header{
-		Number: hexutil.Uint64(b.Number), Hash: b.Ancestry.Hash(), ParentHash: h.ParentHash, Timestamp: hexutil.Uint64(h.Time),
-		LastPosition: hexutil.Uint64(b.Last), GasLimit: hexutil.Uint64(h.GasLimit),
+		Number: hexutil.Uint64(h.Number.Uint64()), Hash: hash, ParentHash: h.ParentHash, Timestamp: hexutil.Uint64(h.Time),
+		LastPosition: hexutil.Uint64(last), GasLimit: hexutil.Uint64(h.GasLimit),
 		TransactionsRoot: h.TxHash, ReceiptsRoot: h.ReceiptHash, UnclesHash: h.UncleHash,
 		WithdrawalsRoot: *h.WithdrawalsHash, RequestsHash: *h.RequestsHash,
 	}

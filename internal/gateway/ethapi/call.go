@@ -27,6 +27,9 @@ import (
 // codeReverted is go-ethereum's error code for a revert, whose bytes are the error's data.
 const codeReverted = 3
 
+// maxReasonBytes bounds the reason in a revert's message, where JSON may make six bytes of one. Its data is whole.
+const maxReasonBytes = 4 << 10
+
 // callArgs is an unsigned transaction. It may have any prices, as a signed one may, since gas is free.
 // As in go-ethereum, a call has its sender's nonce, whichever it names.
 type callArgs struct {
@@ -149,7 +152,7 @@ func failure(result *evm.Result) error {
 	}
 	message := result.Err.Error()
 	if reason, err := abi.UnpackRevert(result.Output); err == nil {
-		message += ": " + reason
+		message += ": " + reason[:min(len(reason), maxReasonBytes)]
 	}
 	return &jsonrpc.Error{Code: codeReverted, Message: message, Data: hexutil.Encode(result.Output)}
 }
@@ -170,7 +173,7 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
-	if err := e.awaitEncoding(ctx, len(result.Output)); err != nil {
+	if err := e.awaitEncoding(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
 	return result.Output, failure(result)
@@ -179,7 +182,25 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 // EstimateGas gives enough for this second and the next. Many contracts do more
 // in the first call of a second, and the transaction may land on either side.
 func (e eth) EstimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
-	return whileLatest(r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
+	gas, err := whileLatest(r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
+	return gas, e.worded(ctx, err)
+}
+
+// A failedRun is the error of an estimate, until it is worded.
+type failedRun struct{ *evm.Result }
+
+func (f failedRun) Error() string { return f.Err.Error() }
+
+// worded turns a failedRun into what the client gets. The caller waits for nothing afterwards.
+func (b *backend) worded(ctx context.Context, err error) error {
+	run, ok := errors.AsType[failedRun](err)
+	if !ok {
+		return err
+	}
+	if err := b.awaitEncoding(ctx, 2*len(run.Output)); err != nil {
+		return err
+	}
+	return failure(run.Result)
 }
 
 func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
@@ -220,7 +241,7 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 		if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 			return 0, nil, err
 		}
-		return 0, failure(result), nil
+		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
 	}
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
 	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most

@@ -47,12 +47,12 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 		gas = new(hexutil.Uint64)
 		lookups.Go(func() (err error) {
 			defer survive(&err)
-			*gas, err = e.EstimateGas(ctx, args.callArgs, nil, nil, nil)
+			*gas, err = whileLatest(nil, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args.callArgs, nil, nil, nil) })
 			return err
 		})
 	}
 	if err := lookups.Wait(); err != nil {
-		return nil, err
+		return nil, e.worded(ctx, err)
 	}
 	tx, err := args.unsigned(e.chainID, uint64(*nonce), uint64(*gas))
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -15,6 +16,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -24,8 +26,14 @@ import (
 // maxSimulatedBlocks is the standard's. The calls are bounded by their gas: together they get as much as one eth_call.
 const maxSimulatedBlocks = 256
 
-// simulatedBlockBytes is about the JSON of an empty one.
-const simulatedBlockBytes = 1536
+const (
+	// These are about the JSON of an empty block, and of a call without output or logs.
+	simulatedBlockBytes = 1536
+	simulatedCallBytes  = 256
+	// simulatedBlockCost is about the time that it takes to make one. That needs no core of the calls', so beyond freeSimulatedBlocks it is paid for first.
+	simulatedBlockCost  = 20 * time.Microsecond
+	freeSimulatedBlocks = 16
+)
 
 // The error codes of eth_simulateV1.
 const (
@@ -73,11 +81,13 @@ type simulator struct {
 	base chain.Point
 	view *dryrun.View
 
-	changes stateOverrides // by the overrides and the calls so far
-	place   entry.Place    // of the last block
-	blocks  []*simulatedBlock
-	gas     uint64 // that is left
-	bytes   int    // of the outputs so far
+	changes   stateOverrides // by the overrides and the calls so far
+	place     entry.Place    // of the last block
+	hash      common.Hash    // likewise
+	blocks    []*simulatedBlock
+	gas       uint64 // that is left
+	bytes     int    // of the outputs so far
+	jsonBytes int    // of the reply so far
 }
 
 func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
@@ -95,17 +105,13 @@ func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]
 	parent := at.Ancestry.Header()
 	s := &simulator{
 		backend: e.backend, args: &args, head: head, base: at, view: e.runner.At(at.Position), changes: stateOverrides{}, gas: e.limits.CallGas,
-		place: entry.Place{Position: at.Position, Block: parent.Number.Uint64(), Time: parent.Time, Ancestry: at.Ancestry},
+		place: entry.Place{Position: at.Position, Block: parent.Number.Uint64(), Time: parent.Time, Ancestry: at.Ancestry}, hash: at.Ancestry.Hash(),
 	}
 	for _, b := range args.BlockStateCalls {
 		if err := errors.Join(b.BlockOverrides.check(), b.StateOverrides.check()); err != nil {
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", err)
 		}
-		before := len(s.blocks)
-		if err := s.begin(&b.BlockOverrides); err != nil {
-			return nil, err
-		}
-		if err := share.Reserve(ctx, simulatedBlockBytes*(len(s.blocks)-before)); err != nil {
+		if err := s.begin(ctx, &b.BlockOverrides); err != nil {
 			return nil, err
 		}
 		s.changes.add(b.StateOverrides)
@@ -115,11 +121,26 @@ func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]
 			}
 		}
 	}
-	return s.blocks, e.awaitEncoding(ctx, s.bytes)
+	return s.blocks, e.awaitEncoding(ctx, s.jsonBytes)
+}
+
+func (s *simulator) reserve(ctx context.Context, jsonBytes int) error {
+	s.jsonBytes += jsonBytes
+	return share.Reserve(ctx, jsonBytes)
+}
+
+// payForBlocks comes before so many more are made.
+func (s *simulator) payForBlocks(ctx context.Context, more int) error {
+	if len(s.blocks)+more > freeSimulatedBlocks {
+		if err := s.work.Pay(ctx, identity.Of(ctx), time.Duration(more)*simulatedBlockCost); err != nil {
+			return err
+		}
+	}
+	return s.reserve(ctx, more*simulatedBlockBytes)
 }
 
 // begin adds a block, by default a second after the last, and empty blocks for any numbers that it skips.
-func (s *simulator) begin(o *blockOverrides) error {
+func (s *simulator) begin(ctx context.Context, o *blockOverrides) error {
 	number, time := s.place.Block+1, s.place.Time+1
 	if o.Number != nil {
 		number = uint64(*o.Number)
@@ -135,12 +156,17 @@ func (s *simulator) begin(o *blockOverrides) error {
 	case number-s.place.Block > uint64(maxSimulatedBlocks-len(s.blocks)):
 		return jsonrpc.Errorf(codeOverLimit, "too many blocks: at most %d can be simulated", maxSimulatedBlocks)
 	}
+	if err := s.payForBlocks(ctx, int(number-s.place.Block)); err != nil {
+		return err
+	}
 	for p := &s.place; p.Block < number; {
 		if p.Block++; p.Block == number {
 			p.Time = time
 		}
 		p.Ancestry = p.Ancestry.Next(p.Time)
-		h := newHeader(&chain.Span{Number: p.Block, Time: p.Time, Ancestry: p.Ancestry, Last: p.Position})
+		next := entry.HeaderAfter(s.hash, p.Block, p.Time)
+		s.hash = next.Hash()
+		h := headerOf(next, s.hash, p.Position)
 		s.blocks = append(s.blocks, &simulatedBlock{block: block{header: h, Transactions: []any{}}, Calls: []simulatedCall{}})
 	}
 	return nil
@@ -175,7 +201,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if s.gas, s.bytes = s.gas-result.GasUsed, s.bytes+len(result.Output); s.bytes > limits.ListBytes/4 { // a revert's are in hex, twice
 		return jsonrpc.Errorf(codeOverLimit, "the calls return more than %d bytes", limits.ListBytes/4)
 	}
-	if err := chain.ReserveReceipt(ctx, result.Output, result.Logs); err != nil {
+	if err := s.reserve(ctx, simulatedCallBytes+chain.ReceiptBytes(result.Output, result.Logs)); err != nil {
 		return err
 	}
 	s.changes.apply(&message, result)
@@ -234,7 +260,7 @@ func (s *simulator) report(tx *types.Transaction, from common.Address, result *e
 	}
 	b.Calls, b.TotalGasUsed = append(b.Calls, call), b.TotalGasUsed+call.GasUsed
 	if s.args.ReturnFullTransactions {
-		b.Transactions = append(b.Transactions, describe(tx, from, &place))
+		b.Transactions = append(b.Transactions, describe(tx, from, nil).placed(&place, b.Hash))
 	} else {
 		b.Transactions = append(b.Transactions, tx.Hash())
 	}

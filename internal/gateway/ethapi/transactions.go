@@ -68,10 +68,15 @@ func describe(signed *types.Transaction, sender common.Address, place *entry.Pla
 		tx.FeeCap, tx.TipCap, tx.GasPrice = (*hexutil.Big)(signed.GasFeeCap()), (*hexutil.Big)(signed.GasTipCap()), new(hexutil.Big)
 	}
 	if place != nil {
-		tx.BlockHash, tx.BlockNumber = new(place.Ancestry.Hash()), new(hexutil.Uint64(place.Block))
-		tx.BlockTimestamp = new(hexutil.Uint64(place.Time))
-		tx.Index, tx.Position = new(hexutil.Uint64(place.Index)), new(hexutil.Uint64(place.Position))
+		return tx.placed(place, place.Ancestry.Hash())
 	}
+	return tx
+}
+
+func (tx *transaction) placed(place *entry.Place, block common.Hash) *transaction {
+	tx.BlockHash, tx.BlockNumber = &block, new(hexutil.Uint64(place.Block))
+	tx.BlockTimestamp = new(hexutil.Uint64(place.Time))
+	tx.Index, tx.Position = new(hexutil.Uint64(place.Index)), new(hexutil.Uint64(place.Position))
 	return tx
 }
 

@@ -58,6 +58,11 @@ func header(parent common.Hash, number, time uint64) *types.Header {
 	return h
 }
 
+// HeaderAfter returns the header of any block but block 0. It spares whoever makes many in a row the walk that an Ancestry takes for each.
+func HeaderAfter(parent common.Hash, number, time uint64) *types.Header {
+	return header(parent, number, time)
+}
+
 // Next returns the ancestry of the following block, which has the given time.
 func (a Ancestry) Next(time uint64) Ancestry {
 	l := a.decode()

@@ -1,0 +1,21 @@
+# Bug 166: cheap calls that reverted with much data held up other clients
+
+## How it showed
+A tester of clients' tools sent 900 calls or estimates a second that reverted with 256 or 800 KB. Another client waited for up to 9 s, and the gateway took up to 2.7 GB.
+
+## Cause
+The run is short, and the reply was encoded afterwards. That was charged, but calls never waited for their client's debt. A call took a turn only above 256 KiB, and an estimate never did.
+The whole reason was in the error's message too, where JSON makes six bytes of a control character.
+
+## Fix
+A call, estimate, filled transaction or simulation whose reply has over 64 KiB waits for its client's debt, and then for a turn (`awaitEncoding`). An estimate's error is worded only after that, and after its method's other waits (`worded`).
+A message has only the first 4 KiB of a reason. The error's `data` is whole.
+
+## Tests
+`TestAnEstimateThatRevertsWithMuchDataWaitsForItsClientsDebt` and `TestARevertsMessageHasOnlyTheStartOfALongReason`, in `internal/gateway/ethapi`.
+In the tester's floods the other client's longest wait is now 77 ms, and the gateway's peak 1.3 GB.
+
+## Cost
+A call that returns over 32 KiB waits for its client's earlier costly reads, its searches of logs included. One client gets about 60 MB of such output a second from a gateway. No format or message changed.
+
+## Review
