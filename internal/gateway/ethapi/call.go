@@ -54,9 +54,24 @@ type simulation struct {
 	env       evm.Env
 	message   evm.Message
 	overrides stateOverrides
+	// findBlock is set while env is a later block's than that of at. Only a run that has not looked at its block may then count.
+	findBlock func() (chain.Point, error)
 }
 
 func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (*simulation, error) {
+	if ref := orLatest(r); ref.kind == byPosition && block == nil {
+		head, p, err := b.positionOf(ctx, ref)
+		if err != nil {
+			return nil, err
+		}
+		if p != 0 && p == head.Position && p <= head.Sealed { // the network is quiet, and may have been for longer than relays keep blocks
+			s, err := b.simulateAt(ctx, args, head, head.Point(), overrides, nil)
+			if err == nil {
+				s.findBlock = func() (chain.Point, error) { return b.chain.PointAt(ctx, head, p) }
+			}
+			return s, err
+		}
+	}
 	head, at, err := b.point(ctx, orLatest(r))
 	if err != nil {
 		return nil, err
@@ -84,7 +99,7 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 	if nonce := s.overrides[args.From].Nonce; nonce != nil {
 		s.message.Nonce = uint64(*nonce)
 	} else if args.To == nil { // the nonce decides the contract's address
-		s.message.Nonce, err = b.nonce(ctx, head, at, args.From, false)
+		s.message.Nonce, err = b.nonce(ctx, head, at.Position, args.From, false)
 	}
 	return s, err
 }
@@ -120,11 +135,20 @@ func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 }
 
 func (s *simulation) run(ctx context.Context) (*evm.Result, error) {
-	return s.backend.withTrueNonces(ctx, s.at, s.overrides, func() (*evm.Result, error) {
+	result, err := s.backend.withTrueNonces(ctx, s.at, s.overrides, func() (*evm.Result, error) {
 		return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 			return machine.Run(env, &s.message, overridden{state, s.overrides})
 		})
 	})
+	if err != nil || s.findBlock == nil || !result.ReadNumber && !result.ReadTime {
+		return result, err
+	}
+	at, err := s.findBlock()
+	if err != nil {
+		return nil, err
+	}
+	s.env, s.findBlock = evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, nil
+	return s.run(ctx)
 }
 
 // withTrueNonces runs again whenever a run has used the nonce of a sender that has been given code.

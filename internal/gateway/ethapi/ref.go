@@ -145,6 +145,17 @@ func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at ch
 	return head, at, err
 }
 
+// positionOf is point for a read that needs no block. Only history may still have the block of a position, even of the log's last.
+func (b *backend) positionOf(ctx context.Context, r blockRef) (chain.Head, entry.Position, error) {
+	if r.kind != byPosition {
+		head, at, err := b.point(ctx, r)
+		return head, at.Position, err
+	}
+	p := entry.Position(r.value)
+	head, err := b.chain.HeadFor(ctx, p)
+	return head, p, cmp.Or(err, head.Has(p))
+}
+
 // pointBefore returns the state just before a block's transaction.
 func (b *backend) pointBefore(ctx context.Context, r blockRef, index uint64) (chain.Head, chain.Point, error) {
 	if r.kind == byPosition || r.kind == pending {

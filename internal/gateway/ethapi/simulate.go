@@ -218,7 +218,7 @@ func (s *simulator) message(ctx context.Context, args *txArgs) (message evm.Mess
 	}
 	if known := s.changes[args.From].Nonce; known != nil {
 		message.Nonce = uint64(*known)
-	} else if message.Nonce, err = s.nonce(ctx, s.head, s.base, args.From, false); err != nil {
+	} else if message.Nonce, err = s.nonce(ctx, s.head, s.base.Position, args.From, false); err != nil {
 		return message, err
 	}
 	if !s.args.Validation {

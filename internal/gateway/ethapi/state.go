@@ -14,11 +14,11 @@ import (
 
 func (b *backend) get(ctx context.Context, key entry.Key, r *blockRef) (common.Hash, error) {
 	return whileLatest(r, func() (common.Hash, error) {
-		_, at, err := b.point(ctx, orLatest(r))
+		_, at, err := b.positionOf(ctx, orLatest(r))
 		if err != nil {
 			return common.Hash{}, err
 		}
-		return b.runner.At(at.Position).Get(ctx, key)
+		return b.runner.At(at).Get(ctx, key)
 	})
 }
 
@@ -38,18 +38,18 @@ func (e eth) GetStorageAt(ctx context.Context, address common.Address, slot stri
 
 func (e eth) GetCode(ctx context.Context, address common.Address, r *blockRef) (hexutil.Bytes, error) {
 	return whileLatest(r, func() (hexutil.Bytes, error) {
-		_, at, err := e.point(ctx, orLatest(r))
+		_, at, err := e.positionOf(ctx, orLatest(r))
 		if err != nil {
 			return nil, err
 		}
-		return e.runner.At(at.Position).Code(ctx, address)
+		return e.runner.At(at).Code(ctx, address)
 	})
 }
 
 func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r *blockRef) (hexutil.Uint64, error) {
 	return whileLatest(r, func() (hexutil.Uint64, error) {
 		ref := orLatest(r)
-		head, at, err := e.point(ctx, ref)
+		head, at, err := e.positionOf(ctx, ref)
 		if err != nil {
 			return 0, err
 		}
@@ -59,8 +59,8 @@ func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r 
 }
 
 // nonce asks an address's group only if it has never sent, and may be a contract. A new account's first transaction must not wait for that group.
-func (b *backend) nonce(ctx context.Context, head chain.Head, at chain.Point, address common.Address, pending bool) (uint64, error) {
-	sent, next, err := b.chain.Sent(ctx, head, address, at.Position)
+func (b *backend) nonce(ctx context.Context, head chain.Head, at entry.Position, address common.Address, pending bool) (uint64, error) {
+	sent, next, err := b.chain.Sent(ctx, head, address, at)
 	switch {
 	case err != nil:
 		return 0, err
@@ -70,11 +70,11 @@ func (b *backend) nonce(ctx context.Context, head chain.Head, at chain.Point, ad
 	if next > 0 {
 		return sent, nil
 	}
-	if at.Position == head.Position {
+	if at == head.Position {
 		if unused, err := b.chain.IsUnused(ctx, address); unused || err != nil {
 			return 0, err
 		}
 	}
-	nonce, err := b.runner.At(at.Position).Get(ctx, entry.Key{Address: address, Kind: entry.Nonce})
+	nonce, err := b.runner.At(at).Get(ctx, entry.Key{Address: address, Kind: entry.Nonce})
 	return nonce.Big().Uint64(), err
 }

@@ -204,7 +204,7 @@ func (b *backend) addNonces(ctx context.Context, at entry.Position, overrides st
 		return err
 	}
 	for _, address := range addresses {
-		nonce, err := b.nonce(ctx, head, chain.Point{Position: at}, address, false)
+		nonce, err := b.nonce(ctx, head, at, address, false)
 		if err != nil {
 			return err
 		}
