@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -79,26 +80,15 @@ func (c *Chain) hasStalled(g entry.Group, sentAt *time.Time) bool {
 // rebuild takes a group's events from the outcomes of its entries. Another participant
 // has each of those, or else some host recomputes it.
 func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest, charged bool) (*protocol.LogsReply, error) {
-	ctx, endTurn := context.WithCancel(ctx)
-	defer endTurn()
-	if err := c.rebuilding.Take(ctx, identity.Of(ctx)); err != nil {
-		return nil, err
-	}
 	page := new(protocol.LogsReply)
 	for after, bytes := request.First-1, 0; after < request.Last; {
-		listed, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, slowPatience)
-		if err != nil {
-			return nil, err
+		release, ok := share.HoldSpare(ctx, bytes) // while it waits for its next turn
+		if !ok {
+			page.Next = after + 1
+			return page, nil
 		}
-		if charged {
-			c.work.Charge(identity.Of(ctx), time.Duration(1+len(listed.Entries))*RequestCost)
-		}
-		events := make([][]protocol.Event, len(listed.Entries))
-		err = each(ctx, len(events), func(ctx context.Context, i int) (err error) {
-			events[i], err = c.eventsIn(ctx, &listed.Entries[i], g, &request.Filter)
-			return err
-		})
-		if err != nil {
+		listed, events, err := c.rebuildSome(ctx, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, &request.Filter, charged)
+		if release(); err != nil {
 			return nil, err
 		}
 		for i := range events {
@@ -113,6 +103,27 @@ func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.Lo
 		after = listed.Through
 	}
 	return page, nil
+}
+
+// rebuildSome returns one page of a group's entries, with the events of each. A turn lasts for no more than that, so that a poll does not wait for the whole of a long search.
+func (c *Chain) rebuildSome(ctx context.Context, request *protocol.ShareRequest, filter *protocol.Filter, charged bool) (*protocol.ShareReply, [][]protocol.Event, error) {
+	ctx, endTurn := context.WithCancel(ctx)
+	defer endTurn()
+	if err := c.rebuilding.Take(ctx, identity.Of(ctx)); err != nil {
+		return nil, nil, err
+	}
+	listed, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, request, slowPatience)
+	if err != nil {
+		return nil, nil, err
+	}
+	if charged {
+		c.work.Charge(identity.Of(ctx), time.Duration(1+len(listed.Entries))*RequestCost)
+	}
+	events := make([][]protocol.Event, len(listed.Entries))
+	return listed, events, each(ctx, len(events), func(ctx context.Context, i int) (err error) {
+		events[i], err = c.eventsIn(ctx, &listed.Entries[i], request.Group, filter)
+		return err
+	})
 }
 
 // eventsIn returns an entry's matching events of a group's contracts.

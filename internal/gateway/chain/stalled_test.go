@@ -2,10 +2,13 @@ package chain_test
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -29,6 +32,40 @@ func TestEventsDoNotWaitForAGroupThatAnswersOnlyPings(t *testing.T) {
 	for range 20 { // more than the client may have open at one group
 		if _, err := reader.Events(ctx, protocol.Filter{}, 1, 5); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+// The long searches here never end: the relay lists one position at a time.
+func TestLongSearchesOfAGroupThatIsDownHoldUpNoShortOne(t *testing.T) {
+	const searches, long = 8, 1 << 40
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
+	begun := make(chan struct{}, 1000)
+	protocol.Share.Handle(c.Start("sequencer-0", idle).Server, func(_ context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
+		if request.After == 0 && request.Last == long {
+			begun <- struct{}{}
+		}
+		return &protocol.ShareReply{Through: request.After + 1}, nil
+	})
+	reader := chain.New(c.Dial("gateway-0"), share.NewWork(8))
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for i := range searches {
+		searching.Go(func() { reader.Events(identity.With(ctx, fmt.Sprint("indexer-", i%2)), protocol.Filter{}, 1, long) })
+	}
+	for range searches {
+		select {
+		case <-begun:
+		case <-ctx.Done():
+			t.Fatal("setting up: the searches have not begun")
+		}
+	}
+	for _, client := range []string{"poller", "indexer-0"} {
+		if _, err := reader.Events(identity.With(ctx, client), protocol.Filter{}, 1, 5); err != nil {
+			t.Errorf("%s: %v", client, err)
 		}
 	}
 }
