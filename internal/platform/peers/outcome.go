@@ -157,16 +157,36 @@ func (s *search) widen() {
 	case len(groups) > 1 && !s.widened.Swap(true):
 		s.askOthers(false, groups[:1])
 	case !slices.ContainsFunc(groups[1:min(len(groups), 1+maxGroupsAsked)], alive):
-		request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Suspected: groups[:min(len(groups), 1+maxGroupsAsked)]}
-		Go(s.ctx, n.bystanders(s.place), protocol.Await, request, 10*pingTimeout, func(outcome *entry.Outcome, err error) {
-			if err == nil {
-				s.end(outcome, nil)
-			}
-			s.askHistoryIfPruned(err)
-		})
+		s.askBystanders(n.bystanders(s.place))
 		return
 	}
 	time.AfterFunc(pingTimeout, s.widen)
+}
+
+// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those come to be suspected.
+func (s *search) askBystanders(bystanders []entry.Group) {
+	n, groups := s.network, s.place.Groups
+	request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Suspected: groups[:min(len(groups), 1+maxGroupsAsked)]}
+	Go(s.ctx, n.Participants(bystanders), protocol.Await, request, 10*pingTimeout, func(outcome *entry.Outcome, err error) {
+		if err == nil {
+			s.end(outcome, nil)
+		}
+		s.askHistoryIfPruned(err)
+	})
+	if len(bystanders) <= maxGroupsAsked {
+		return
+	}
+	var check func()
+	check = func() {
+		switch {
+		case s.ctx.Err() != nil:
+		case slices.ContainsFunc(bystanders[:maxGroupsAsked], func(g entry.Group) bool { return !n.GroupSuspected(g) }):
+			time.AfterFunc(OutcomeOverdue, check)
+		default:
+			s.askBystanders(bystanders[maxGroupsAsked:])
+		}
+	}
+	time.AfterFunc(pingTimeout, check)
 }
 
 const maxGroupsAsked = 4
@@ -189,14 +209,13 @@ func (n *Network) Participants(groups []entry.Group) []*Member {
 	return members
 }
 
-// bystanders returns the hosts of the few groups after the entry's first, so
+// bystanders returns the groups that widen has not asked. They begin after the entry's first, so
 // that a suspected group's entries meet at one host and share their inputs.
-func (n *Network) bystanders(place *entry.Place) []*Member {
-	var groups []entry.Group
-	for i := 1; i < n.Groups() && len(groups) < maxGroupsAsked; i++ {
+func (n *Network) bystanders(place *entry.Place) (groups []entry.Group) {
+	for i := 1; i < n.Groups(); i++ {
 		if g := entry.Group((int(place.Groups[0]) + i) % n.Groups()); !place.Involves(g) {
 			groups = append(groups, g)
 		}
 	}
-	return n.Participants(groups)
+	return append(groups, place.Groups[min(len(place.Groups), 1+maxGroupsAsked):]...)
 }

@@ -1,0 +1,20 @@
+# Bug 179: with five neighbouring groups down, the first one's outcomes never came
+
+## How it showed
+A tester of clients' tools killed groups 0 to 4 of twelve. The receipt of a transaction in group 0 timed out, and so did searches without an address, though seven groups could have recomputed it (R6).
+
+## Cause
+Only the next four groups by number were ever asked to recompute an outcome. Nor was a participant beyond the fifth.
+
+## Fix
+If all four come to be suspected, the next four are asked too, and so on, ending with the participants that have not been asked (`askBystanders`, in `platform/peers`).
+
+Four groups in a row that answer pings, but give no outcome, are still waited for. A recomputation may rightly take long, and to ask more groups by time alone would spread a heavy one over the whole network.
+
+## Tests
+`TestAnOutcomeComesFromTheOnlyGroupThatIsUp`, in `internal/platform/peers`. The tester's three reads now take 0.1 s.
+
+## Cost
+While a recomputation is awaited, one more group is pinged each second. No format or message changed.
+
+## Review
