@@ -18,7 +18,7 @@ The teams had the same flaw, since they went by the log's clock alone. They now 
 
 ## Tests
 
-`TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog`, on real processes, fails without the fix. `TestTheTeamsComeFromTheBestRaftLog`.
+`TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog`, on real processes, fails without the fix. It reads both sides' Raft logs, and demands a run in which the stale one was the longer: usually 93 batches against 60. `TestTheTeamsComeFromTheBestRaftLog`.
 
 ## Cost
 

@@ -18,6 +18,10 @@ and a leader refuses new transactions. Either still votes, and serves the record
 
 In `internal/sequencer`: `TestALeaderWithAGapDoesNotStrandItsFollower`, and for the bound `TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords`.
 
+The first is left out under the race detector, where its last step took 14 to over 30 of its 30 s. That is not the system's doing. Four fifths of the processor time were in the detector's own code, which pays for each byte of a large buffer;
+and the fake disk copies a whole file at each sync, so a snapshot of 60 MB cost it 2 GB. With a plain fake disk it still failed once in two runs, and with a setting that spares the detector page faults it took 15 s, which is too little slack.
+So `TestALeaderWithAGapDoesNotStrandItsFollowerOfASmallLog` runs there, and everywhere else too. It has the same steps and limits with a fortieth of the bytes, and fails if records are dropped as they were before the fix.
+
 ## Cost
 
 While its relay copies an archive under load, a sequencer holds up to 512 MiB of records in place of about 160. Beyond that it acknowledges nothing until the gap is filled or the leader sends it a snapshot,

@@ -25,17 +25,30 @@ import (
 // then the leader dies. The paused one wakes and the copy ends, so two of three run, and they hold the whole log.
 func TestALeaderWithAGapDoesNotStrandItsFollower(t *testing.T) {
 	if testing.Short() {
-		t.Skip("under the race detector, its snapshot of 55 MB alone takes most of its 30 s")
+		t.Skip("under the race detector, its snapshot of 55 MB alone takes most of its 30 s: the next test takes its place")
 	}
 	for name, slowCopy := range map[string]bool{"control, with a quick copy": false, "with a slow copy": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			strandFollower(t, slowCopy)
+			strandFollower(t, slowCopy, flood{smaller: 1, count: 800, each: 8, pause: 30 * time.Millisecond})
 		})
 	}
 }
 
-func strandFollower(t *testing.T, slowCopy bool) {
+// The same steps and limits of time, with a fortieth of the bytes. What the paused follower misses is here
+// not what is beyond the bytes that a leader may have in flight, but beyond the 1,024 messages.
+func TestALeaderWithAGapDoesNotStrandItsFollowerOfASmallLog(t *testing.T) {
+	t.Parallel()
+	strandFollower(t, true, flood{smaller: 80, count: 1600, each: 1})
+}
+
+// A flood is count transactions, in requests of each. They and the sequencers' sizes are so many times smaller than in the first test.
+type flood struct {
+	smaller, count, each int
+	pause                time.Duration
+}
+
+func strandFollower(t *testing.T, slowCopy bool, f flood) {
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
 	c.File.RetentionSeconds = 10
 	var paused atomic.Pointer[string] // its loop stands still, as after SIGSTOP
@@ -50,7 +63,7 @@ func strandFollower(t *testing.T, slowCopy bool) {
 		return 0
 	}
 	role := func(ctx context.Context, env *node.Env) error { // the usual sizes, divided by 16
-		return run(ctx, env, compaction{after: 2 * time.Second, afterBytes: 8 << 20, keepBytes: 2 << 20, catchUpBytes: 16 << 20})
+		return run(ctx, env, compaction{after: 2 * time.Second, afterBytes: 8 << 20 / f.smaller, keepBytes: 2 << 20 / f.smaller, catchUpBytes: 16 << 20 / f.smaller})
 	}
 	envs := map[string]*node.Env{}
 	for _, n := range c.File.WithRole(cluster.Sequencer) {
@@ -113,10 +126,10 @@ func strandFollower(t *testing.T, slowCopy bool) {
 	time.Sleep(3 * time.Second)
 
 	paused.Store(&sleeper)
-	large := make([]byte, 100_000)
-	for n := 0; n < 800; {
+	large := make([]byte, 100_000/f.smaller)
+	for n := 0; n < f.count; {
 		request := &protocol.SubmitRequest{}
-		for end := n + 8; n < end; n++ {
+		for end := n + f.each; n < end; n++ {
 			a := attempt(n)
 			a.Raw = large
 			request.Submissions = append(request.Submissions, protocol.Submission{Attempt: *a})
@@ -124,13 +137,13 @@ func strandFollower(t *testing.T, slowCopy bool) {
 		if err := submit(10*time.Second, request); err != nil {
 			t.Skipf("the rebuilt sequencer does not vote until its relay is whole, which is right: %v", err)
 		}
-		time.Sleep(30 * time.Millisecond)
+		time.Sleep(f.pause)
 	}
 	c.Stop(leader)
 	endCopy()
 	wake()
 
-	if err := submit(30*time.Second, &protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: *attempt(1000)}}}); err != nil {
+	if err := submit(30*time.Second, &protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: *attempt(f.count + 200)}}}); err != nil {
 		t.Errorf("two of three sequencers run, but nothing is saved in 30 s: %v. %s says %q, and %s says %q",
 			err, rebuilt, envs[rebuilt].NotReady(), sleeper, envs[sleeper].NotReady())
 	}

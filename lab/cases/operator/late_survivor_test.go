@@ -3,6 +3,8 @@
 package operator_test
 
 import (
+	"log/slog"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -18,6 +21,8 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -68,6 +73,16 @@ func TestALateSurvivorBringsItsTeams(t *testing.T) {
 // The recovery is repeated with the other side, and must not go by which is longer.
 func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
 	t.Parallel()
+	// The other side grows with the time that it runs. Every run must keep the receipt, and one must have had the longer stale log.
+	for range 3 {
+		if recoverAfterADeposedLeader(t) {
+			return
+		}
+	}
+	t.Error("setting up: the deposed leader's log was never the longer one")
+}
+
+func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
@@ -98,6 +113,7 @@ func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
 	n.Do(launch.Kill, launch.All)
 
 	out, stale := t.TempDir(), launch.NodeFolder(n.Dir, deposed)
+	staleWasLonger = n.lastBatch(deposed) > max(n.lastBatch(others[0]), n.lastBatch(others[1]))
 	n.Weft("recover", "--from", backup, "--out", t.TempDir(), "--log", stale)
 	again := []string{"recover", "--from", backup, "--out", out, "--log", launch.NodeFolder(n.Dir, others[0]), "--log", launch.NodeFolder(n.Dir, others[1])}
 	if said, err := n.TryWeft(again...); err != nil { // it may not know that this side is committed
@@ -111,4 +127,17 @@ func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
 	if now := n.differs(receipt); now != "" {
 		t.Errorf("the receipt at position %s is now %s", receipt.Get("position"), now)
 	}
+	n.Do(launch.Kill, launch.All)
+	return staleWasLonger
+}
+
+// lastBatch returns where a stopped sequencer's Raft log ends, committed or not.
+func (n *network) lastBatch(name string) uint64 {
+	env := &node.Env{Cluster: n.File, FS: vfs.Default, Dir: n.T.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	for _, folder := range sequencer.RaftFolders {
+		n.Must(os.CopyFS(filepath.Join(env.Dir, folder), os.DirFS(filepath.Join(launch.NodeFolder(n.Dir, name), folder))))
+	}
+	remains, err := sequencer.ReadRemains(n.T.Context(), env)
+	n.Must(err)
+	return remains.Head.Seq
 }
