@@ -80,5 +80,5 @@ others served, not fast.
 
 ## Left open
 
-- Only the gateways' budgets bound the bytes of unsettled attempts in the sequencer. With the first core, 168 MB of them took it to 1.2 GB.
+- Only the gateways' budgets bound the bytes of unsettled attempts in the sequencer. With the first core, 168 MB of them took it to 1.2 GB. That became [bug 171](bug-171-unfinished-transactions-had-no-bound.md), and is fixed.
 - A call that loads 2,048 codes which the gateway has never seen fetches them one after another.

@@ -26,13 +26,18 @@ type compaction struct {
 	keepBytes  int // of the log before a snapshot, so that a slow follower needs none
 	// catchUpBytes are kept instead while a follower fetches a snapshot. Otherwise, on a busy
 	// log, the records after each snapshot would be gone by the time that it had arrived.
-	catchUpBytes int
-	unsavedBytes int // if not mostUnsavedBytes
+	catchUpBytes    int
+	unsavedBytes    int // if not mostUnsavedBytes
+	unfinishedBytes int // if not mostUnfinishedBytes
 }
 
 // No snapshot can be saved while the relay fetches a gap, which may take minutes. Until one is, the records stay in memory:
 // a follower may need them, and they may be the only source of their batches. Beyond this many the node takes no more.
 const mostUnsavedBytes = 512 << 20
+
+// Beyond this many bytes of transactions that have yet to run, the log takes no new ones. They are in every sequencer's memory and
+// in each snapshot, so all would run out of memory together. Each gateway has its own bound, but there may be any number of those.
+const mostUnfinishedBytes = 256 << 20
 
 var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20, catchUpBytes: 256 << 20}
 
@@ -81,6 +86,7 @@ type applier struct {
 	snapshots chan snapshot
 	saving    atomic.Bool
 	overfull  atomic.Bool  // too much has been applied while saving: see mostUnsavedBytes
+	swamped   atomic.Bool  // see mostUnfinishedBytes
 	moving    atomic.Bool  // a move is under way
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
@@ -178,6 +184,7 @@ func (a *applier) advance() {
 	head := a.machine.Head()
 	a.chain.add(head)
 	a.s.env.FollowRules(head.Rules)
+	a.swamped.Store(a.machine.UnfinishedBytes() > cmp.Or(a.unfinishedBytes, mostUnfinishedBytes))
 }
 
 func (a *applier) applyRoster(data []byte) error {

@@ -85,6 +85,9 @@ func (s *sequencer) full() string {
 	if why := s.fitness.full.Load(); why != nil {
 		return *why
 	}
+	if s.applier.swamped.Load() {
+		return "the sequencers hold as many unfinished transactions as they may"
+	}
 	return s.ownLack()
 }
 

@@ -40,6 +40,7 @@ type attempt struct {
 type senders struct {
 	nonces  nonces
 	pending map[common.Address][]*attempt
+	bytes   int // the sum of their sizes
 	// Of those that have no verdict:
 	tags      map[uint64]struct{}
 	unsettled map[entry.Position]bool
@@ -92,10 +93,12 @@ func (s *senders) add(a *attempt) {
 	sender, pending := a.Entry.Sender, s.pending[a.Entry.Sender]
 	if i := indexOf(pending, a.Entry.Nonce); i >= 0 {
 		a.SavedMs, a.Retries = pending[i].SavedMs, pending[i].Retries+1
+		s.bytes -= pending[i].size()
 		pending[i] = a
 	} else {
 		s.pending[sender] = append(pending, a)
 	}
+	s.bytes += a.size()
 	if a.Verdict == 0 {
 		s.unsettled[a.Entry.Position] = true
 	}
@@ -137,6 +140,7 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	}
 	passed := 0
 	for passed < len(pending) && pending[passed].Verdict != 0 && pending[passed].Verdict != entry.Void {
+		s.bytes -= pending[passed].size()
 		passed++
 	}
 	if passed > 0 {
@@ -146,6 +150,12 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 		}
 	}
 }
+
+// size is about what an attempt takes in memory.
+func (a *attempt) size() int { return 512 + len(a.Entry.Raw) + 128*len(a.Entry.Claims) }
+
+// UnfinishedBytes is about what the machine holds for transactions that have yet to run. No rule depends on it.
+func (m *Machine) UnfinishedBytes() int { return m.senders.bytes }
 
 // Nonces says how far each sender has come.
 func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply {

@@ -1,0 +1,22 @@
+# Bug 171: only the gateways bounded what the sequencers hold of unfinished transactions
+
+## How it showed
+[The page on sizes](sizes.md) admitted it, and the reviewer of the known limits listed it. Each gateway may have 32 MiB of transactions under way, and every sequencer holds them all in memory until they have run.
+168 MB of them once took a sequencer to 1.2 GB. With enough gateways all the sequencers would run out of memory together, and again at each start, since their snapshots have the same transactions. That was not shown with real processes.
+
+## Cause
+The sequencers had no bound of their own.
+
+## Fix
+The machine keeps a sum of the unfinished transactions' sizes. Beyond 256 MiB the leader marks its proposals as full, as it does when disks are. New transactions are then refused with
+*the network takes no new transactions until it has room for them again*, and `weft status` says why. Saved ones may still be tried again and settled, so it ends by itself as they finish.
+The sum is in no snapshot and decides no rule: followers go by the leader's mark. Requests that the leader had already taken may pass the bound by up to 128 MiB.
+
+## Tests
+`TestTheLogHoldsOnlySoManyUnfinishedTransactions`, with a small bound. It covers attempts that are replaced, a count that comes back from a snapshot, and the end of the refusals.
+
+## Cost
+If a group stops with that much under way, transactions that don't touch it are refused too until it is back. That takes more than eight gateways that all have their whole room in use for that one group at that moment.
+Sequencers with much more memory than the guide asks for would have carried on. The memory at the bound was not measured. No format or rule changed.
+
+## Review
