@@ -117,4 +117,4 @@ went behind all others. Now the flood has its equal share of the lane, and a tra
 a witness has come, and to be reported. Each time it may wait for one slow run. Having a client rest after a slow run, as a gateway does, gave a steady 20 ms, and was not kept.
 
 **A log that suddenly becomes slow counts as congested for a long time.** If a submission's round trip goes from 1 ms to 150 ms and stays there, a gateway
-carries about 600 a second, since the quickest round trip that it remembers grows by only 4 ms a second.
+carries about 600 a second, since the quickest round trip that it remembers grows by only 4 ms a second. That became [bug 51](bug-51-a-log-that-becomes-slower.md), and is fixed.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 const year = 8760 * time.Hour
@@ -52,6 +53,15 @@ func TestTheLogsTimeOutlastsAJumpOfEveryClock(t *testing.T) {
 	g.Stop(leader)
 	g.expectTrueTime()
 	ahead.Store(0)
+	g.expectTrueTime()
+}
+
+func TestTheLogsTimeReturnsOnceEveryClockIsRightAgain(t *testing.T) {
+	known.Bug(t, 175)
+	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	g.restartWithClocks(func(string) time.Duration { return year })
+	g.submit(1)
+	g.restartWithClocks(nil)
 	g.expectTrueTime()
 }
 

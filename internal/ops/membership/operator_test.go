@@ -1,7 +1,10 @@
 package membership_test
 
 import (
+	"cmp"
 	"context"
+	"io"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/lab/known"
 )
 
 func TestAReplacedOperatorIsRefused(t *testing.T) {
@@ -76,5 +80,26 @@ func TestAReplacedOperatorIsRefused(t *testing.T) {
 	refusedByAll()
 	if err := addTeam(c.Dial(certs.Operator), "after"); err != nil {
 		t.Errorf("adding a team with the new certificate gave %v", err)
+	}
+}
+
+// The thief has a copy of the authority's key, and makes a certificate after the operator has.
+func TestAStolenAuthorityCanBeShutOut(t *testing.T) {
+	known.Bug(t, 174)
+	c := rolestest.Start(t, cluster.Shape{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	stolen := t.TempDir()
+	if err := cmp.Or(os.CopyFS(stolen, os.DirFS(certs.Beside(c.Path))), membership.ReplaceOperator(ctx, c.Path, io.Discard), certs.RenewOperator(stolen, 0)); err != nil {
+		t.Fatal(err)
+	}
+	identity, err := certs.Load(stolen, certs.Operator, cluster.Operator)
+	if err != nil {
+		t.Fatal(err)
+	}
+	thief := peers.New(c.File, certs.Operator, identity)
+	defer thief.Close()
+	if _, err := teamadmin.Change(ctx, thief, &protocol.TeamChange{Name: "stolen", Add: true}); err == nil {
+		t.Error("the thief has added a team")
 	}
 }

@@ -1,0 +1,15 @@
+# Bug 174: the authority's key can't be revoked
+
+**Open, and outside the fault model:** nodes may not lie, and whoever has `ca.key` can be any node.
+
+## How it showed
+The operators' guide admitted it, and the reviewer of the known limits listed it. It is still so. After `weft operator replace`, a copy of `ca.key` made a newer certificate, which added a team.
+
+## Why no fix can work inside the network
+That key is all that tells the operator from anybody else. A message that replaced the authority would be as valid from the thief, who could so shut out the operator. Only a second secret could decide between them, and that would have the same flaw.
+The new authority has to reach each machine by the way that the first did. [Recovering the network](../docs/recovery.md#a-whole-network) does that: it makes a new one, and keeps the state and history. No node needs `ca.key`, so it can be kept off the network's machines.
+
+## Tests
+`TestAStolenAuthorityCanBeShutOut` shows it, and is expected to fail.
+
+## Review

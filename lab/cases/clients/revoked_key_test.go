@@ -1,0 +1,42 @@
+//go:build slow
+
+package clients_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/lab/known"
+	"weft.dev/weft/lab/testnet"
+)
+
+func TestAGatewayThatIsCutOffFromTheLogRefusesARevokedKey(t *testing.T) {
+	known.Bug(t, 173)
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 1, Replicas: 1}}, testnet.WithLinks)
+	key := teamadmin.NewKey()
+	digests := []common.Hash{protocol.KeyDigest(key)}
+	_, err := teamadmin.Change(t.Context(), n.Operator, &protocol.TeamChange{Name: "a", Add: true, NewKeys: digests})
+	n.Must(err)
+	served := func() bool {
+		_, err := n.ClientAt(1, attackerHost, key).Try("eth_chainId")
+		return err == nil
+	}
+	n.Until("the key works", served)
+
+	mend := n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Sequencer))
+	unconfirmed, err := teamadmin.Change(t.Context(), n.Operator, &protocol.TeamChange{Name: "a", RevokedKeys: digests})
+	if n.Must(err); !slices.Contains(unconfirmed, "gateway-1") {
+		t.Fatalf("the operator is told of %v", unconfirmed)
+	}
+	if served() {
+		t.Error("the gateway serves the revoked key")
+	}
+	mend()
+	n.Until("the key is refused", func() bool { return !served() })
+}
