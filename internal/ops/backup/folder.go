@@ -22,6 +22,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,6 +36,9 @@ const (
 	damagedPrefix = "damaged-"
 )
 
+// workFolder has the snapshots that Keep has yet to finish. They are of the backup's log, so a recovery must delete them.
+const workFolder = "work"
+
 func groupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }
 
 // A folder is a path on a disk.
@@ -47,9 +51,10 @@ func (f folder) in(name string) folder { return folder{f.fs, f.fs.PathJoin(f.pat
 
 func (f folder) numbered(prefix string, n uint64) folder { return f.in(fmt.Sprint(prefix, n)) }
 
+// exists is true also if the disk won't say. Whoever goes on to use the folder then gets the error.
 func (f folder) exists() bool {
 	_, err := f.fs.Stat(f.path)
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
 func (f folder) remove() error { return f.fs.RemoveAll(f.path) }
@@ -81,6 +86,18 @@ func (f folder) numbers(prefix string) (numbers []uint64, err error) {
 	slices.Sort(numbers)
 	slices.Reverse(numbers)
 	return numbers, err
+}
+
+// groups returns those that have a snapshot.
+func (f folder) groups() (groups []entry.Group, _ error) {
+	names, err := f.fs.List(f.path)
+	for _, name := range names {
+		var g entry.Group
+		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
+			groups = append(groups, g)
+		}
+	}
+	return groups, err
 }
 
 // newest returns the highest number with a prefix, if there is any.

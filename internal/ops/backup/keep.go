@@ -130,7 +130,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	}
 	k := &keeper{
 		Backup: b, Schedule: schedule, id: id, net: net, store: store, sealed: catalog.New(store, b.Cluster),
-		work: root.in("work"), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
+		work: root.in(workFolder), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
 	}
 	if err := k.work.make(); err != nil {
 		return err

@@ -327,7 +327,11 @@ func (p *plan) cutIndex(ctx context.Context, whole *replica) error {
 // setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past. It returns the furthest position of any.
 func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 	root := p.root()
-	for _, g := range p.groups() {
+	groups, err := root.groups() // not p.groups: a group may have been added just before the loss
+	if err != nil {
+		return 0, err
+	}
+	for _, g := range groups {
 		positions, err := root.numbers(groupPrefix(g))
 		if err != nil {
 			return 0, err

@@ -93,7 +93,7 @@ func (b *Backup) Recover(ctx context.Context, surviving []objects.Store) (*Recov
 //
 // It has three steps. The first reads and checks all that a restore will need, and changes nothing. The second adds to the backup,
 // which stays one of the old log. The third begins by saving the new identity, and nothing can be restored until it has ended.
-// It deletes no data, and may be killed at any point and repeated, also with more survivors.
+// It deletes no data but unfinished snapshots, and may be killed at any point and repeated, also with more survivors.
 func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Recovery, error) {
 	if _, err := b.identity(); err != nil { // before the lock makes a file there
 		return nil, err
@@ -305,6 +305,9 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		r.Unfinished += len(unfinished)
 	}
 	if r.Known, err = p.setSnapshotsAside(); err != nil {
+		return nil, err
+	}
+	if err := p.root().in(workFolder).remove(); err != nil { // saving the identity syncs that
 		return nil, err
 	}
 	for _, o := range p.all.inUse() {

@@ -1,0 +1,55 @@
+package backup_test
+
+import (
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// Whatever has a state that is not certain to be of the new log's past must be out of the reach of later backups and restores.
+func TestARecoveryLeavesNoSnapshotOfTheLostLogInUse(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	outrunHistory(t, r, b)
+	const ofANewGroup, unfinished = "group-7-1000000", "/backup/work/group-1-new.part"
+	mustSucceed(t, b.FS.MkdirAll("/backup/"+ofANewGroup, 0o755))
+	mustSucceed(t, b.FS.MkdirAll(unfinished, 0o755))
+	for _, dir := range []string{"/backup", "/backup/work"} {
+		mustSucceed(t, snapshot.SyncFolder(b.FS, dir))
+	}
+	_, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+
+	b = afterPowerLoss(b)
+	if names, _ := b.FS.List(b.Dir); slices.Contains(names, ofANewGroup) || !slices.Contains(names, "lost-"+ofANewGroup) {
+		t.Errorf("the snapshot of a group that only the lost log had is not set aside: the backup has %v", names)
+	}
+	if _, err := b.FS.Stat(unfinished); err == nil {
+		t.Error("the next backup could finish a snapshot of the lost log")
+	}
+}
+
+func TestASurvivorThatCannotBeLookedAtIsNotPassedOver(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	logs := outrunHistory(t, r, b)
+	logs[0].FS = errorfs.Wrap(logs[0].FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.HasPrefix(op.Path, nodetest.Dir+"/"+sequencer.RaftFolders[0]) {
+			return &fs.PathError{Op: "stat", Path: op.Path, Err: syscall.EACCES}
+		}
+		return nil
+	}))
+	if recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err == nil {
+		t.Errorf("the recovery says nothing of the Raft log, and ends at position %d of %d", recovery.Position, r.Last())
+	}
+}

@@ -1,0 +1,19 @@
+# Bug 169: a recovery left a new group's lost snapshot in use
+
+## How it showed
+A tester of the operator's tools added a group, moved a contract there, and lost every disk within 20 s. `weft recover` went back to before the move, but left that group's snapshot under its ordinary name.
+The group was added again, and later restored. It then had the lost log's state: a count read 103 where it should have been 8, and `weft status` passed.
+
+## Cause
+The recovery set snapshots aside only for the groups that the backup's list of nodes or the recovered log knew.
+
+## Fix
+It goes by the names in the backup's folder (`setSnapshotsAside`, in `ops/backup/plan.go`).
+
+## Tests
+`TestARecoveryLeavesNoSnapshotOfTheLostLogInUse` fails without the fix. The tester's case was run again, and passed.
+
+## Cost
+None.
+
+## Review
