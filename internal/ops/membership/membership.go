@@ -204,6 +204,9 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 		if request.Keeper, err = e.checkHistory(ctx, request.Remove); err != nil {
 			return err
 		}
+		if err := e.checkArchive(ctx, request); err != nil {
+			return err
+		}
 		if err := e.handOverFilters(ctx, request); err != nil {
 			return err
 		}

@@ -1,0 +1,21 @@
+# Bug 183: the last archive host was removed although history could build no other
+
+## How it showed
+A tester of the operator's tools suspected it from reading, and the test below showed it on real processes. After history had been dropped, `weft node remove` took a group's only archive host, and said that its folder was no longer needed.
+That folder had the only copy of the group's old state.
+
+## Cause
+A host may go if another of its group is caught up. Nothing asked whether the other has as much of the past.
+
+## Fix
+The command refuses unless another archive host of the group is ready and reaches as far back, or a history node is ready and has dropped nothing (`checkArchive`, in `ops/membership`). `--force` overrides that.
+
+The check is the command's, and not the leader's. So two removals at the same moment can each count on the other's host. Nor does it have history read through, so damage that nobody has met goes unseen.
+
+## Tests
+`TestTheLastArchiveHostStaysOnceHistoryCannotBuildAnother` fails without the fix.
+
+## Cost
+In a network without history, or while that is down, the last archive host of a group goes only with `--force`.
+
+## Review
