@@ -17,6 +17,9 @@ It runs them on all its cores (`resultPage`, in `history/serve.go`). The node mu
 
 `TestAPageOfResultsIsComputedOnAllCoresAndHasNoHole`. On real processes and four cores, a wiped host took 62,000 entries, of which some burnt much gas, in 25.9 s before and 7.6 s after. That is one run each, with no load meanwhile.
 
+Later an archive host was added to a group under `steady`, with the whole network and its load on four cores, once at each rate. At 3,000 tx/s, 35 s in, it was ready after 8 s.
+At 5,000 tx/s, 45 s in, the cores were overloaded: it gained on the group all the while, and was ready after 59 s, as the load ended.
+
 ## Cost
 
 While a host is built, history's writer and its answers share the cores with it.

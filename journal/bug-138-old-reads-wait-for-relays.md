@@ -15,7 +15,7 @@ Another relay may still have the block, so all are asked beside history if that 
 
 ## Tests
 
-`TestAnOldBlockDoesNotWaitForRelaysThatAreBehind`, in `internal/gateway/chain`, fails without the fix. `TestABlockThatOneRelayHasPrunedComesFromAnotherWhileHistoryIsDown` guards the other way.
+`TestAnOldBlockDoesNotWaitForRelaysThatAreBehind`, in `internal/gateway/chain`, fails without the fix. `TestABlockThatOneRelayHasPrunedComesFromAnotherWhileHistoryIsDown` guards the other way. `growth` with seed 23 was run again, and passed.
 
 ## Cost
 

@@ -50,6 +50,7 @@ type Catalog struct {
 	listed atomic.Bool // until then, to have no segments says nothing about the store
 
 	update   sync.Mutex
+	ends     atomic.Pointer[Ends] // as last read
 	current  atomic.Pointer[contents]
 	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
 	disputed sync.Map                           // from entry.Position, likewise
@@ -74,6 +75,7 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
 	c.current.Store(&contents{})
+	c.ends.Store(&Ends{})
 	return c
 }
 
@@ -196,7 +198,9 @@ func (c *Catalog) list(ctx context.Context, directory, after string) (refs []seg
 	listed, err := c.store.List(ctx, directory, after)
 	var ends Ends
 	if err == nil && len(listed) > 0 {
-		ends, err = ReadEnds(ctx, c.store)
+		if ends, err = ReadEnds(ctx, c.store); err == nil {
+			c.ends.Store(&ends)
+		}
 	}
 	for _, object := range listed {
 		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok && ends.Keeps(r) {

@@ -41,3 +41,25 @@ func TestObjectsBeyondTheEndOfTheirLogDoNotCount(t *testing.T) {
 		t.Errorf("history ends with %s, and a search reads %d indexes", end.Name(), c.Indexes())
 	}
 }
+
+// An old log's segment may turn up in any store later, as when an operator merges an old store into it.
+func TestACopyKnowsWhereEarlierLogsHaveEnded(t *testing.T) {
+	const old = 3
+	store, copied := newStore(t), newStore(t)
+	must(t, catalog.Ends{old: 10}.AddTo(t.Context(), store))
+	kept := small.seal(t, open(t, store), 1, 20)
+	c := open(t, copied)
+	must(t, copyFrom(t, c, open(t, store)))
+	lost := segment.Ref{FirstBlock: 11, LastBlock: 30, Log: old}
+	must(t, copied.Put(t.Context(), lost.Name(), strings.NewReader(""), 0))
+	if end := open(t, copied).End(); end != kept {
+		t.Errorf("the copy ends with %s", end.Name())
+	}
+
+	// It tells the next, without having listed its store since.
+	third := newStore(t)
+	must(t, copyFrom(t, open(t, third), c))
+	if ends, err := catalog.ReadEnds(t.Context(), third); err != nil || ends[old] != 10 {
+		t.Errorf("a copy of the copy has the ends %v, %v", ends, err)
+	}
+}

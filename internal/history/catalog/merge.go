@@ -46,7 +46,8 @@ func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err er
 	})
 }
 
-// mergeable returns the first few whole indexes of one level with no gap between them.
+// mergeable returns the first few whole indexes of one level with no gap between them. If there are none, it returns a segment that merges
+// have passed over, because of damage or a gap beside it: an operator may delete every segment before the end of the last merged index.
 func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref {
 	for start, i := 0, 0; i < len(indexes); i++ {
 		if r := indexes[i]; c.isDamaged(r) || !levels.have(r) || r.Bytes > mostPartBytes {
@@ -56,6 +57,10 @@ func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref 
 		} else if i+1-start == fanIn {
 			return indexes[start : i+1]
 		}
+	}
+	i := slices.IndexFunc(indexes, func(r segment.Ref) bool { return r.Level == 0 && levels.have(r) && !c.isDamaged(r) })
+	if i >= 0 && slices.ContainsFunc(indexes[i:], func(r segment.Ref) bool { return r.Level > 0 }) {
+		return indexes[i : i+1]
 	}
 	return nil
 }

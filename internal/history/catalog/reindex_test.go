@@ -44,3 +44,28 @@ func TestADamagedIndexHidesNoTransactionOfAnotherSegment(t *testing.T) {
 		}
 	}
 }
+
+// An operator may delete every segment that ends no later than the last merged index.
+func TestASegmentThatMergesHavePassedOverIsMergedOnceItIsMended(t *testing.T) {
+	store := newStore(t)
+	c := open(t, store)
+	var refs []segment.Ref
+	for block := uint64(1); block <= 14; block++ {
+		refs = append(refs, small.seal(t, c, block, block))
+	}
+	flip(t, store, refs[5], 100)
+	must(t, c.Scrub(t.Context(), always))
+	mergeAll(t, c)
+	flip(t, store, refs[5], 100)
+	c.Recheck(t.Context())
+	mergeAll(t, c)
+	small.check(t, c, rand.New(rand.NewPCG(1, 1)), 14)
+
+	for _, ref := range refs {
+		must(t, store.Delete(t.Context(), ref.Name()))
+	}
+	small.seal(t, open(t, store), 15, 15)
+	if gaps := open(t, store).Unindexed(); gaps != nil {
+		t.Errorf("no index has the blocks %v", gaps)
+	}
+}

@@ -4365,6 +4365,67 @@ func (z *Heat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z HistoryEnd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Log"
+	o = append(o, 0x82, 0xa3, 0x4c, 0x6f, 0x67)
+	o = msgp.AppendUint64(o, z.Log)
+	// string "Block"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HistoryEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Log":
+			z.Log, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log")
+				return
+			}
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HistoryEnd) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HoldsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -11424,9 +11485,9 @@ func (z *SealedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Segments"
-	o = append(o, 0x81, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
 	for za0001 := range z.Segments {
 		// map header, size 2
@@ -11436,6 +11497,18 @@ func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Bytes"
 		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
+	}
+	// string "Ends"
+	o = append(o, 0xa4, 0x45, 0x6e, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+	for za0002 := range z.Ends {
+		// map header, size 2
+		// string "Log"
+		o = append(o, 0x82, 0xa3, 0x4c, 0x6f, 0x67)
+		o = msgp.AppendUint64(o, z.Ends[za0002].Log)
+		// string "Block"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.Ends[za0002].Block)
 	}
 	return
 }
@@ -11506,6 +11579,54 @@ func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Ends":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends")
+				return
+			}
+			if cap(z.Ends) >= int(zb0004) {
+				z.Ends = (z.Ends)[:zb0004]
+			} else {
+				z.Ends = make([]HistoryEnd, zb0004)
+			}
+			for za0002 := range z.Ends {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Ends", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Log":
+						z.Ends[za0002].Log, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Ends", za0002, "Log")
+							return
+						}
+					case "Block":
+						z.Ends[za0002].Block, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Ends", za0002, "Block")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Ends", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11524,6 +11645,7 @@ func (z *SegmentsReply) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Segments[za0001].Name) + 6 + msgp.Int64Size
 	}
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Ends) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
