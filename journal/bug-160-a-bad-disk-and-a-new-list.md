@@ -14,7 +14,7 @@ It still waits for the disk where the label must come first: for the log's name,
 A gateway that waits there is no longer ready, since its question to the leader now has a deadline of its own.
 
 ## Tests
-`TestABadDiskKeepsOnlyASequencerFromANewList`, in `internal/platform/node`, and with real processes `TestAGatewayWithABadDiskFollowsTheListOfNodes`, in `lab/cases/disks`.
+`TestABadDiskKeepsOnlyASequencerFromANewList` and `TestAGatewayThatWaitsForItsDiskIsNotReady`, in `internal/platform/node`, and with real processes `TestAGatewayWithABadDiskFollowsTheListOfNodes`, in `lab/cases/disks`.
 
 ## Cost
 A node with such a disk may confirm a change that it has not saved. If it restarts then, it has the old list, and takes a replaced certificate of the operator's, until it has heard from a relay.

@@ -22,7 +22,7 @@ There the relays now keep this true at every pruning (`logstore/chains.go`): **e
 - They spare every such chain that leads out of the era that goes, since they can't know which group will stop.
 - A chain that is still needed at the next pruning is cut. The relay runs its old part once, writes the results into the entries that stay as witnesses, and keeps the code that those took. So a chain keeps about one more era of itself, however long it lasts.
   A run counts only if it agrees with the entry's settlement. If not, that part of the chain is spared whole.
-- A host may hold an entry that has been cut since it fetched it. If it then lacks an input, it drops its recomputations and fetches them again (`Graph.Retry`).
+- A host may hold an entry that has been cut since it fetched it. If it then lacks an input, it drops its recomputations and fetches them again (`Graph.Retry`), once a second at most: `TestManyFailuresForOneInputBringOneMoreTry`.
 
 This covers all three kinds of settlement without inputs. A chain whose start was pruned while the network still had history is not covered once its last history node has been removed.
 
@@ -37,7 +37,7 @@ Three other ways were not taken.
 
 Without history: `TestAGroupReturnsAtTheEndOfALongChainOfCreations` has real transactions, a real relay and a real host in one process, and `TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt` has a chain that is cut under the host.
 `TestWithoutHistoryEveryEntryThatStaysCanBeRun` checks the rule above after each pruning of a random log. `TestAChainOfCreationsIsSparedForAGroupThatStops`, which first showed it, now prunes as a relay without history does.
-No such chain was made through a gateway.
+No such chain was made through a gateway. On real processes without history, under `weft-lab review load`, each of three groups was down for 22 s of a retention of 8 s, and came back. That checker can't judge such a network, since it needs every old receipt.
 
 It was also shown once at the default retention of ten minutes, on six groups. After 190 s of `hot-pool` at 500 tx/s the pool's group was killed. It was started 13 minutes later, with history stopped,
 when another group's host had pruned all of the load. Within six seconds the host that was watched had run its last 1,152 entries, and recomputed none. `weft verify` found no mismatch.

@@ -28,6 +28,8 @@ const (
 type fetcher struct {
 	wake signal
 	old  chan struct{} // has an element for each look-up of a pruned entry
+	// retries has the positions that are about to be tried again. One try may fail several times over, and must lead to only one more.
+	retries sync.Map
 
 	mu      sync.Mutex
 	wanted  map[entry.Position]*want
@@ -156,7 +158,12 @@ func (e *engine) pruned(p entry.Position, needs []schedule.Need, why error) {
 	}
 	if stuck != 0 {
 		e.stuckAt(stuck, fmt.Errorf("%v; %v", why, err))
-		time.AfterFunc(maxWait, func() { e.change(func() { e.graph.Retry(p) }) })
+		if _, due := e.fetcher.retries.LoadOrStore(p, true); !due {
+			time.AfterFunc(maxWait, func() {
+				e.fetcher.retries.Delete(p)
+				e.change(func() { e.graph.Retry(p) })
+			})
+		}
 	}
 }
 

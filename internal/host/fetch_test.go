@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -31,6 +32,7 @@ type stage struct {
 	cut      atomic.Pointer[entry.Entry]      // the relay has put this in the place of the one that it had
 	hung     bool                             // group 1 answers only pings; otherwise it has pruned everything
 	askedFor sync.Map                         // the positions that group 1 was asked for
+	asked    atomic.Int64                     // and how often
 }
 
 var (
@@ -123,6 +125,7 @@ func (s *stage) playHistory(server *rpc.Server) {
 
 func (s *stage) playGroup(server *rpc.Server) {
 	protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		s.asked.Add(1)
 		if s.askedFor.Store(request.Position, true); s.hung {
 			<-ctx.Done()
 		}
@@ -208,6 +211,21 @@ func TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt(t *testing.T) {
 			s.expectRight(5, false)
 			s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
 		})
+	}
+}
+
+// Each try asks for all that is lacking, and each part of that may fail by itself. So tries would multiply.
+func TestManyFailuresForOneInputBringOneMoreTry(t *testing.T) {
+	const failures = 50
+	s := new(stage).start(t, link(5, 4, 0))
+	s.eventually("the host says what it lacks", func() bool { return strings.HasPrefix(s.env.NotReady(), "down") })
+	before, began := s.asked.Load(), time.Now()
+	for range failures {
+		s.pruned(4, []schedule.Need{{Position: 4, Group: 1, Lead: 1}}, rpc.Errorf(rpc.Pruned, "it has been pruned"))
+	}
+	time.Sleep(2 * maxWait)
+	if asked, seconds := s.asked.Load()-before, int64(time.Since(began)/maxWait); asked > 2*(seconds+2) {
+		t.Errorf("it asked %d times in %d s", asked, seconds)
 	}
 }
 
