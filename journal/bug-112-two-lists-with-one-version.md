@@ -22,4 +22,9 @@ A node whose own file has that version then stops with the same error. One that 
 `Roster` has one more field, which is sent only in those answers, and which an older node ignores.
 
 ## Review
-Only by reading. It found that a node with an empty disk still took such a file, and kept its list when it heard the log's. That has been fixed since, as above.
+The first review was only by reading. It found that a node with an empty disk still took such a file, and kept its list when it heard the log's. That has been fixed since, as above.
+
+A second tester used real processes, with a file that still had a removed gateway, under the log's version.
+- Two sequencers, two relays, a host and a gateway were each started with it on an empty folder. Each stopped with the error within 0.2 s, did so again at its next start, and rejoined on that folder with the right file. The next change did not bring the gateway back.
+- While no leader ran, a relay with that file, and in another run a sequencer, gave its list to a sequencer, a relay, a host and a gateway that were one version behind. All four had the log's list about half a second after the others had been started.
+- Only by reading: a node asks two sources at once, so the edited list can also arrive second, and replace the right one until the next answer. History nodes and lanes were not tried.

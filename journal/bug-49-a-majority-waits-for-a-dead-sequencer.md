@@ -28,6 +28,7 @@ Take the first proof that is wrong. Let L be the memo's author, V the voters on 
 - If M counted among V, those that it heard and the vouchers are too many to be apart.
 - If it counted among later voters, a quorum of V had saved the next change. L's log does not have that, so a voucher's does, by rule 3 a contradiction.
 - If it counted among earlier voters, a quorum of those had saved a change that none of those that M heard had applied. Then no leader speaks for them (bug 139), so M heard all voters and learners, and so all of V.
+  Or all those had gone back together, as a lone voter does by itself. Then M began a rival log, which is stopped, and promised nothing to the true one.
 
 A late or repeated survey can only raise a count, which costs the proof and nothing else. A late report is of another life, and is ignored. A peer that was given up had stopped, so its life vouches for nobody.
 
@@ -45,11 +46,14 @@ It is refused unless a majority is left whose disks are not known to be empty or
 and in the second, going on loses records that the missing one still has. That was [bug 132](bug-132-a-majority-moves-and-returns.md). It takes a majority of old disks, so counts that are kept on disk could keep the letter of the promises.
 But they would turn a wait that one command ends into a loss, so they were not built. A lone voter is the same case: elsewhere it may have given its learner a vote.
 
+A peer also fails to vouch where nothing is wrong: if the list of nodes has changed while the sequencer was away, if the peer has fetched a snapshot meanwhile, which might hide a change,
+or if it restarted while the sequencer's last life could not hear it. That is `TestARestartedProcessGoesOnAfterItHasBeenAway`, which is expected to fail in those three cases.
+
 These stay in the README's known issues. Their tests are expected to fail: `TestAMajorityCarriesOnByItselfAfterALossOfPower`, the last case of `TestAMajorityWithIntactDisksCarriesOn` (four of five at once),
 `TestProcessesThatAllRestartTogetherGoOn`, `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` and `TestRestartedProcessesGoOnAmidAChangeOfVoters`.
 
 ## Tests
-- The case that first showed it: `TestAMajorityWithIntactDisksCarriesOn`, but for its last case. Also with real processes: `TestSequencersRestartInTurnWhileOneIsDead`, `TestARestartOnAnOldDiskStillWaits`,
+- The case that first showed it: `TestAMajorityWithIntactDisksCarriesOn`, but for its last case. Also with real processes: `TestSequencersRestartInTurnWhileOneIsDead`, `TestARestartOnAnOldDiskStillWaits`, `TestAPeerThatKeptRunningVouchesForNoOldDisk`,
   `TestGivingUpASequencerAfterALossOfPower`, and those of bugs 117, 132 and 133. The check of the promises counts the wait in `three-sequencers` as a broken promise.
 - In the simulation of consensus: `TestRestartedProcessesGoOnWhileAMinorityIsDead`, and the attacks in `memo_test.go` and `voters_test.go`, which include all those on the first proof.
   Thirteen conditions of the proof were taken out in turn, and each time one of them failed.
@@ -86,3 +90,15 @@ A second tester looked for losses where the code before this fix would have wait
 A third found [bug 139](bug-139-vouched-for-among-other-voters.md) in the simulation, which is fixed.
 
 ### Of the present proof
+A tester who had not written it found no way to lose a record or to elect two leaders within the promises.
+- With real processes, the only other holders of some transactions were paused, and the peers that lacked them kept running. A sequencer came back on an old disk; from another machine; from one where a peer had been given up;
+  and three times on an old disk with no memo, killed each time while it waited. Of five, it came back from a machine that one peer had not heard, also after the other peer's restart, and twice in a row. Each time it waited, and nothing was lost.
+- With one of three dead, two of five, or one of five and two restarts at once, the rest were restarted in turn 180 times, by SIGKILL and SIGTERM, mostly while a client sent; 30 of those were beside a learner that never ran.
+  The log went on each time, and the counter was right. It also did after a voucher had been paused, and from an up-to-date copy of the disk. Four runs of `weft-lab chaos` with kills, pauses, cuts and old disks passed.
+- With the count of lives taken out, five tests of old disks with real processes still passed, since in each the peer had restarted. `TestAPeerThatKeptRunningVouchesForNoOldDisk` was added, which fails then, and also without the check of the memo's record.
+  In the simulation, six conditions were taken out in turn, and each time a test failed. With the proof off, `TestSequencersRestartInTurnWhileOneIsDead` fails.
+- The README lacked three cases that wait, which are now there. Two were shown with real processes, and that of the snapshot only in the simulation.
+- `give-up` is refused once a sequencer has started on an old disk, even if the right one is then put back: bug 184.
+- Only by reading: the argument, for two to six voters and across changes of them; and late or repeated messages. Its last case had left out a disk from when there was one voter, which hears nobody.
+  The replaced tests ask less only where the README admits a wait: too many restarts at once, and a lone voter; the simulation's new check is stricter than the one that it replaced.
+- Two processes of one name at once, a machine's memory that is put back, and giving up a sequencer that is only paused or cut off are outside the promises, and were not tried. The command now says the last of these itself.

@@ -19,7 +19,7 @@ import (
 
 // GiveUpAssumes is what GiveUp takes the operator's word for.
 const GiveUpAssumes = `This assumes two things that no sequencer can check:
-  1. The named sequencers are off, and stay off until they have been replaced.
+  1. The named sequencers are off, not just paused or cut off, and stay off until they have been replaced.
   2. The others have the disks that they last ran on. None was put back from a snapshot or a copy.
 If either is false, saved transactions may be lost. The log then stops as soon as it hears a node that has seen them.`
 

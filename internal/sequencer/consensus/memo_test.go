@@ -524,6 +524,42 @@ func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
 	w.progress(added, others[0], others[1])
 }
 
+// Nothing is forgotten, and with the peer the restarted node has a quorum. But the peer can't vouch.
+func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
+	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "the peer restarts", "the peer fetches a snapshot"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			if meanwhile != "nothing happens" {
+				known.Bug(t, 49)
+			}
+			w, leader, others := withMemos(t, 1, 5)
+			away, peer, rest := others[0], others[1], []*machine{leader, others[2], others[3]}
+			w.isolate(away)
+			switch meanwhile {
+			case "the list of nodes changes":
+				if _, err := leader.ProposeChange(pb.ConfChangeUpdateNode, 0, nil); err != nil {
+					t.Fatal(err)
+				}
+			case "the peer restarts":
+				w.start(peer)
+			case "the peer fetches a snapshot":
+				w.isolate(peer)
+				w.progress(rest...)
+				w.quiet(5)
+				for _, m := range rest {
+					m.save(Stored{State: m.state})
+					m.compact()
+				}
+				w.part(away)
+			}
+			w.progress(leader, peer)
+			others[2].Node, others[3].Node = nil, nil
+			w.start(away)
+			w.heal()
+			w.progress(leader, peer, away)
+		})
+	}
+}
+
 // While there were four voters, a life elsewhere did not need the laggard. Now there are the same three again.
 func TestNobodyVouchesAcrossAChangeThatWasUndone(t *testing.T) {
 	for _, bySnapshot := range []bool{false, true} {

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/testnet"
 )
 
 // announced is long enough for the sequencers to have counted each other's lives.
@@ -67,6 +68,34 @@ func (n *network) keepsWaiting(name, holder string, saved *savedCalls) {
 	n.Do(launch.Resume, holder)
 	saved.bump(n, 1)
 	saved.check(n, 0)
+}
+
+// The laggard keeps running throughout, so it could vouch. Only the memo, or the laggard's count of lives, tells that the disk is old.
+func TestAPeerThatKeptRunningVouchesForNoOldDisk(t *testing.T) {
+	for _, how := range []string{"an old disk", "back from another machine"} {
+		t.Run(how, func(t *testing.T) {
+			n := start(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
+			var saved savedCalls
+			saved.bump(n, 2)
+			time.Sleep(announced)
+			holder, others := n.roles()
+			forgetful, laggard := others[0], others[1]
+			old := n.copyDisk(forgetful)
+			back := func(bool) { n.rollBack(old) }
+			if how != "an old disk" {
+				back = n.leave(forgetful)
+				n.rejoin(forgetful)
+			}
+			mend := n.Links.Part([]string{laggard}, []string{holder})
+			saved.bump(n, 4)
+
+			n.Do(launch.Pause, holder)
+			back(true)
+			mend()
+			n.Do(launch.Start, forgetful)
+			n.keepsWaiting(forgetful, holder, &saved)
+		})
+	}
 }
 
 // Two of five return to the machines and disks that they left. The first one's memo knows nothing of the second one's move.

@@ -37,10 +37,10 @@ type network struct {
 	clients []*testnet.Client
 }
 
-func start(t *testing.T, config devnet.Config) *network {
+func start(t *testing.T, config devnet.Config, options ...testnet.Option) *network {
 	t.Helper()
 	config.Genesis = map[common.Address]cluster.Account{counterAddress: {Nonce: 1, Code: counterCode}}
-	n := testnet.Start(t, config)
+	n := testnet.Start(t, config, options...)
 	return &network{n, n.Clients(0)}
 }
 
