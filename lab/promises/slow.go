@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// A line is a node's narrow connection to all others. Its links share the rate, in each direction.
+type line struct {
+	bytesPerSecond int
+	busyUntil      [2]time.Time
+}
+
+// crossing returns how long some bytes of a link take over the lines of its two nodes.
+func (b *switchboard) crossing(caller, addr string, back bool, bytes int) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	from, to := caller, b.names[addr]
+	if back {
+		from, to = to, from
+	}
+	now, took := time.Now(), time.Duration(0)
+	for direction, name := range []string{from, to} {
+		if l := b.lines[name]; l != nil {
+			took = max(took, l.busyUntil[direction].Sub(now)) + time.Duration(bytes)*time.Second/time.Duration(l.bytesPerSecond)
+			l.busyUntil[direction] = now.Add(took)
+		}
+	}
+	return took
+}
+
+func narrow(bytesPerSecond int) mishap {
+	return mishap{what: fmt.Sprint("held to ", bytesPerSecond, " bytes a second"), silent: true, do: func(s *stage, names []string, d time.Duration) {
+		s.board.update(func() {
+			for _, name := range names {
+				s.board.lines[name] = &line{bytesPerSecond: bytesPerSecond}
+			}
+		})
+		s.wait(d)
+		s.board.update(func() { clear(s.board.lines) })
+	}}
+}
+
+// fitful repeats a mishap, with breaks that are just long enough for its nodes to show signs of life.
+func fitful(m mishap, lasts, breaks time.Duration) mishap {
+	what := fmt.Sprintf("%s for %v at a time, with breaks of %v,", m.what, lasts, breaks)
+	return mishap{what: what, silent: true, outOfReach: m.outOfReach, do: func(s *stage, names []string, d time.Duration) {
+		s.keepOn(d.Seconds(), func() { m.do(s, names, lasts); s.wait(breaks) })
+	}}
+}
+
+// slowNodes has single nodes become slow, and not silent. The network would carry on if they were dead.
+func slowNodes(m mishap) func(*stage) {
+	return func(s *stage) {
+		for _, next := range []func() []string{
+			s.lane, s.leader,
+			func() []string { return s.role(cluster.Relay) },
+			func() []string { return []string{s.group(0)[0], s.group(1)[0], s.group(2)[0], s.group(3)[0]} },
+			func() []string { return s.some(1, without(s.role(cluster.Gateway), s.lane()...)) },
+			func() []string { return s.some(1, without(s.role(cluster.Sequencer), s.leader()...)) },
+		} {
+			s.strike(minor(next()...), m, 10)
+			s.rest(4)
+		}
+	}
+}
