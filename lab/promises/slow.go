@@ -46,7 +46,7 @@ func narrow(bytesPerSecond int) mishap {
 // fitful repeats a mishap, with breaks that are just long enough for its nodes to show signs of life.
 func fitful(m mishap, lasts, breaks time.Duration) mishap {
 	what := fmt.Sprintf("%s for %v at a time, with breaks of %v,", m.what, lasts, breaks)
-	return mishap{what: what, silent: true, outOfReach: m.outOfReach, do: func(s *stage, names []string, d time.Duration) {
+	return mishap{what: what, silent: true, losesLog: m.losesLog, losesGateways: m.losesGateways, do: func(s *stage, names []string, d time.Duration) {
 		s.keepOn(d.Seconds(), func() { m.do(s, names, lasts); s.wait(breaks) })
 	}}
 }
