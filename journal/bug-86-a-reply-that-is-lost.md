@@ -15,6 +15,12 @@ A pause or a cut alone no longer repeats any: that was [bug 126](bug-126-a-lease
 - **To take the next poll on the same connection as the acknowledgement.** A load balancer shares its connections between clients, and sends the next poll to any gateway.
 - **To put the cursor in a second argument.** No library would send it. `eth_getLogs` is that method already.
 
+A developer of the gateway went through it again, also by reasoning only, and found no way either.
+
+- **To choose repeats, and never skip.** Each poll would give again whatever is not known to have arrived. Nothing is ever known to have, so that is every event, at every poll.
+- **To give a reply again if its connection was reset soon after.** A client that has read the reply may reset it too, and a proxy that drops one does not. So some skips would become repeats, and some right answers too.
+- **To read an acknowledgement into the request's `id`.** Libraries count all their calls with it, whether or not the last was answered.
+
 ## Tests
 `TestTheEventsOfAReplyThatWasLostOnItsWayComeAgain`, in `internal/gateway`, and `TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite`, in `internal/gateway/filters`, are expected to fail.
 

@@ -11,14 +11,36 @@ Nothing bounds what a block holds, but replies are bounded, and a block is the l
 The bounds of `eth_getLogs`, 50,000 logs and 24 MiB, no longer hold for a single block. Only `replyBytes` does, as for its receipts. That has room for about 130,000 of the smallest logs, and an operator can raise it. Before, no setting helped.
 
 ## What is left
-A larger block still fits in no reply. These ways were worked through, and not built.
+A larger block still fits in no reply. These ways were worked through, and the second was built: see below.
 
-| Way | Why not yet |
+| Way | Why not |
 |---|---|
 | Bound a block's gas | One gas can make a byte of JSON, so the bound would be about 50 million. That is a few thousand swaps a second |
-| Bound a block's predicted logs, and put off what has no room | It is the likely fix. An attempt must then claim its logs' size, and be void beyond that, or a contract could hide them. That changes the rules, the entry and both oracles, and the room must be shared fairly. Subsquid asks for several blocks in one batch, so the bound must be far below `replyBytes` |
+| Bound a block's predicted logs, and put off what has no room | An attempt must then claim its logs' size, and be void beyond that, or a contract could hide them. That changes the rules, the entry and both oracles, and the room must be shared fairly. Subsquid asks for several blocks in one batch, so the bound must be far below `replyBytes` |
 | End a full block early | Any client could then multiply blocks, and gateways could not foresee numbers |
 | Stream a block's reply | The tools hold a reply in one string, and Ponder gives up after 10 s, so a larger block would stop them still |
+
+## An attempt that failed: a claim of logs
+A developer of the gateway built it. [The patch](patches/log-claims.patch) applies to `835debf`, and leaves out generated and golden files.
+
+An attempt claims a quarter more bytes of logs than its prediction made, and is void beyond that. The sequencers add up each block's claims. They turn down an attempt of over 64 KiB once others like it have 4 MiB in the block,
+and a smaller one once those have 32 MiB. Its gateway tries again in the next block. On real processes one client sent a burst, while another sent transactions with 200 logs, one after another.
+
+| | Without | With |
+|---|---|---|
+| 256 transactions of 2,500 logs: the largest block's receipts | 17 MB | 3 MB |
+| Ten blocks' receipts in one batch, as Subsquid asks for them | too large | 29 MB at most |
+| The other client's longest wait | 0.1 s | **1.1 and 1.9 s** |
+| The burst's sends that ended in an error, such as "unknown" | none | **19 and 13** |
+| 40 transactions of 39,000 logs: the largest block's receipts | not run | 15 MB |
+| Ten blocks' receipts in one batch | not run | **too large** |
+
+So each block fitted, which is what Ponder needs. It was not kept, for two reasons.
+
+- **It does not save Subsquid.** One transaction may have the gas for 40,000 logs, and must fit in a block. So ten blocks can pass `replyBytes` whatever a block's bound is. A bound across blocks would have to hold all clients together to
+  about 50 MB of JSON a second, which is well below what 25,000 swaps make.
+- **It lets one client hold up others' transactions,** which today it can't. The sequencers don't know clients, so the room goes to whoever comes first in a block. A flood that goes on can keep out another's large transaction for any time,
+  even one that is saved and must run. To share the room fairly, the sequencers would need a queue by client, and the lane a way to wait for it. That trades indexers that stop, which an operator can mend by a setting, for transactions that do.
 
 ## Tests
 In `lab/cases/reads`, `TestOneBlocksLogsAreNotBoundAsARangesAre` shows the fix, and `TestEveryBlockFitsInAReply` is expected to fail.
