@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
@@ -69,6 +70,13 @@ func TestTracesStopAtTheirBound(t *testing.T) {
 	receipt := u.succeed(nil, wide["data"].(hexutil.Bytes))
 	traces := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, object{"tracer": "callTracer"})
 	u.equal("traces of the block that failed", traces.Get(`#(error%"trace too large*")#.txHash`), `["`+receipt.Get("transactionHash").Str+`"]`)
+}
+
+// JSON makes six bytes of each of the reason's zeros.
+func TestARevertsReasonCountsTowardsATracesBound(t *testing.T) {
+	const bytes = 2_500_000
+	code := program.New().Mstore(common.FromHex("08c379a0"), 0).Push(32).Push(4).Op(vm.MSTORE).Push(bytes).Push(36).Op(vm.MSTORE).Push(68 + bytes).Push(0).Op(vm.REVERT)
+	newUser(t).fails(jsonrpc.LimitExceeded, "trace too large", "debug_traceCall", object{"data": hexutil.Bytes(code.Bytes())}, "latest", object{"tracer": "callTracer"})
 }
 
 func TestLargeLogsComeInPages(t *testing.T) {

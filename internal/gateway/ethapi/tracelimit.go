@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/tracers"
@@ -67,7 +68,11 @@ func boundCalls(tracer *tracers.Tracer, config *traceConfig) *tracers.Tracer {
 		}
 	}
 	hooks.OnExit = func(depth int, output []byte, gasUsed uint64, err error, reverted bool) {
-		if level = depth; fits(2 * len(output)) {
+		var reason string // is given as text too, of which JSON may make six bytes for each
+		if nested && reverted {
+			reason, _ = abi.UnpackRevert(output)
+		}
+		if level = depth; fits(2*len(output) + 6*len(reason)) {
 			inner.OnExit(depth, output, gasUsed, err, reverted)
 		}
 		level = max(depth-1, 0)
