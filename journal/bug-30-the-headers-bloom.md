@@ -47,6 +47,16 @@ when that is asked for. That trades one wrong answer for another, and it was not
 It does make the argument tighter. Whoever computes hashes in JavaScript reads the very field that Ponder and Subsquid read, so no spelling can part demands 2 and 3. Subsquid has a switch for its check. Ponder has none.
 If it drops its check, all ones is the fix: the few lines of the patch in `entry/block.go`, `verify/blocks.go` and `newHeader`.
 
+## Two more that failed: all ones, and an exact bloom
+A developer of the gateway doubted the argument, built the two simplest ways again, and ran `TestIndexers` on each. For all ones, the load was stopped for 12 s, so that some blocks had no log.
+
+| Bloom | go-ethereum's client | Subsquid | Ponder |
+|---|---|---|---|
+| All ones, in the hash | Went on | Went on. Its test asks for receipts, and its check is only for those who ask for logs alone | Read the old blocks. At the first new one without a log it said "Inconsistent RPC response data", and **had not caught up two minutes after events came again** |
+| Exact, in the JSON only | **Stopped** at block 13: it did not find the block by the hash that it had computed | Not reached | Not reached |
+
+So Ponder alone stands in the way of all ones. It asks for a new block's logs whenever the bloom may match its filters, which every true "perhaps" does.
+
 ## Tests
 `TestAHeadersBloomNeverDeniesALog`, in `internal/gateway`, is expected to fail.
 
