@@ -55,7 +55,7 @@ A developer of the gateway doubted the argument, built the two simplest ways aga
 | All ones, in the hash | Went on | Went on. Its test asks for receipts, and its check is only for those who ask for logs alone | Read the old blocks. At the first new one without a log it said "Inconsistent RPC response data", and **had not caught up two minutes after events came again** |
 | Exact, in the JSON only | **Stopped** at block 13: it did not find the block by the hash that it had computed | Not reached | Not reached |
 
-So Ponder alone stands in the way of all ones. It asks for a new block's logs whenever the bloom may match its filters, which every true "perhaps" does.
+So Ponder stands in the way of all ones, and its newest release, 0.17.7, has the same check. It asks for a new block's logs whenever the bloom may match its filters, which every true "perhaps" does.
 
 ## Tests
 `TestAHeadersBloomNeverDeniesALog`, in `internal/gateway`, is expected to fail.
