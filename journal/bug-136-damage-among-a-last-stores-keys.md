@@ -26,3 +26,5 @@ One doubt is from reading: a last store whose damage is met by a compaction only
 
 A tester who had not written the fix read the change, ran nothing, and found nothing more. The changed test demands all that it did, but of a narrower fault: its bit never lies in a table now.
 That case is left to `TestTheLastStoreOutlivesDamageAmongItsKeys`, which has no real processes, no archive host and no gap in history.
+
+A developer then ran the case `GapInTheMiddle` four times with the bit in the largest table, on real processes. Each time the archive host kept its store, and said that it served what it could. Its old values were not read.
