@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,19 @@ import (
 	"weft.dev/weft/lab/known"
 )
 
+// wrapConns changes every connection that the process makes, so the test must not be parallel.
+func wrapConns(t *testing.T, wrap func(conn net.Conn, addr string) net.Conn) {
+	dial := rpc.Dial
+	t.Cleanup(func() { rpc.Dial = dial })
+	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return wrap(conn, addr), nil
+	}
+}
+
 // A slowConn writes a megabyte a second.
 type slowConn struct{ net.Conn }
 
@@ -25,15 +39,7 @@ func (c slowConn) Write(b []byte) (int, error) {
 
 func TestALargeRecordIsSavedOverSlowLinks(t *testing.T) {
 	known.Bug(t, 172)
-	dial := rpc.Dial
-	t.Cleanup(func() { rpc.Dial = dial })
-	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := dial(ctx, addr)
-		if err != nil {
-			return nil, err
-		}
-		return slowConn{conn}, nil
-	}
+	wrapConns(t, func(conn net.Conn, _ string) net.Conn { return slowConn{conn} })
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
 	c.StartAll(cluster.Sequencer, Run)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
@@ -41,5 +47,44 @@ func TestALargeRecordIsSavedOverSlowLinks(t *testing.T) {
 	request := &protocol.SubmitRequest{Gateway: "gateway-0", Settled: []entry.Settlement{{Inputs: make([]byte, 1<<20)}}}
 	if _, _, err := peers.AskLeader(ctx, c.Dial("gateway-0"), protocol.Submit, request); err != nil {
 		t.Errorf("a record that takes a second on each link: %v", err)
+	}
+}
+
+// A farConn takes 150 ms for each write, once its address is the far one.
+type farConn struct {
+	net.Conn
+	addr string
+	far  *atomic.Pointer[string]
+}
+
+func (c farConn) Write(b []byte) (int, error) {
+	if far := c.far.Load(); far != nil && *far == c.addr {
+		time.Sleep(150 * time.Millisecond)
+	}
+	return c.Conn.Write(b)
+}
+
+// The two followers are as near to each other and to the gateway as before.
+func TestALeaderThatHasBecomeDistantHandsOver(t *testing.T) {
+	known.Bug(t, 186)
+	var far atomic.Pointer[string]
+	wrapConns(t, func(conn net.Conn, addr string) net.Conn { return farConn{conn, addr, &far} })
+	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	c.StartAll(cluster.Sequencer, Run)
+	gateway := c.Dial("gateway-0")
+	leader := func() *peers.Member {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		if _, _, err := peers.AskLeader(ctx, gateway, protocol.Submit, &protocol.SubmitRequest{Gateway: "gateway-0"}); err != nil {
+			t.Fatal(err)
+		}
+		return gateway.Leader()
+	}
+	first := leader()
+	far.Store(&first.Addr)
+	for saved := 0; leader() == first; saved++ {
+		if saved == 30 {
+			t.Fatalf("%s still leads after %d records, each of which took it a third of a second or more", first.Name, saved)
+		}
 	}
 }
