@@ -16,7 +16,7 @@ A gateway notes each time that the lane *falls short* of what the gateway itself
 - The lane returns a transaction for an absent group, and that group at once gives the gateway a witness. The report now names an address of the group.
 - An attempt has been in the log for 2 s without a report, and its hosts give the outcome at once. The gateway now asks them, and does not just repeat the offer.
 
-When that has gone on for 0.6 s, the gateway uses its own lane for 8 s, and then tries the named one again.
+When that has gone on for 0.6 s, or 1.2 s for an absent group, the gateway uses its own lane for 8 s, and then tries the named one again. [Bug 185](bug-185-a-healthy-lane-is-passed.md) made these cases stricter.
 
 ## Tests
 

@@ -55,10 +55,16 @@ Those were before resends were put off. The next are all the whole runs since, o
 | 4, shared | 14,000 | after 2 s | yes | 1,638; 1,667; 2,203; 2,422; 2,447 | 184,000; 114,000 |
 | 4, shared | 24,000 | no | yes | 1,696; 2,460; 2,963; 3,039; 3,266 | 334,000; 218,000 |
 | 4, shared | 24,000 | after 2 s | yes, but counted as `sends` | 1,020; 221; 5; 0; 0 | 326,000; 401,000 |
+| 5, and 5 for the generator | 24,000 | after 2 s | no | 1,669; 0; 0; ended at 49 s | 335,000; 369,000 |
+| 5 and 5 | 24,000 | no | yes | 1,982; 2,611; 3,485; 3,647; 4,266 | 330,000; 179,000 |
+| 5 and 5 | 24,000 | no | yes | 2,110; 2,718; 3,018; 1,532; 1,214 | 329,000; 262,000 |
+| 5 and 5 | 24,000 | after 2 s | yes | 1,752; 1,621; 1,729; 996; 1,959 | 333,000; 299,000 |
+| 5 and 5 | 24,000 | after 2 s | yes | 2,399; 2,865; 2,927; 3,151; 3,758 | 324,000; 193,000 |
 
-With room of their own, a shorter run of the last still gave only about 300 receipts a second. The generator then took over a core of the four.
+With room of their own, a shorter run at 24,000 on four cores still gave only about 300 receipts a second. The generator then took over a core of the four.
 
-The aim was half of the rate without resends, and no backlog after a minute. The first is now met at 14,000. The second is not, and on this machine it was not without resends either.
+The aim was half of the rate without resends, and no backlog after a minute. The runs on five and five cores are those that first showed the bug. Over the whole run they carried 1,611 and 3,020 a second with resends, and 3,198 and 2,118 without.
+So the first aim is met on average, by the worst pair only just, and not in each 15 s. The machine's other work makes runs differ twofold. The second aim is not met. It takes 5,600 a second, which this machine did not carry without resends either.
 
 ## Attempts that failed
 

@@ -103,7 +103,7 @@ func (p *Pool) handle(e *finish.Event) {
 	}
 	if e.Outcome != nil {
 		p.learn(e.Attempt, e.Outcome)
-		if j.leftLaneAt != 0 && e.Outcome.Verdict != entry.Void && p.clock.Now()-j.leftLaneAt < silentAfter { // the hosts had it, and the lane had not
+		if j.leftLaneAt != 0 && e.Place.Position <= j.lateUpTo && e.Outcome.Verdict != entry.Void && p.clock.Now()-j.leftLaneAt < silentAfter { // the hosts had it, and the lane had not
 			p.fellShort()
 		}
 	}

@@ -81,6 +81,7 @@ type job struct {
 	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
 	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
 	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
+	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
 	footprint  footprint
 	isOverdue  bool // it was under way at backlogAge, and has yet to be given room to stay
 	timeline   Timeline

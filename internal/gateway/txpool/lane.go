@@ -27,6 +27,10 @@ const (
 	// has kept falling short for bypassAfter, the gateway uses its own for passFor. Cases count together if they are within shortfallLife.
 	passFor       = 8 * time.Second
 	shortfallLife = 2*reportWithin + bypassAfter
+	// A healthy lane too suspects a group now and then, and takes a moment to find it back. So that counts only
+	// once it has gone on for absentFor, without a break of absentBreak, which outlasts the longest rest of a job that is returned.
+	absentFor   = 1200 * time.Millisecond
+	absentBreak = time.Second
 )
 
 // A laneLink is what a gateway has sent to the lane.
@@ -43,14 +47,17 @@ type laneLink struct {
 
 	failingSince, bypassUntil time.Duration // 0 unless it is so
 
-	reportedAt          time.Duration
-	shortSince, shortAt time.Duration // the first and the last time that it fell short. See fellShort
-	checksGroup         bool          // a question is open about one that the lane calls absent
+	reportedAt            time.Duration
+	shortSince, shortAt   time.Duration // the first and the last time that it fell short. See fellShort
+	absentSince, absentAt time.Duration // likewise, that it called a group absent which this gateway hears
+	checksGroup           bool          // a question is open about one that the lane calls absent
 }
 
 type sentOffer struct {
 	ticket uint64
 	at     time.Duration
+	logEnd entry.Position // then
+	to     string         // only this lane is to blame if no report comes
 }
 
 type call struct {
@@ -122,7 +129,7 @@ func (p *Pool) sendOffers() {
 		o := j.offer
 		o.AgeMicros, o.Next, o.Term = p.age(j).Microseconds(), j.sender.next, l.named.Term
 		request.Offers, size = append(request.Offers, *o), size+o.Msgsize()
-		l.sent.Push(sentOffer{o.Ticket, now})
+		l.sent.Push(sentOffer{o.Ticket, now, p.log.Head.Position, l.node})
 	}
 	if request.Offers == nil {
 		return
@@ -155,7 +162,7 @@ func (p *Pool) followLane() {
 
 func (p *Pool) switchLane(node string) {
 	l := &p.lane
-	l.node, l.failingSince, l.shortSince = node, 0, 0
+	l.node, l.failingSince, l.shortSince, l.absentAt = node, 0, 0, 0
 	p.recallAll()
 }
 
@@ -172,7 +179,7 @@ func (p *Pool) laneFailed(since time.Duration) {
 	p.switchLane(p.config.Name)
 }
 
-// fellShort notes that the lane has not done what this gateway can: report, hear a group, or get an outcome from hosts.
+// fellShort notes that the lane has not done what this gateway can: report, or get an outcome from hosts.
 func (p *Pool) fellShort() {
 	l, now := &p.lane, p.clock.Now()
 	if l.shortSince == 0 || now-l.shortAt > shortfallLife {
@@ -181,17 +188,28 @@ func (p *Pool) fellShort() {
 	l.shortAt = now
 }
 
-// checkGroup asks a group that the lane calls absent for a witness.
+// missedGroup is fellShort for a group that the lane does not hear.
+func (p *Pool) missedGroup() {
+	l, now := &p.lane, p.clock.Now()
+	if l.absentAt == 0 || now-l.absentAt > absentBreak {
+		l.absentSince = now
+	}
+	if l.absentAt = now; now-l.absentSince >= absentFor {
+		l.shortSince, l.shortAt = l.absentSince, now
+	}
+}
+
+// checkGroup asks a group that the lane calls absent for a witness, as fresh as the lane needs.
 func (p *Pool) checkGroup(address common.Address) {
 	l, asked := &p.lane, p.clock.Now()
 	if _, isAbsent := p.fetcher.Absent(address); isAbsent || l.checksGroup {
 		return
 	}
 	l.checksGroup = true
-	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&entry.Key{Address: address, Kind: entry.Nonce}, 0)}, func() {
+	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&entry.Key{Address: address, Kind: entry.Nonce}, p.log.Renew)}, func() {
 		l.checksGroup = false
 		if _, isAbsent := p.fetcher.Absent(address); !isAbsent && p.clock.Now()-asked < 2*p.log.Overdue() {
-			p.fellShort()
+			p.missedGroup()
 		}
 	})
 }
@@ -200,7 +218,7 @@ func (p *Pool) watchLane() {
 	l, now := &p.lane, p.clock.Now()
 	switch {
 	case l.bypassUntil != 0 && now >= l.bypassUntil: // what its own lane has, that can finish
-		l.node, l.bypassUntil, l.shortSince = l.named.Node, 0, 0
+		l.node, l.bypassUntil, l.shortSince, l.absentAt = l.named.Node, 0, 0, 0
 	case l.unanswered.Len() > 0 && now-l.unanswered.Peek().sentAt > silentAfter:
 		p.laneFailed(l.unanswered.Peek().sentAt)
 	case l.shortSince != 0 && l.shortAt-l.shortSince >= bypassAfter && l.node != p.config.Name:
@@ -216,12 +234,14 @@ func (p *Pool) watchLane() {
 		if j.offer.Next >= j.tx.Nonce { // or else the lane may have been right to keep it, for the nonces before it
 			p.counts.Reoffered++
 		}
-		if l.reportedAt < sent.at { // an offer that is repeated is reported on at once
+		if l.reportedAt < sent.at && sent.to == l.node { // an offer that is repeated is reported on at once
 			p.fellShort()
 		}
-		if j.sender.hasPassed(j) && j.offer.Next > j.tx.Nonce { // it has been in the log for all that time, so its hosts are asked
+		if j.sender.hasPassed(j) && j.offer.Next > j.tx.Nonce { // it may have been in the log for all that time, so its hosts are asked
 			j.noteUnanswered()
-			j.leftLaneAt = now
+			if sent.to == l.node {
+				j.leftLaneAt, j.lateUpTo = now, sent.logEnd
+			}
 			p.findOriginal(j)
 		} else {
 			p.recall(j)

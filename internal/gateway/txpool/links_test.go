@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // In these tests no node fails, but a link is slow or lost.
@@ -119,5 +120,83 @@ func TestCallsThatReadTheBlockGoOnWhileTheLogsDelayVaries(t *testing.T) {
 				atMost(n, "the longest wait", longest, 30*time.Second)
 			})
 		}
+	}
+}
+
+// A gateway hears that a nonce has a position, but not that this attempt was void. Here the updates just say so, and the lane's
+// retries are a delay. The gateway asks the hosts after 4 s, and they have the outcome at once.
+func TestALaneIsPassedForAnOldAttemptButNotForARecentRetry(t *testing.T) {
+	for placedAfter, isPassed := range map[time.Duration]bool{100 * ms: true, 3900 * ms: false} {
+		t.Run(fmt.Sprint("placed after ", placedAfter), func(t *testing.T) {
+			n := startHot(t, setup{})
+			g := n.gateways[0]
+			n.lane.takesOffersAfter, n.lane.losesReports = placedAfter, true
+			n.repeat(100*ms, func() { g.Report(new(protocol.ReportRequest)) }) // as on other transactions
+			var all []*submission
+			for range 2 {
+				a := n.newAccount()
+				all = append(all, g.take(a.call(0, hot, nil)))
+				n.pass(promptly)
+				key := protocol.SenderKey(a.address())
+				g.Hear((&entry.Update{Tag: g.cache.Tag(&key), News: entry.Written, Value: word(1)}).Append(nil))
+				n.pass(time.Second)
+			}
+			for _, s := range all {
+				s.runs(5 * time.Second)
+			}
+			n.lane.takesOffersAfter, n.lane.losesReports = 0, false
+			n.pass(promptly)
+			g.take(n.newAccount().call(0, hot, nil)).runs(time.Second)
+			if offers := g.ownLane.Counts.Offers; offers > 0 != isPassed {
+				t.Errorf("the gateway's own lane has had %d offers", offers)
+			}
+		})
+	}
+}
+
+// On a busy machine a lane suspects a group now and then, for under a second, while a gateway has its witness at once.
+func TestALaneIsNotPassedForSuspectingAGroupNowAndThen(t *testing.T) {
+	n := startHot(t, setup{gateways: 2})
+	defer n.stream(10*ms, hot, nil)()
+	defer n.stream(10*ms, hot, nil)() // so that the lane meets slots that no gateway has fetched
+	for range 3 {
+		n.pass(2 * time.Second)
+		n.lane.holdQuestions[others] = true
+		n.pass(500 * ms)
+		n.lane.holdQuestions[others] = false
+	}
+	for _, g := range n.gateways {
+		if offers := g.ownLane.Counts.Offers; offers > 0 {
+			t.Errorf("the own lane of %s has had %d offers", g.name, offers)
+		}
+	}
+}
+
+// The gateway has passed the lane, and its own then loses the reports of what it takes last.
+func TestALaneIsNotPassedAgainForWhatTheGatewaysOwnHasFailedAt(t *testing.T) {
+	n := startHot(t, setup{gateways: 2})
+	g := n.gateways[0]
+	stop, stopRival := n.stream(10*ms, hot, nil), n.stream(10*ms, hot, nil)
+	n.pass(time.Second)
+	n.lane.holdQuestions[others] = true
+	n.until("the lane is passed", 3*time.Second, func() bool { return g.ownLane.Counts.Offers > 0 })
+	returnsAt := n.now + 8*time.Second
+	stop()
+	stopRival()
+	n.lane.holdQuestions[others] = false
+
+	n.pass(returnsAt - 3700*ms - n.now)
+	g.losesReports = true
+	n.repeat(100*ms, func() { g.Report(new(protocol.ReportRequest)) }) // as on other transactions
+	first := g.take(n.newAccount().call(0, hot, nil))
+	n.pass(time.Second)
+	g.take(n.newAccount().call(0, hot, nil)).runs(5 * time.Second)
+	first.runs(0)
+
+	g.losesReports = false
+	n.pass(promptly)
+	before := n.lane.Counts.Finished
+	if g.take(n.newAccount().call(0, hot, nil)).runs(time.Second); n.lane.Counts.Finished == before {
+		t.Error("the gateway has left the lane again")
 	}
 }

@@ -52,7 +52,8 @@ type node struct {
 	// repeats makes each submission ambiguous, as if a copy had gone unanswered.
 	repeats bool
 
-	losesReports bool // of its lane
+	losesReports     bool          // of its lane
+	takesOffersAfter time.Duration // its lane acknowledges them at once all the same
 }
 
 func (n *network) newNode(name string, number int) *node {
@@ -318,7 +319,12 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 				to.verifies++
 			}
 		}
-		to.post(func() { to.Take(g.name, decoded) })
+		take := func() { to.post(func() { to.Take(g.name, decoded) }) }
+		if to.takesOffersAfter > 0 {
+			g.n.send(to.takesOffersAfter, nil, take)
+		} else {
+			take()
+		}
 		g.answer(offers, func() { done(nil) })
 	})
 }
