@@ -21,3 +21,5 @@ Damage to an index that nobody knew of fails one page, which makes it known.
 None.
 
 ## Review
+On real processes a tester damaged a segment a third of the way into a history of 21,000 transactions, and emptied the disks of all six groups. Each host replayed to the last position before that segment, or up to its own first entry in it, said that it was down, and gave no answer.
+With the segment put back, every count was right. The case in which relays still have what follows the damage was only read.

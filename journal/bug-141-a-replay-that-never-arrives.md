@@ -22,3 +22,5 @@ A host with a damaged store gave history only 2 s for a first page, and otherwis
 None was measured. A page's first record is now read by itself.
 
 ## Review
+On real processes a tester had six groups replay some 14,000 transactions at once, from a history node that was stopped for nine tenths of the time. All were ready within 20 s, with the right counts.
+That is far short of a page that takes 10 s, or of 120 hosts. Those cases were only read: a page that ends early covers the positions up to just before the first record that it leaves out.

@@ -16,7 +16,7 @@ Each machine has its own copy of the file, which operators may edit. A folder's 
 The first frame of each connection now has the `rpc.Terms`: a digest of those three settings, and the server's group if it is a host. If the two ends differ, no call runs. Callers treat the other as a node that is down, and log why.
 A node with other settings never learns the log's name, so its role does not start and its folder stays empty. `/readyz` says that its *cluster file may be damaged or another network's*.
 
-The operator's tools check only a host's group, so that `weft status` can still ask such a node what is wrong.
+The operator's tools check only a host's group, so that `weft status` can still ask such a node what is wrong. But `weft backup` checks all ([bug 188](bug-188-a-backup-with-damaged-settings.md)).
 
 The rest of the file decides no answer. A wrong name, role or address fails on the certificates, and a wrong limit or retention costs time or old state. The list's version is [bug 112](bug-112-two-lists-with-one-version.md).
 
@@ -30,3 +30,9 @@ The rest of the file decides no answer. A wrong name, role or address fails on t
 Protocol: twelve more bytes on each connection, and one more code of error. A node whose file differs is down until that is mended.
 
 ## Review
+On real processes a tester added a group, a relay and a host, and moved a contract to the new group. A gateway and a host then started on empty disks with the cluster file from before, a backup ran with that file, and all nodes restarted. Nobody was refused, and `weft verify` found no mismatch.
+A network that was recovered from a backup worked too. Upgrades were only read: a first frame without terms is taken to say nothing.
+
+Two cases were left: [a backup with a damaged file](bug-188-a-backup-with-damaged-settings.md), and [a host that mistakes its own group](bug-189-a-host-that-mistakes-its-own-group.md).
+
+`TestASequencerThatDerivesAnotherLogStops` is as strict as it was. The sequencer still derives its log with another number of groups, and every demand is unchanged. The tests in `internal/platform/node` fail if the digests are not compared.

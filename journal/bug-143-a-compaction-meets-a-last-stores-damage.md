@@ -17,3 +17,4 @@ The store notes that a compaction has met damage. If nothing can replace it, it 
 As for bug 136: such a store grows, and reads more and more slowly, until it is replaced. After a restart of its host it breaks once more.
 
 ## Review
+A tester only read the change, and found no fault, and its test fails without it. The mark is dropped as soon as the store in use is not damaged. It was not tried on real processes.

@@ -20,3 +20,5 @@ Those never change here, and a folder's version is marked elsewhere. So `databas
 Format: one more field in a plan. A copy's file of options is empty until the copy is opened.
 
 ## Review
+A tester overwrote every `OPTIONS` file of a running network with nonsense, on real processes. A new host and a new relay became ready, and a backup took every snapshot. Then all nodes were killed, the files were overwritten again, and all started.
+No store was set aside, and `weft verify` found no mismatch. The plan's checksum was only read.

@@ -20,3 +20,7 @@ A gateway that waits there is no longer ready, since its question to the leader 
 A node with such a disk may confirm a change that it has not saved. If it restarts then, it has the old list, and takes a replaced certificate of the operator's, until it has heard from a relay.
 
 ## Review
+A tester hung the syncs of a gateway, a lane, a relay, a host and a history node at once, on real processes, and then removed a gateway and replaced the operator's certificate. All five refused the old certificate, and transactions went on. So they did with a full disk at the gateway and the lane, whose labels were right within 2 s of having room.
+
+The cost above is real. The five were killed and started on the old cluster file while the sequencer was paused. None was ready, but each had the old list and took the old certificate, though the command had named none of them as unconfirmed. Within 3 s of the sequencer's return all refused it again.
+That a removed gateway can put nothing in the log meanwhile was only read: the leader checks that ([bug 22](bug-22-an-old-list-of-nodes.md)).

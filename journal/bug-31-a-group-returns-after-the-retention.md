@@ -37,7 +37,7 @@ Three other ways were not taken.
 
 Without history: `TestAGroupReturnsAtTheEndOfALongChainOfCreations` has real transactions, a real relay and a real host in one process, and `TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt` has a chain that is cut under the host.
 `TestWithoutHistoryEveryEntryThatStaysCanBeRun` checks the rule above after each pruning of a random log. `TestAChainOfCreationsIsSparedForAGroupThatStops`, which first showed it, now prunes as a relay without history does.
-No such chain was made through a gateway. On real processes without history, under `weft-lab review load`, each of three groups was down for 22 s of a retention of 8 s, and came back. That checker can't judge such a network, since it needs every old receipt.
+For such a chain through a gateway, see the review. On real processes without history, under `weft-lab review load`, each of three groups was down for 22 s of a retention of 8 s, and came back. That checker can't judge such a network, since it needs every old receipt.
 
 It was also shown once at the default retention of ten minutes, on six groups. After 190 s of `hot-pool` at 500 tx/s the pool's group was killed. It was started 13 minutes later, with history stopped,
 when another group's host had pruned all of the load. Within six seconds the host that was watched had run its last 1,152 entries, and recomputed none. `weft verify` found no mismatch.
@@ -55,3 +55,12 @@ and then all were killed, so that none remembered where the groups stood. With h
 `weft-lab chaos` now draws such outages (`long-outage`), and judges the others' progress again and again while they last. Eight runs with two each passed.
 
 Another reviewer read the later changes, and ran the chaos test of a long outage three times. The group came back each time.
+
+A tester made the chain through a gateway and a lane, on real processes with a retention of 8 s, a round trip of 20 ms, and the history node removed. 24 clients called a factory whose each child's code is a hash of the previous child's: some 3,500 links in a minute.
+Along the way three groups were killed and one was paused, each just after it had taken a value from the chain. The relays cut the chain one entry before each group's own. All four were back within 3 s, and every receipt and stored value matched the tester's own sums.
+A second run also gave each sequencer an empty disk in turn, and killed the leader five times, with the same result. A build that prunes as before had none of the four back within 15 s. Chains with void attempts or moves in them were only read.
+
+With history the chain is not cut, and a group that returns recomputes all of it that was spared, at about two round trips a link: 18 s for 426 links here, and 66 s for 1,542. Its values are right, but meanwhile it says that *its disk may hang*.
+
+`TestAChainOfCreationsIsSparedForAGroupThatStops` is as strict as it was: it has the same log and the same demand, and fails if chains that leave an era are not spared.
+It calls `PruneAlone` itself, with entries that can't be run. That a relay chooses that way, and cuts rightly, is shown by `TestAGroupReturnsAtTheEndOfALongChainOfCreations`, which fails if it does not.

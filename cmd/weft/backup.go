@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -40,10 +39,11 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			net, err := node.Dial(clusterFile)
+			identity, err := certs.Load(certs.Beside(clusterFile), certs.Operator, cluster.Operator)
 			if err != nil {
 				return err
 			}
+			net := peers.NewStrict(b.Cluster, certs.Operator, identity) // a recovery has only these settings to go by
 			defer net.Close()
 			for _, g := range groups {
 				if g >= uint(net.Groups()) {

@@ -16,6 +16,7 @@ var (
 	LatestRoster = rpc.Define[None, Roster](107, "LatestRoster", relay, host, gateway, lane, history)
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
+	// A host that does not know its log yet lists itself, and is refused if the node has it in another group.
 	// It is the only call that is left to a removed node, which finds out by it.
 	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator).ForAnyCertificate()
 )

@@ -159,6 +159,9 @@ func (e *Env) AwaitLog(ctx context.Context) error {
 func serveRoster(e *Env) {
 	protocol.WatchRoster.Handle(e.Server, func(ctx context.Context, known *protocol.Roster) (*protocol.Roster, error) {
 		r, changed := e.Roster()
+		if err := checkGroups(known.Nodes, r.Nodes); err != nil {
+			return nil, err
+		}
 		if !isNewer(&r, known) && (r.Log == 0 || known.Log != 0) {
 			select {
 			case <-changed:
@@ -172,6 +175,16 @@ func serveRoster(e *Env) {
 		}
 		return &r, nil
 	})
+}
+
+// checkGroups refuses a caller who has a host in another group than this node has.
+func checkGroups(theirs, ours []cluster.Node) error {
+	for _, host := range theirs {
+		if i := slices.IndexFunc(ours, func(n cluster.Node) bool { return n.Name == host.Name }); i >= 0 && ours[i].Group != host.Group {
+			return rpc.Errorf(rpc.OtherTerms, "the caller has %s in group %d, but this node has it in group %d", host.Name, host.Group, ours[i].Group)
+		}
+	}
+	return nil
 }
 
 // watchRoster keeps one question open at a relay, over the connection that a host has anyway.
@@ -274,6 +287,9 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	known, _ := e.Roster()
 	question, patience := &protocol.Roster{Log: known.Log, Version: known.Version, OldestOperator: known.OldestOperator}, 2*watchTime
 	question.Quarantines.Version = known.Quarantines.Version
+	if known.Log == 0 && e.Self.Role == cluster.Host { // no label vouches for its group yet
+		question.Nodes = []cluster.Node{e.Self}
+	}
 	sequencer, first := e.Self.Role == cluster.Sequencer, !e.roster.heard // only watchRoster changes that, and before crossCheckRoster begins
 	if sequencer {
 		question.Log = 1 // it takes that from its own log alone

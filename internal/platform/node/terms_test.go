@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -53,13 +54,29 @@ func TestNoCallRunsBetweenNodesWhoseClusterFilesDiffer(t *testing.T) {
 	}
 }
 
+// It would fill its empty disk with the other group's state, and be ready, though nobody can call it.
+func TestAHostThatMistakesItsOwnGroupSaysSo(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Groups: 2})
+	learn(t, c.Start("sequencer-0", idle), 1)
+	changed := *c.File
+	changed.Nodes = slices.Clone(changed.Nodes)
+	changed.Nodes[slices.IndexFunc(changed.Nodes, func(n cluster.Node) bool { return n.Name == "host-0-0" })].Group = 1
+	c.File = &changed
+	awaitRefusal(t, c.Start("host-0-0", idle))
+}
+
 func TestANodeWithAnotherChainIDSaysSo(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{})
 	learn(t, c.Start("sequencer-0", idle), 1)
 	changed := *c.File
 	changed.ChainID ^= 1
 	c.File = &changed
-	host := c.Start("host-0-0", idle)
+	awaitRefusal(t, c.Start("host-0-0", idle))
+}
+
+// awaitRefusal demands that a host blames its cluster file, and never learns the log's name.
+func awaitRefusal(t *testing.T, host *node.Env) {
+	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !strings.Contains(host.NotReady(), "cluster file may be damaged"); time.Sleep(5 * time.Millisecond) {
 		if roster, _ := host.Roster(); roster.Log != 0 || time.Now().After(deadline) {
 			t.Fatalf("it follows log %d, and says %q", roster.Log, host.NotReady())

@@ -84,8 +84,17 @@ type directory struct {
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
 func New(file *cluster.File, self string, config *tls.Config) *Network {
+	return newNetwork(file, self, config, self != string(cluster.Operator)) // a tool must be able to ask a node whose file differs what is wrong
+}
+
+// NewStrict is New for a tool that passes the file's settings on. Like a node, it exchanges no calls with one that has others.
+func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
+	return newNetwork(file, self, config, true)
+}
+
+func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
 	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
-	if self != string(cluster.Operator) { // a tool must be able to ask a node whose file differs what is wrong
+	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
 	}
 	n.directory.Store(&directory{})

@@ -19,8 +19,18 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-// startWithFlippedBit starts a node that is down on a cluster file in which one bit is flipped, in the last digit
-// of the first number that follows the marks. The others go on with the file that they have read.
+// flipBit returns a copy with one bit flipped, in the last digit of the first number that follows the marks.
+func flipBit(whole []byte, marks ...string) []byte {
+	at := 0
+	for _, mark := range marks {
+		at += bytes.Index(whole[at:], []byte(mark)) + len(mark)
+	}
+	damaged := bytes.Clone(whole)
+	damaged[at+bytes.IndexAny(whole[at:], ",\n")-1] ^= 1
+	return damaged
+}
+
+// startWithFlippedBit starts a node that is down on a cluster file with such a bit. The others go on with the file that they have read.
 func (n *network) startWithFlippedBit(name string, marks ...string) {
 	n.T.Helper()
 	path := filepath.Join(n.Dir, cluster.FileName)
@@ -28,13 +38,7 @@ func (n *network) startWithFlippedBit(name string, marks ...string) {
 	if err != nil {
 		n.T.Fatal(err)
 	}
-	at := 0
-	for _, mark := range marks {
-		at += bytes.Index(whole[at:], []byte(mark)) + len(mark)
-	}
-	damaged := bytes.Clone(whole)
-	damaged[at+bytes.IndexAny(whole[at:], ",\n")-1] ^= 1
-	if err := os.WriteFile(path, damaged, 0o644); err != nil {
+	if err := os.WriteFile(path, flipBit(whole, marks...), 0o644); err != nil {
 		n.T.Fatal(err)
 	}
 	n.Do(launch.Start, name)
@@ -91,4 +95,18 @@ func TestAGatewayThatMistakesAHostsGroupMissesNoEvent(t *testing.T) {
 			t.Fatalf("got %d events, want 1: %v", len(logs), err)
 		}
 	}
+}
+
+// A network that was recovered from such a backup would look for most contracts in the wrong group.
+func TestNoBackupIsBegunWithAnotherNumberOfGroups(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Sequencers: 1}})
+	n.deploy(counterCode)
+	whole, err := os.ReadFile(n.ClusterFile)
+	n.Must(err)
+	damaged, folder := filepath.Join(n.Dir, "damaged.json"), t.TempDir()
+	n.Must(os.WriteFile(damaged, flipBit(whole, `"groups"`), 0o644))
+	if output, err := n.TryWeft("backup", "--cluster", damaged, "--to", folder); err == nil || !strings.Contains(output, "cluster files") {
+		t.Fatalf("the backup should have blamed its cluster file, and got %v", err)
+	}
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", folder)
 }
