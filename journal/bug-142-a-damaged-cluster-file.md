@@ -18,7 +18,7 @@ A node with other settings never learns the log's name, so its role does not sta
 
 The operator's tools check only a host's group, so that `weft status` can still ask such a node what is wrong. But `weft backup` checks all ([bug 188](bug-188-a-backup-with-damaged-settings.md)).
 
-The rest of the file decides no answer. A wrong name, role or address fails on the certificates, and a wrong limit or retention costs time or old state. The list's version is [bug 112](bug-112-two-lists-with-one-version.md).
+The rest of the file decides no answer. A wrong name, role or address fails on the certificates, and a wrong limit or retention costs time or old state. The list's version is [bug 112](bug-112-two-lists-with-one-version.md) and [bug 202](bug-202-a-flipped-version.md).
 
 ## Tests
 `TestNoCallRunsBetweenNodesWhoseClusterFilesDiffer` and `TestANodeWithAnotherChainIDSaysSo`, in `internal/platform/node`. With real processes, in `lab/cases/hosts`:

@@ -79,9 +79,11 @@ type File struct {
 	SimulatedRTTMicros int64 `json:"simulatedRttMicros,omitempty"`
 	// Version counts the changes that "weft node" has made to Nodes. A node that
 	// learns of a higher one from the log uses that list instead.
-	Version uint64                     `json:"version,omitempty"`
-	Nodes   []Node                     `json:"nodes"`
-	Genesis map[common.Address]Account `json:"genesis"`
+	Version uint64 `json:"version,omitempty"`
+	// VersionSeal shows whether Version is damaged. It is only in the file: see checkSeal.
+	VersionSeal string                     `json:"versionSeal,omitempty"`
+	Nodes       []Node                     `json:"nodes"`
+	Genesis     map[common.Address]Account `json:"genesis"`
 
 	folder string // that History.Store is relative to
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,11 +31,12 @@ func Load(path string) (*File, error) {
 	decoder.DisallowUnknownFields()
 	f := new(File)
 	if err = decoder.Decode(f); err == nil {
-		err = f.Validate()
+		err = cmp.Or(f.checkSeal(), f.Validate())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
+	f.VersionSeal = ""
 	if f.History.Store != "" {
 		f.folder = filepath.Dir(path)
 	}
