@@ -1,24 +1,35 @@
-# Bug 172: over slow links a large record is never saved, and deposes one leader after another
-
-**Open, and outside the faults that Weft promises to bear,** which are nodes that crash, pause, are cut off or forget. No saved transaction is lost.
+# Bug 172: over slow links a large record was never saved, and deposed one leader after another
 
 ## How it showed
-[The page on sizes](sizes.md) admitted it, and the reviewer of the known limits listed it. It is still so. With every link at 8 Mbit/s, a record of 1 MiB was not saved in 20 s, and there were 13 elections.
+[The page on sizes](sizes.md) admitted it, and the reviewer of the known limits listed it. With every link at 8 Mbit/s, a record of 1 MiB was not saved in 20 s, and there were 13 elections. No saved transaction was lost.
 
 ## Cause
-Heartbeats share a connection with records. A follower that hears nothing for 0.3 s stands for election, and the new leader lacks the record. The gateway sends it again, and so on.
-So a record must reach a quorum in 0.3 s: for the usual largest, of 1 MiB, that is 30 Mbit/s to each follower. Where only the leader's links are slow, the same election is the cure.
+Heartbeats share a connection with records. A follower that heard nothing for 0.3 s stood for election, and the new leader lacked the record. The gateway sent it again, and so on.
+Two more time-outs ignored a record under way: a leader resigns if no quorum answers for 0.6 s, and a caller drops a connection that answers nothing for 3 s.
 
-## Why it was left
-Three fixes were thought through, and none was built.
+## Fix
+Where only the leader's links are slow, that election is the cure, and it is kept. Patience begins only once it has failed.
 
-- **A second connection for heartbeats.** While a leader probes a follower, each answered heartbeat queues another copy of the record, so the slow link would fill with copies. It also hides a first connection that has died.
-- **Count the bytes of an unfinished record as contact.** Then a leader whose own link has become slow keeps the lead, where now it is replaced within a second. That is the likelier fault.
-- **Longer time-outs after each election.** Every failover would then be slower after any burst of elections, and the Raft library's check of the quorum has a fixed time.
+- The server notices when a frame has been arriving for over 50 ms (`rpc/arrival.go`). A sequencer then tells the caller so each second, which keeps the connection.
+- A follower counts the terms whose leaders were that slow. Once they are as many as a quorum, 2 of 3 or 3 of 5, it takes the leader's bytes for heartbeats (`consensus/slowlinks.go`). It forgets the count after 3 s without a slow frame.
+- It then also sends the leader a sign of life, so that the leader does not resign. That is not given to Raft as an answer to a heartbeat, for each of those would queue another copy of the record.
 
-[The guide](../docs/operators.md#1-choose-the-machines) now says what links the sequencers need.
+**The invariant:** all this only puts off elections and resignations. A sign of life acknowledges no record and confirms no read, and reads never relied on time.
+A leader whose bytes stop is replaced as quickly as before.
 
 ## Tests
-`TestALargeRecordIsSavedOverSlowLinks` shows it, and is expected to fail.
+- `TestALargeRecordIsSavedOverSlowLinks` is the case above.
+- `TestALargeTransactionIsSavedOverSlowLinks`, in `lab/cases/log`, has real processes and a transaction of 120 kB. At 100 kB a second it took 1.6 s with three sequencers and 2.0 s with five, and at 25 kB a second 5.4 s.
+- In `consensus`, with a fake clock: `TestASlowLeaderIsBorneOnlyOnceNoMinorityIsToBlame`, `TestASignOfLifeConfirmsNothingAndAsksForNothing` and `TestFalseReportsOfArrivalsBreakNothing`.
+
+## Cost
+Over such links a large record still costs an election or two, and all other records wait behind it. Bytes must come at least every 0.25 s.
+If the leaders of two terms in a row are slow, the second keeps the lead even where the third sequencer is quick.
+Protocol: the sign of life is an answer to a heartbeat with `Reject` set. An older leader takes it for a plain one.
+
+## What was not built
+- **A second connection for heartbeats.** While a leader probes a follower, each answered heartbeat queues another copy of the record. It also hides a first connection that has died.
+- **Counting bytes as contact from the start.** A leader whose own link has become slow would keep the lead, and that is the likelier fault.
+- **Longer time-outs after each election.** Every failover would be slower after any burst of elections.
 
 ## Review

@@ -180,6 +180,7 @@ func (s *sequencer) tick() {
 	if !s.status.Recovered || s.status.Leader != 0 {
 		s.standstill.ledAt = time.Now()
 	}
+	s.noteArrivals()
 	s.raft.Tick()
 	s.clock.Read(s.moment(time.Now()))
 	switch {

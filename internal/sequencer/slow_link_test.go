@@ -38,7 +38,6 @@ func (c slowConn) Write(b []byte) (int, error) {
 }
 
 func TestALargeRecordIsSavedOverSlowLinks(t *testing.T) {
-	known.Bug(t, 172)
 	wrapConns(t, func(conn net.Conn, _ string) net.Conn { return slowConn{conn} })
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
 	c.StartAll(cluster.Sequencer, Run)

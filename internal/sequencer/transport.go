@@ -116,6 +116,7 @@ func (s *sequencer) resign() {
 
 func (s *sequencer) servePeers() {
 	s.transport.inbound, s.fitness.peers = map[uint64]context.Context{}, map[uint64]heardFitness{}
+	s.env.Server.ShowsProgress.Store(true)
 	protocol.Raft.HandleInline(s.env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
 		m := consensus.Message{From: request.From, Survey: request.Survey, Report: request.Report}
 		if len(request.Raft) > 0 {
@@ -143,6 +144,15 @@ func (s *sequencer) servePeers() {
 		piece, err := read(name, request.Offset)
 		return &protocol.RaftSnapshotReply{Data: piece}, err
 	})
+}
+
+// noteArrivals tells Raft whose messages are arriving slowly.
+func (s *sequencer) noteArrivals() {
+	for from, connection := range s.transport.inbound {
+		if rpc.Arriving(connection) {
+			s.raft.Arriving(from)
+		}
+	}
 }
 
 func (s *sequencer) receive(connection context.Context, m consensus.Message, wallMs int64) {

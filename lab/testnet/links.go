@@ -25,6 +25,7 @@ type Links struct {
 	cuts    map[link]int      // by sender and receiver
 	blocks  map[link]int      // by caller and callee
 	delays  map[string]time.Duration
+	rates   map[link]int // in bytes a second, by caller and callee
 	closed  bool
 }
 
@@ -35,7 +36,7 @@ func newLinks(t *testing.T) *Links {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &Links{listener: listener, names: map[string]string{}, cuts: map[link]int{}, blocks: map[link]int{}, delays: map[string]time.Duration{}}
+	l := &Links{listener: listener, names: map[string]string{}, cuts: map[link]int{}, blocks: map[link]int{}, delays: map[string]time.Duration{}, rates: map[link]int{}}
 	l.changed = sync.NewCond(&l.mu)
 	t.Cleanup(func() {
 		listener.Close()
@@ -61,6 +62,33 @@ func (l *Links) Part(some, others []string) (mend func()) {
 // Block holds up both ways of the connections that some nodes make to others, as a firewall may.
 func (l *Links) Block(callers, callees []string) (mend func()) {
 	return l.hold(l.blocks, callers, callees)
+}
+
+// Narrow limits each connection that some nodes make to others, from now on, in what the caller sends.
+func (l *Links) Narrow(callers, callees []string, bytesPerSecond int) {
+	l.change(func() {
+		for _, x := range callers {
+			for _, y := range callees {
+				l.rates[link{x, y}] = bytesPerSecond
+			}
+		}
+	})
+}
+
+// A narrowed reader gives bytes in packets, and no faster than its rate, unless that is 0.
+type narrowed struct {
+	io.Reader
+	rate func() int
+}
+
+func (r narrowed) Read(b []byte) (int, error) {
+	rate := r.rate()
+	if rate == 0 {
+		return r.Reader.Read(b)
+	}
+	size, err := r.Reader.Read(b[:min(len(b), 4<<10)])
+	time.Sleep(time.Duration(size) * time.Second / time.Duration(rate))
+	return size, err
 }
 
 func (l *Links) hold(counts map[link]int, from, to []string) (mend func()) {
@@ -127,7 +155,11 @@ func (l *Links) serve(conn net.Conn) {
 		return
 	}
 	go l.pass(callee, conn, delay, back)
-	l.pass(reader, callee, delay, there)
+	l.pass(narrowed{reader, func() int {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.rates[link{caller, l.names[target]}]
+	}}, callee, delay, there)
 }
 
 func (l *Links) pass(from io.Reader, to net.Conn, delay time.Duration, open func() bool) {

@@ -36,6 +36,9 @@ type Server struct {
 	Delay time.Duration
 	// Terms must be each caller's too. Set them before Serve.
 	Terms Terms
+	// ShowsProgress has the server tell a caller that a slow frame is arriving, so that the caller keeps the connection.
+	// It is for a server that callers can't do without. From any other they had better turn away.
+	ShowsProgress atomic.Bool
 
 	handlers    [256]atomic.Pointer[handler]
 	connections atomic.Int64
@@ -62,11 +65,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			continue
 		}
 		out := new(outbox)
-		go s.serve(ctx, tls.Server(out.under(conn, s.Delay), config), out)
+		in := &arrival{Conn: out.under(conn, s.Delay)}
+		go s.serve(ctx, tls.Server(in, config), in, out)
 	}
 }
 
-func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
+func (s *Server) serve(ctx context.Context, conn *tls.Conn, in *arrival, out *outbox) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
@@ -76,7 +80,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	}
 	s.connections.Add(1)
 	defer s.connections.Add(-1)
-	c := &caller{name: certificate.DNSNames[0], role: cluster.Role(certificate.Subject.OrganizationalUnit[0]), out: out, hangUp: cancel}
+	c := &caller{name: certificate.DNSNames[0], role: cluster.Role(certificate.Subject.OrganizationalUnit[0]), in: in, out: out, hangUp: cancel}
 	if c.role == cluster.Operator {
 		c.serial = certificate.SerialNumber.Uint64()
 		ctx = context.WithValue(ctx, serialKey{}, c.serial)
@@ -84,9 +88,15 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, out *outbox) {
 	c.ctx = context.WithValue(ctx, callerKey{}, c)
 	c.out.attach(conn)
 	_ = c.out.put(noReply, helloTag, ownHello(s.Terms)) // an empty outbox has room
+	in.show = func() {
+		if s.ShowsProgress.Load() {
+			c.reply(noReply, text(""), nil) // as if to a ping
+		}
+	}
 	var greeted bool
 	var incompatible error
 	_ = readFrames(conn, func(id uint64, method byte, body []byte) { // callers come and go
+		in.began = 0
 		if !greeted {
 			greeted, c.hello = true, parseHello(method, body)
 			if incompatible = checkHellos(c.hello, ownHello(s.Terms)); incompatible == nil {
@@ -163,6 +173,7 @@ type caller struct {
 	role   cluster.Role
 	serial uint64 // of an operator's certificate
 	hello  hello  // set before its first call
+	in     *arrival
 	out    *outbox
 	hangUp context.CancelFunc
 	log    atomic.Uint64

@@ -116,6 +116,7 @@ type Node struct {
 	recovery recovery
 
 	continuity continuity
+	slowLinks  slowLinks
 }
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.

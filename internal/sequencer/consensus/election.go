@@ -29,6 +29,7 @@ type election struct {
 	standIn int // ticks until the node stands
 	failed  int // elections since a leader was heard
 	term    uint64
+	leader  uint64 // the last that was heard, if it was in that term
 }
 
 func (n *Node) tickElection() {
@@ -44,7 +45,7 @@ func (n *Node) tickElection() {
 	if s.GetTerm() != e.term && s.Vote != nil && s.GetVote() != raft.None {
 		// A vote waits for a disk. Leave more time after each failure, in case that is slow.
 		e.standIn = (silenceTicks + n.Rand.IntN(jitterTicks)) << min(e.failed, 3)
-		e.term, e.failed = s.GetTerm(), e.failed+1
+		e.term, e.failed, e.leader = s.GetTerm(), e.failed+1, raft.None
 	}
 	if e.standIn--; e.standIn > 0 {
 		return
@@ -60,13 +61,17 @@ func (n *Node) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		if s := n.raft.BasicStatus(); m.GetTerm() == s.GetTerm() {
-			n.election = election{standIn: silenceTicks + n.Rand.IntN(jitterTicks), term: s.GetTerm()}
+			n.hearLeader(m.GetFrom(), s.GetTerm())
 		}
 	case pb.MsgVoteResp: // a split vote is not a slow one
 		if s := n.raft.BasicStatus(); m.GetReject() && m.GetTerm() == s.GetTerm() && s.RaftState == raft.StateCandidate {
-			n.election.term, n.election.standIn = s.GetTerm(), heartbeatTicks+n.Rand.IntN(jitterTicks)
+			n.election.term, n.election.leader, n.election.standIn = s.GetTerm(), raft.None, heartbeatTicks+n.Rand.IntN(jitterTicks)
 		}
 	}
+}
+
+func (n *Node) hearLeader(leader, term uint64) {
+	n.election = election{standIn: silenceTicks + n.Rand.IntN(jitterTicks), term: term, leader: leader}
 }
 
 // Disconnected reports that the connection from a peer has closed. If that was

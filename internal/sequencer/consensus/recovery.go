@@ -325,6 +325,8 @@ func (n *Node) admit(m *pb.Message) bool {
 		} else if m.GetCommit() > r.acknowledged.Index {
 			m.Commit = new(r.acknowledged.Index)
 		}
+	case pb.MsgHeartbeatResp:
+		takeSignOfLife(m)
 	case pb.MsgAppResp:
 		if !m.GetReject() || m.GetTerm() != n.raft.BasicStatus().GetTerm() {
 			break

@@ -1,0 +1,120 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// trickle has all that the leader sends wait behind a record that is arriving, for some ticks or until another leads.
+func (w *world) trickle(leader *machine, ticks int) (kept bool) {
+	for range ticks {
+		for _, m := range w.machines {
+			if m != leader && m.Node != nil {
+				w.cut[[2]uint64{leader.id, m.id}] = true
+				m.Arriving(leader.id)
+			}
+		}
+		w.tick()
+		if !leader.Leading() || slices.ContainsFunc(w.machines, func(m *machine) bool { return m != leader && m.Node != nil && m.Leading() }) {
+			return false
+		}
+	}
+	return true
+}
+
+// slowLeader returns the first leader that keeps the lead though it is slow, and how many lost it before.
+func (w *world) slowLeader() (leader *machine, deposed int) {
+	for ; deposed < 10; deposed++ {
+		leader, _ = w.roles()
+		if w.trickle(leader, 5*quorumTicks) {
+			return leader, deposed
+		}
+		w.heal()
+	}
+	w.t.Fatal("one slow leader after another is deposed")
+	return nil, 0
+}
+
+func TestASlowLeaderIsBorneOnlyOnceNoMinorityIsToBlame(t *testing.T) {
+	for seed := range uint64(50) {
+		size := 3 + 2*int(seed%2)
+		w := newWorld(t, seed, size)
+		leader, deposed := w.slowLeader()
+		if deposed < size/2 {
+			t.Fatalf("seed %d: of %d sequencers, only %d slow leaders were replaced", seed, size, deposed)
+		}
+		// Its bytes stop, so it is silent like any other.
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == leader })
+		if ticks := w.progress(others...); ticks > 4*silenceTicks {
+			t.Fatalf("seed %d: the others took %d ticks to replace it", seed, ticks)
+		}
+		w.heal()
+		w.run(slowMemoryTicks + 1)
+		leader, _ = w.roles()
+		if w.trickle(leader, 2*quorumTicks) {
+			t.Fatalf("seed %d: a lone slow leader is borne, long after the others", seed)
+		}
+	}
+}
+
+func TestASignOfLifeConfirmsNothingAndAsksForNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, 3)
+		leader, _ := w.slowLeader()
+		end, reads, followers := w.end, w.counts["reads"], leader.Followers()
+		w.work()
+		for _, f := range followers {
+			leader.Unreachable(f.ID) // so that it probes, and would send the record again at each answer to a heartbeat
+		}
+		w.tick()
+		for range 5 * quorumTicks {
+			for _, m := range w.machines {
+				if m != leader {
+					m.Arriving(leader.id)
+				}
+			}
+			w.tick()
+			leader.collect()
+			if slices.ContainsFunc(leader.out.Messages, func(m Message) bool { return m.Raft.GetType() == pb.MsgApp }) {
+				t.Fatalf("seed %d: the leader sends records again", seed)
+			}
+		}
+		if !leader.Leading() || w.end != end || w.counts["reads"] != reads {
+			t.Fatalf("seed %d: leads %v, committed %d records, confirmed %d reads", seed, leader.Leading(), w.end-end, w.counts["reads"]-reads)
+		}
+		for i, f := range leader.Followers() {
+			if f.Match != followers[i].Match {
+				t.Fatalf("seed %d: a follower's match went from %d to %d", seed, followers[i].Match, f.Match)
+			}
+		}
+		w.heal()
+		w.progress(w.machines...)
+	}
+}
+
+// The world checks each record and each read.
+func TestFalseReportsOfArrivalsBreakNothing(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newWorld(t, seed, 3+2*int(seed%2))
+		w.roles()
+		w.loss, w.delay = 0.05, 0.3
+		for range 20 {
+			w.heal()
+			w.isolate(w.machines[w.rand.IntN(len(w.machines))])
+			chance := w.rand.Float64() / 5
+			for range 100 {
+				for _, m := range w.machines {
+					if w.rand.Float64() < chance {
+						m.Arriving(cmp.Or(m.election.leader, 1))
+					}
+				}
+				w.run(1)
+			}
+		}
+		w.heal()
+		w.progress(w.machines...)
+	}
+}

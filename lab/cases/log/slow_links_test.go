@@ -1,0 +1,34 @@
+//go:build slow
+
+package log_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/lab/testnet"
+)
+
+// The transaction takes over a second on each link between sequencers. On the slowest it takes longer than a silent connection is kept.
+func TestALargeTransactionIsSavedOverSlowLinks(t *testing.T) {
+	for _, c := range []struct{ sequencers, bytesPerSecond int }{{3, 100_000}, {5, 100_000}, {3, 25_000}} {
+		t.Run(fmt.Sprint(c.sequencers, "At", c.bytesPerSecond), func(t *testing.T) {
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: c.sequencers, Groups: 1, Replicas: 1}}, testnet.WithLinks)
+			n.mustSend(counterCall(0, 0))
+			n.Links.Narrow(n.Role(cluster.Sequencer), n.Role(cluster.Sequencer), c.bytesPerSecond)
+			began := time.Now()
+			if _, err := n.sendUntil(0, time.Minute, sign(cluster.DevKeys()[1], 0, &common.Address{1}, make([]byte, 120_000))); err != nil {
+				t.Fatalf("%v\n%s", err, n.Metrics("sequencer-0", "term"))
+			}
+			t.Logf("it took %v\n%s", time.Since(began), n.Metrics("sequencer-0", "term"))
+			if count := n.mustSend(counterCall(0, 1)).count(); count != 2 {
+				t.Errorf("the counter is at %d", count)
+			}
+		})
+	}
+}
