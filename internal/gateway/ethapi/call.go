@@ -67,6 +67,7 @@ func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, over
 		if p != 0 && p == head.Position && p <= head.Sealed { // the network is quiet, and may have been for longer than relays keep blocks
 			s, err := b.simulateAt(ctx, args, head, head.Point(), overrides, nil)
 			if err == nil {
+				s.env.Budget = evm.NoLimit // or a slow run would not note whether it has looked at its block
 				s.findBlock = func() (chain.Point, error) { return b.chain.PointAt(ctx, head, p) }
 			}
 			return s, err
