@@ -180,13 +180,25 @@ func (s *search) askBystanders(bystanders []entry.Group) {
 	check = func() {
 		switch {
 		case s.ctx.Err() != nil:
-		case slices.ContainsFunc(bystanders[:maxGroupsAsked], func(g entry.Group) bool { return !n.GroupSuspected(g) }):
+		case !n.allSuspected(bystanders[:maxGroupsAsked]):
 			time.AfterFunc(OutcomeOverdue, check)
 		default:
 			s.askBystanders(bystanders[maxGroupsAsked:])
 		}
 	}
-	time.AfterFunc(pingTimeout, check)
+	headStart := pingTimeout
+	if n.KnownSuspected(bystanders[0]) { // or each entry of a search would wait for them again
+		headStart = 0
+	}
+	time.AfterFunc(headStart, check)
+}
+
+// allSuspected pings the groups together. One after another, silent ones would take as long as a suspicion lasts.
+func (n *Network) allSuspected(groups []entry.Group) bool {
+	for _, g := range groups[1:] {
+		go n.GroupSuspected(g)
+	}
+	return !slices.ContainsFunc(groups, func(g entry.Group) bool { return !n.GroupSuspected(g) })
 }
 
 const maxGroupsAsked = 4

@@ -18,13 +18,7 @@ func TestAnOutcomeComesFromTheOnlyGroupThatIsUp(t *testing.T) {
 	for name, participants := range map[string][]entry.Group{"a distant bystander": {0}, "the last participant": {0, 1, 2, 3, 4, 5, groups - 1}} {
 		t.Run(name, func(t *testing.T) {
 			c := nodetest.New(t, cluster.Shape{Groups: groups, Replicas: 1, Gateways: 1})
-			c.Start(fmt.Sprintf("host-%d-0", groups-1), func(ctx context.Context, env *node.Env) error {
-				protocol.Await.Handle(env.Server, func(_ context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
-					return &entry.Outcome{Position: request.Position, Verdict: entry.Committed}, nil
-				})
-				<-ctx.Done()
-				return nil
-			})
+			startRecomputing(c, groups-1)
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			if _, err := c.Dial("gateway-0").Outcome(ctx, &entry.Place{Position: 1, Groups: participants}); err != nil {
@@ -32,4 +26,32 @@ func TestAnOutcomeComesFromTheOnlyGroupThatIsUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Ten groups refuse connections. An outcome that waited 50 ms for each four of the bystanders could never come within 100 ms.
+func TestNotEveryOutcomeWaitsForBystandersThatAreKnownToBeDown(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Groups: 11, Replicas: 1, Gateways: 1})
+	startRecomputing(c, 10)
+	network := c.Dial("gateway-0")
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for {
+		began := time.Now()
+		if _, err := network.Outcome(ctx, &entry.Place{Position: 1, Groups: []entry.Group{0}}); err != nil {
+			t.Fatalf("none came in time: %v", err)
+		}
+		if time.Since(began) < 100*time.Millisecond {
+			return
+		}
+	}
+}
+
+func startRecomputing(c *nodetest.Cluster, g int) {
+	c.Start(fmt.Sprintf("host-%d-0", g), func(ctx context.Context, env *node.Env) error {
+		protocol.Await.Handle(env.Server, func(_ context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+			return &entry.Outcome{Position: request.Position, Verdict: entry.Committed}, nil
+		})
+		<-ctx.Done()
+		return nil
+	})
 }
