@@ -46,3 +46,6 @@ Another tester sent transactions from 3,000 callers on 300 WebSockets, on real p
 With 31 KB, which take no turn, it usually waited 0.3 s, and at most 1 s. That did not grow. That led to the second fix, which `TestRequestsJustShortOfLargeDoNotAllStartAtOnce` and `TestOneClientsManyPostsDoNotAllStartAtOnce` show.
 
 By reading only: each path ends its turn before it waits for a group, for the pool or for its client.
+
+A third tester tried the second fix with 200 callers of one client, half of whom hung up early, on real processes. They sent calls of 30 KB, and then 9 KB that were no JSON.
+A bystander's calls of 4 KB, which take the same turns, waited 39 ms at most. The client itself was answered at once afterwards, so its turns had come back. Those two tests fail without the second fix.

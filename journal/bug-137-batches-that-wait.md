@@ -31,3 +31,6 @@ A client that has its share of bytes loses all the unfinished reads of a batch, 
 A batch that also has a send which waits keeps its answers, and 512 bytes for each read, until that send ends. Those can't make way, since a send's answer must not be lost.
 
 ## Review
+A tester paused a group, on real processes, and sent 700 batches of 400 KB over HTTP, and then over WebSockets. Each had calls to that group and to another, a send and two polls. Most batches had to make way.
+Each time all 700 sends got their own receipts, and every call got one answer with its own ID. Over 900 polls got -32002, and yet none of the 120 filters skipped or repeated an event or a block.
+The three tests fail if a batch's reads don't count as large.

@@ -22,3 +22,6 @@ Another relay may still have the block, so all are asked beside history if that 
 While history is down, a block that only some relays have pruned may take 250 ms longer. An old read usually asks one relay now, and not all.
 
 ## Review
+A tester read a pruned block, its logs and its receipts at a gateway that had just started, on real processes, with each of three sequencers paused in turn. The answers were the same, in 0.16 s at most.
+With three of four relays cut off from the log, the first such read took 0.8 s, and later ones 14 ms at most. With history dead too, each got "history is unavailable", and never an empty answer.
+The first test fails without the fix. That a relay answers in history's place was only read.

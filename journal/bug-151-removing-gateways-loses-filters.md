@@ -21,3 +21,6 @@ A removal takes a moment longer, and can be refused while gateways can't reach e
 Commands that remove three gateways at the same time, or with `--force`, can still lose a filter. So does a new address for a network's only gateway, which is a restart.
 
 ## Review
+A tester kept 280 filters on real processes, and polled eight of them from two loops each, at any gateway, while events came. The rest were polled only at the end.
+Ten gateways were removed or replaced meanwhile: after the command had been killed three times, with another gateway paused or dead, with the one that goes dead, with one killed beside the command, and down to a single one.
+Every filter gave each of the 147 events once, and none of 20 that were uninstalled came back. With `--force`, as a control, three removals lost 11 filters. Both tests fail without the copying.

@@ -17,3 +17,5 @@ Blocks' hashes count too (`fittingBlocks`). A poll gives as many as have room, a
 Beside a backlog of events, a poll of a block filter may give only some of its blocks, or say "try again". No format or message changed.
 
 ## Review
+A tester polled 897 block filters that were 200 blocks behind, and three filters with 6 MB of events each, in one batch, on real processes. It went to two gateways at once, in opposite orders.
+The largest reply had 9,463,627 bytes. A third of the polls were told to try again, and every filter caught up without a skip or a repeat. The test fails without the fix.

@@ -38,3 +38,7 @@ A client can't see whether the lease was finishing just then, so the 250 ms rema
 None: only the check changed.
 
 ## Review
+A tester compared the old check with the new by reading, and ran the test. Whatever is excused now was excused before: the faults and the polls that count are fewer, and an excuse ends no later.
+The test keeps its seven earlier cases. The one that was excused now gives changes, and with an empty answer it must fail.
+
+One corner is not stricter. Suppose that a poll has waited for over 3 s beside one outage or one fault of the lane, and then a gateway has a fault that is no longer an excuse. That wait now overlaps two faults, so its bound is 5 s, as beside any other second fault.

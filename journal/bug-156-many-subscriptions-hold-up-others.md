@@ -28,3 +28,6 @@ In `internal/gateway/subscriptions`, `TestOneClientsManySubscriptionsDoNotHoldUp
 While some client has over 32 subscriptions at a gateway, that gateway may ask the leader, a relay and the hosts twice for the same events, and counts them twice in `weft_gateway_followed_events_total`. No format or message changed.
 
 ## Review
+A tester kept 150 subscriptions to logs and heads for two clients, on real processes, and kept replacing them, 1,064 in all. Three times the crowd was emptied and filled again.
+Meanwhile groups and sequencers were paused and killed, one sequencer was wiped, and the gateway was paused. Of 138,000 messages none was missing, repeated or out of order, and no connection was closed.
+The first test fails without the crowd. The waits were not measured again.

@@ -18,3 +18,5 @@ The blocks and the calls' logs also count towards the reply's size, so a large o
 A client's long simulations wait for its earlier costly reads, and it gets about one core for them. No format or message changed.
 
 ## Review
+A tester simulated 40 blocks with calls, and 250 from block 0, on real processes. Parents' hashes, `BLOCKHASH`, and the hashes in transactions and logs all agreed.
+Beside 200 callers who simulated 240 blocks each, half of whom hung up early, a bystander waited 56 ms at most. The client itself was answered at once afterwards. The test fails if blocks and replies wait for nothing.

@@ -19,3 +19,5 @@ In the tester's floods the other client's longest wait is now 77 ms, and the gat
 A call that returns over 32 KiB waits for its client's earlier costly reads, its searches of logs included. One client gets about 60 MB of such output a second from a gateway. No format or message changed.
 
 ## Review
+A tester had calls, estimates and filled transactions revert with reasons of 100 bytes to 2.5 MB, on real processes. Each had code 3, whole data, and at most 4 KiB of the reason in its message.
+Beside 200 callers whose estimates reverted with 256 KB, half of whom hung up early, a bystander waited 0.12 s at most. The client itself was answered at once afterwards. Both tests fail without their bounds.

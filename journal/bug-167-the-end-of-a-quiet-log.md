@@ -19,3 +19,7 @@ What does use that old block still needs history, like any other read of it: suc
 Such a call may run twice. No format or message changed.
 
 ## Review
+A tester asked 80 reads at the last position, on real processes, and compared them with the answers at its block's number. Among them were calls, estimates and access lists that look at their block in an inner call, in one that reverts, in init code or in overridden code.
+All agreed: at once, when repeated 40 times, after the pruning at a restarted gateway, and while the log moved on. With history dead, those that look at their block failed, and the others were right. The test fails without the fix.
+
+But a call of over 1.5 million gas still needed history, whatever it looked at. That is [bug 193](bug-193-a-heavy-call-at-the-end-of-a-quiet-log.md).

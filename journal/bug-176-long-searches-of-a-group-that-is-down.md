@@ -16,3 +16,5 @@ A turn lasts for one page of 64 entries (`rebuildSome`). Between turns, what a s
 Long searches now all advance together, in place of eight at a time. So if there are many, all may time out where the first would have ended. No format or message changed.
 
 ## Review
+A tester paused a group, on real processes, and had three clients make 24 searches at once, each of 1,000 events of 2 KB. Every answer was the same as with the group up. The test fails without the fix.
+By reading only: a page that ends for want of memory has always advanced, and goes on just after its last entry. The first tester's polls were not timed again.

@@ -15,6 +15,9 @@ Four groups in a row that answer pings, but give no outcome, are still waited fo
 `TestAnOutcomeComesFromTheOnlyGroupThatIsUp`, in `internal/platform/peers`. The tester's three reads now take 0.1 s.
 
 ## Cost
-While a recomputation is awaited, one more group is pinged each second. No format or message changed.
+While a recomputation is awaited, four more groups are pinged each second. No format or message changed.
 
 ## Review
+A tester paused five and then eleven of twelve groups, and killed nine, on real processes. A receipt, its block's receipts and a search of 1,000 events were each the same as with all groups up. The test fails without the fix.
+
+But that search took up to 21 s, and a longer one timed out. That is [bug 194](bug-194-every-outcome-waits-for-groups-that-are-down.md).

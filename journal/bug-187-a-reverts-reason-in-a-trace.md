@@ -16,3 +16,5 @@ Six bytes are counted for each of the reason's (`boundCalls`).
 A trace with megabytes of plain reasons is refused sooner than it need be. No format or message changed.
 
 ## Review
+A tester traced reverts with reasons of 100 bytes to 2.5 MB of zeros, on real processes. With `callTracer`, also with `onlyTopCall`, 1.9 MB gave a trace of 15.2 MB, and 2.5 MB was refused.
+`flatCallTracer` gives no reason, and was not refused. The test fails without the fix.
