@@ -346,6 +346,9 @@ func (g *gateway) Nonces(senders []common.Address, _ bool, done func(*protocol.N
 
 func (g *gateway) Find(hash common.Hash, seq uint64, done func(*entry.Place, error)) {
 	g.FindRecent(hash, seq, func(place *entry.Place, err error) {
+		if place == nil && g.n.historyHangs {
+			return
+		}
 		if place == nil && g.n.noHistory {
 			err = errors.New("history is unavailable for now")
 		}
@@ -358,7 +361,9 @@ func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Plac
 	g.ask(others, func() bool { return reach() < seq }, func() func() {
 		var place *entry.Place
 		for _, e := range g.n.attempts(hash, reach()) {
-			place = &e.Place
+			if e.Position > g.n.pruned {
+				place = &e.Place
+			}
 		}
 		return func() { done(place, nil) }
 	})

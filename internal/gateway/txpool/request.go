@@ -102,7 +102,7 @@ func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 			continue
 		}
 		voids = voids[1:]
-		if j := p.adopt(e); j != nil {
+		if j := p.adoptVoid(e); j != nil {
 			s := j.sender
 			if s.free = max(s.free, j.tx.Nonce+1); !s.known {
 				s.next = j.tx.Nonce
@@ -111,6 +111,14 @@ func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 			p.tryAgain(j)
 		}
 	}
+}
+
+// adoptVoid is adopt, but it also returns the job of a resend that has yet to hear of this attempt, and is looking for it. That search may need history.
+func (p *Pool) adoptVoid(e *entry.Entry) *job {
+	if j := p.find(e.Hash); j != nil && j.state == checking && j.sender != nil && j.replaces < e.Position {
+		return j
+	}
+	return p.adopt(e)
 }
 
 // adopt returns a new job for an entry's transaction, or nil if it has one already, or there is no room.

@@ -55,6 +55,21 @@ func TestAnOrphanThatIsVoidNeedsNobodyToHaveKeptItsOutcome(t *testing.T) {
 	}
 }
 
+// Its client sends it again before it is an orphan. That job finds its nonce taken, and looks for its original, which only history has.
+func TestAResendDoesNotKeepAVoidOrphanWaitingForHistory(t *testing.T) {
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.newAccount()
+	n.down[1] = true
+	tx := a.into(1, 0)
+	n.leaveVoids(tx)
+	n.pruned, n.historyHangs = entry.Position(len(n.log)), true
+	resend := g.take(tx)
+	n.pass(10 * time.Second)
+	n.down[1] = false
+	resend.runs(time.Second)
+	n.isLeftEmpty()
+}
+
 // The saved one's retry needs a group that is down. Of so many gateways, some are not its adopter for a long time.
 func TestTheNonceAfterASavedOneIsNotRefusedForAGap(t *testing.T) {
 	n := start(t, setup{gateways: 4})
