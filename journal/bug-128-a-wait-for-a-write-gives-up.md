@@ -18,7 +18,7 @@ If the write is over and nothing has woken the job, that is a time-out at once, 
 
 ## Tests
 
-`TestAWaitForAWriteAllowsForHostsButNotForLong`, in `gateway/txpool`, fails without the fix. So does seed 2864, which `lab/sim` keeps as `TestAWaitForAWriteOutlastsAHostThatLags`.
+`TestAWaitForAWriteAllowsForHostsButNotForLong`, in `gateway/txpool`, fails without the fix. So did seed 2864, which `lab/sim` keeps as `TestAWaitForAWriteOutlastsAHostThatLags`.
 
 ## Cost
 
@@ -29,3 +29,6 @@ A job behind a write that a dead gateway or group holds up goes to the lane 100 
 A wait that follows how long hosts have lately taken was not built: the first slow outcome would still be given up.
 
 ## Review
+
+A tester who had not written the fix read it, and did not try it on real processes. The commit changes no check of the simulation, and the later time-out wakes only the jobs that the earlier one would have.
+The test in `gateway/txpool` fails without the fix. Seed 2864 no longer does, since later changes have given it another run.

@@ -22,3 +22,6 @@ A job keeps a way to charge the last client that stopped waiting for it (`Reques
 Three small allocations for each send of a client whose calls are limited. One that misses a large receipt and asks again pays twice, as it is fetched twice.
 
 ## Review
+
+A tester who had not written the fix tried it on real processes, with a limit of 100 calls a second. A client sent an old transaction with a receipt of 1 MB 40 times, and each time hung up while the hosts were paused.
+Its next call was turned away 34 times. For a client that waited it was 33, and for one that hung up on a small receipt, none. Each test fails without its half of the fix.

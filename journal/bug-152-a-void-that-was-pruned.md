@@ -23,3 +23,11 @@ So an orphan is either unsettled, and relays keep what it takes to run it, or vo
 `OrphansReply` has a new field, which an older release may ignore. The golden file of messages was recorded again.
 
 ## Review
+
+A tester who had not written the fix ran the first case again, without history and with history down, and it passed. The test fails without the fix. Then, on real processes:
+
+- All three gateways were killed under load, with no group down, and stayed away for six times the retention. In two runs they left 733 and 206 orphans, of which 200 and 12 were void. The sequencers were restarted,
+  in one run history was killed, and gateways were killed and paused as they adopted. Every saved transaction ran, and a counter for each sender showed that none ran twice. A third run, with the fix taken out, passed too: so gateways that are merely away were not shown to cause the bug.
+- Clients kept sending the pruned transactions and their next nonces. With history up that held. With history down it did not: see [bug 195](bug-195-a-resend-hides-a-void-orphan.md).
+
+Only read: an adopter whose list is out of date can't run a transaction again, since the sequencers answer "duplicate" or "nonce used".

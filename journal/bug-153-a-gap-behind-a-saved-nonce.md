@@ -21,3 +21,7 @@ There is no gap while the log has an attempt at that nonce. The answer that says
 A real gap further on is refused only once the saved one has run. Until then those nonces wait in their client's room, as any others do that follow a delayed one.
 
 ## Review
+
+A tester who had not written the fix ran the first case again, and it passed. The test fails without the fix.
+On real processes 16 senders also kept sending the nonce after a void one, to one gateway or two that had just restarted, while the void one waited for its group. None was refused, also while [bug 195](bug-195-a-resend-hides-a-void-orphan.md) kept the void ones from being adopted.
+A real gap was still refused after 5 s.

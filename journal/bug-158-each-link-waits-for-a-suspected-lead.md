@@ -22,3 +22,7 @@ before it turned to others, even if that lead was suspected already. The simulat
 For up to 200 ms after a suspected group has returned, others are asked for its outcomes too, and may compute them again. A suspicion that lapses is renewed at the cost of one wait.
 
 ## Review
+
+A tester who had not written the fix read it, and did not build such a chain on real processes. The commit changes no check, limit or seed of the simulation.
+Its driver now suspects a group only after all its hosts were silent, and for the same 200 ms as package `peers`. It does not ask that group meanwhile, which the real code still does, so the simulation is given no advantage.
+The test in `platform/peers` fails without the fix. Seed 586 now passes with the old driver too, since later changes have given it another run.

@@ -1,7 +1,7 @@
 # Bug 171: only the gateways bounded what the sequencers hold of unfinished transactions
 
 ## How it showed
-[The page on sizes](sizes.md) admitted it, and the reviewer of the known limits listed it. Each gateway may have 32 MiB of transactions under way, and every sequencer holds them all in memory until they have run.
+[The page on sizes](sizes.md) admitted it, and the reviewer of the known limits listed it. Each gateway may have 32 MiB of transactions under way, and far more that were void and wait, and every sequencer holds them all in memory until they have run.
 168 MB of them once took a sequencer to 1.2 GB. With enough gateways all the sequencers would run out of memory together, and again at each start, since their snapshots have the same transactions. That was not shown with real processes.
 
 ## Cause
@@ -16,7 +16,13 @@ The sum is in no snapshot and decides no rule: followers go by the leader's mark
 `TestTheLogHoldsOnlySoManyUnfinishedTransactions`, with a small bound. It covers attempts that are replaced, a count that comes back from a snapshot, and the end of the refusals.
 
 ## Cost
-If a group stops with that much under way, transactions that don't touch it are refused too until it is back. That takes more than eight gateways that all have their whole room in use for that one group at that moment.
-Sequencers with much more memory than the guide asks for would have carried on. The memory at the bound was not measured. No format or rule changed.
+If a group stops with that much under way, transactions that don't touch it are refused too until it is back. One client can bring that about, which is [bug 196](bug-196-one-client-fills-the-log.md).
+Sequencers with much more memory than the guide asks for would have carried on. No format or rule changed.
 
 ## Review
+
+A tester who had not written the fix reached the real bound on real processes, three times, with one sequencer and about 2,080 void transactions of 128 KB that waited for a group. The sequencer's memory peaked at 1.5 to 1.6 GB.
+While the log was full, before and after a restart of the sequencer and both gateways, duplicates got their receipts, and none of 132 resends of saved ones was refused. New ones were taken within 2 s of the group's start.
+Every saved one then ran once without being sent again, and one that had been refused did not run. The test fails without the fix. A change of leader at the bound was only read.
+
+This page had said that it takes more than eight gateways to reach the bound. One client did it: see [bug 196](bug-196-one-client-fills-the-log.md).

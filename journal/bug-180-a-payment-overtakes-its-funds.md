@@ -22,3 +22,7 @@ One more round trip before such a refusal. A payment that has both a gap before 
 An earlier nonce that has a position counts as having run. If that attempt turns out void, the payment may still be refused, for a balance that was true at the log's end.
 
 ## Review
+
+A tester who had not written the fix ran the first case again, and nothing was refused. The test fails without the fix.
+On real processes 16 clients then made new accounts that claimed 100 wei and paid it on in two parts, with the three nonces in any order at two gateways. Of 3,898 such accounts none was refused, whether or not the contract's keys were hot.
+While sequencers, gateways and a group were paused in turn, one of 935 was, for its funds. That fits the void attempt under "Cost", but was not traced. A payment that has no funds is still refused.

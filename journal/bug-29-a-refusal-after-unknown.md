@@ -59,3 +59,6 @@ Only `refuse` and "nonce too low" refuse a valid transaction that the pool has, 
 
 A second sceptic checked the two histories. They differ only in when the client wrote the bytes, so any rule that the nodes follow treats them alike. The only way out is to make a refusal
 final for the transaction and not for its submission, and then no "try again" can be a refusal, which is the third way above. The last sentence of the first review held only while the job lasted: see "What was done".
+
+A third tester tried `Pool.unanswered` on real processes. The log was full, and its sequencer was killed with a submission unanswered. That send got "unknown", and so did the same bytes a second later at the same gateway.
+Another gateway refused them, which is the part that is open. The test fails without the change. A paused lane was not tried.

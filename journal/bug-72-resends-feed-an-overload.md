@@ -93,3 +93,8 @@ while the leader, a host and each gateway were paused in turn. One rival ran eac
 
 Of the tests that took the new words, `lab/sim` is as strict as before. `lab/review` would have let a group that is down be called overloaded, or said to work off a backlog. It now demands "is not answering in time".
 The test in `lab/cases/pool` only gained a way to fail, its time limit. Its search for "is down" now only guards against the old words, and `reasons_test.go` checks the new.
+
+A second tester tried the resends that are put off, on real processes. One socket sent 12,000 transactions for a paused group again every 500 ms, with four kinds of id in two places of the text. Of 707,000 calls, 615,000 were put off.
+Each call got one answer, with its own id and hash, and every transaction had its receipt within a second of the group's return. The test fails if none is put off.
+The same client's transactions for a healthy group, which had timed out once, got their receipts at the next try. But the socket is not told of an outcome that another call has received, here one over HTTP.
+Those resends then had to fall within the allowance, and 11 of 30 had not after 12 s. That delays only a client that is beyond its allowance, and only a second copy of a receipt.

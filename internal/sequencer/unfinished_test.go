@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
 )
 
 func TestTheLogHoldsOnlySoManyUnfinishedTransactions(t *testing.T) {
@@ -57,4 +58,34 @@ func TestTheLogHoldsOnlySoManyUnfinishedTransactions(t *testing.T) {
 	ask(&protocol.SubmitRequest{Settled: []entry.Settlement{{Position: positions[1], Sender: attempt(1).Sender, Verdict: entry.Committed}}})
 	expect(4, protocol.Placed)
 	expect(5, protocol.Full)
+}
+
+// One gateway's large transactions are void, and are not tried again, as when they need a group that is down.
+func TestVoidsThatWaitKeepOutNobodyElse(t *testing.T) {
+	known.Bug(t, 196)
+	g := newGroup(t, cluster.Shape{Sequencers: 1}, func(ctx context.Context, env *node.Env) error {
+		return run(ctx, env, compaction{unfinishedBytes: 35_000})
+	})
+	ask := func(request *protocol.SubmitRequest) *protocol.SubmitReply {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		request.Gateway = "gateway-0"
+		reply, _, err := peers.AskLeader(ctx, g.gateway, protocol.Submit, request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return reply
+	}
+	submit := func(a *entry.Attempt) protocol.Admission {
+		return ask(&protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: *a}}}).Admissions[0]
+	}
+	for n := range 4 {
+		a := attempt(n)
+		a.Raw = make([]byte, 10_000)
+		ask(&protocol.SubmitRequest{Settled: []entry.Settlement{{Position: submit(a).Place.Position, Sender: a.Sender, Verdict: entry.Void}}})
+	}
+	if got := submit(attempt(4)); got.Status != protocol.Placed {
+		t.Errorf("a small transaction of another sender has status %d", got.Status)
+	}
 }
