@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -103,7 +102,15 @@ func (c *Catalog) copyEnds(ctx context.Context, from *rpc.Peer) error {
 	if err != nil {
 		return fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
 	}
-	ends := maps.Clone(*c.ends.Load())
+	if len(reply.Ends) == 0 {
+		return nil
+	}
+	reading, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	ends, err := ReadEnds(reading, c.store) // not c.ends: the store may have been lost since those were read
+	if err != nil {
+		return c.explain(err)
+	}
 	known := len(ends)
 	for _, end := range reply.Ends {
 		if _, has := ends[end.Log]; !has {

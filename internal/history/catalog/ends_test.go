@@ -63,3 +63,20 @@ func TestACopyKnowsWhereEarlierLogsHaveEnded(t *testing.T) {
 		t.Errorf("a copy of the copy has the ends %v, %v", ends, err)
 	}
 }
+
+func TestAStoreThatIsLostUnderItsCatalogGetsTheEndsAgain(t *testing.T) {
+	const old = 3
+	store, copied := newStore(t), newStore(t)
+	must(t, catalog.Ends{old: 10}.AddTo(t.Context(), store))
+	kept := small.seal(t, open(t, store), 1, 20)
+	c := open(t, copied)
+	must(t, copyFrom(t, c, open(t, store)))
+
+	must(t, catalog.Ends{}.Replace(t.Context(), copied))
+	must(t, copied.Delete(t.Context(), kept.Name()))
+	must(t, c.Refresh(t.Context(), true))
+	must(t, copyFrom(t, c, open(t, store)))
+	if ends, err := catalog.ReadEnds(t.Context(), copied); err != nil || ends[old] != 10 {
+		t.Errorf("the refilled store has the ends %v, %v", ends, err)
+	}
+}

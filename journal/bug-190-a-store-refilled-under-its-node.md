@@ -1,0 +1,19 @@
+# Bug 190: a store that was refilled while its node ran got no ends
+
+## How it showed
+A tester of the fix of [bug 178](bug-178-a-refilled-store-had-no-ends.md) deleted each history node's store after a recovery, and then the file that the node names, with no restart.
+The nodes refilled their stores and were ready, but often without `ends`. An old store was then merged in, and in two runs of four 33 and 72 receipts changed or became null.
+
+## Cause
+A copy wrote only the ends that the node did not have in memory, and its memory had outlived the store. A node that only copies made up for that after its next listing, but the writer copies nothing more.
+
+## Fix
+A copy compares the source's ends with the store's (`copyEnds`, in `history/catalog/copy.go`).
+
+## Tests
+`TestAStoreThatIsLostUnderItsCatalogGetsTheEndsAgain` fails without the fix. The tester's case passed in three runs of three.
+
+## Cost
+In a network that has been recovered, each copy lists one more small directory.
+
+## Review
