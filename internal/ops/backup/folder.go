@@ -2,6 +2,7 @@
 // snapshots, and history's segments, which have the entries since then with all their inputs.
 //
 //	network         which log the backup is of
+//	log-5577        that log's mark, which gives away a mixture of copies from before and after a recovery
 //	group-7-81234   group 7's store as of position 81234
 //	ledger          nonces, code and placements as of the end of some segment: see package ledger
 //	cluster.json    the cluster file, with the nodes that the network had lately

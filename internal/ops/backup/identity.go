@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"math"
 	"slices"
@@ -23,7 +24,12 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-const identityFile = "network"
+const (
+	identityFile = "network"
+	// markPrefix and a log's name make a file that is there for as long as the folder may hold snapshots of that log's whole length.
+	// A recovery sets such snapshots aside, and deletes the mark. To copy the folder over an earlier copy does neither, and the mark tells.
+	markPrefix = "log-"
+)
 
 // An identity says what a backup is of. Two networks may have the same cluster file, as when all the
 // sequencers lose their disks and begin anew. Only the log's name tells their positions apart.
@@ -98,7 +104,12 @@ func (b *Backup) identity() (id identity, _ error) {
 	if id.Settings != b.settings() {
 		return id, fmt.Errorf("%s is the backup of another network", b.Dir)
 	}
-	return id, nil
+	marks, err := b.root().numbers(markPrefix)
+	if i := slices.IndexFunc(marks, func(log uint64) bool { return log != id.Log }); i >= 0 {
+		return id, fmt.Errorf("%s has the file %s%d, so it mixes copies from before and after a recovery, and may have the lost log's state: "+
+			"copy the backup again, into an empty folder", b.Dir, markPrefix, marks[i])
+	}
+	return id, err
 }
 
 func (b *Backup) saveIdentity(id identity) error {
@@ -135,7 +146,14 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 		}
 	}
 	net.SetLog(id.Log)
-	return id, nil
+	mark := b.root().numbered(markPrefix, id.Log)
+	if _, err := b.FS.Stat(mark.path); err == nil {
+		return id, nil
+	}
+	return id, mark.write(func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, "%016x\n", id.Log) // some tools copy no empty file
+		return err
+	})
 }
 
 // logOf asks which log a network follows. History nodes can tell while the sequencers are down.

@@ -7,8 +7,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -37,6 +39,32 @@ func TestARecoveryLeavesNoSnapshotOfTheLostLogInUse(t *testing.T) {
 	if _, err := b.FS.Stat(unfinished); err == nil {
 		t.Error("the next backup could finish a snapshot of the lost log")
 	}
+}
+
+// With history in a bucket, nothing else in the folder shows that it has the lost log's snapshots again.
+func TestARecoveredBackupThatIsCopiedOverAnEarlierCopyIsRefused(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
+	b := newBackup(t, r)
+	r.Ready("history-0")
+	r.Run(100)
+	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
+	copyTo := func(dir string) *backup.Backup {
+		_, err := vfs.Clone(b.FS, b.FS, b.Dir, dir)
+		mustSucceed(t, err)
+		copied := *b
+		copied.Dir = dir
+		return &copied
+	}
+	copyTo("/mixed")
+	wipeAll(r)
+	_, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+
+	if _, err := copyTo("/mixed").Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "mixes copies") {
+		t.Errorf("a restore from the mixture ends with %v", err)
+	}
+	_, err = copyTo("/fresh").Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	mustSucceed(t, err)
 }
 
 func TestASurvivorThatCannotBeLookedAtIsNotPassedOver(t *testing.T) {

@@ -310,6 +310,13 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if err := p.root().in(workFolder).remove(); err != nil { // saving the identity syncs that
 		return nil, err
 	}
+	marks, err := p.root().numbers(markPrefix)
+	for _, log := range marks {
+		err = errors.Join(err, p.root().numbered(markPrefix, log).remove()) // saving the teams syncs that, before the identity changes
+	}
+	if err != nil {
+		return nil, err
+	}
 	for _, o := range p.all.inUse() {
 		r.Known = max(r.Known, o.ref.Last)
 	}
