@@ -10,7 +10,7 @@ A host may go if another of its group is caught up. Nothing asked whether the ot
 ## Fix
 The command refuses unless another archive host of the group is ready and reaches as far back, or a history node is ready and has dropped nothing (`checkArchive`, in `ops/membership`). `--force` overrides that.
 
-The check is the command's, and not the leader's. So two removals at the same moment can each count on the other's host. Nor does it have history read through, so damage that nobody has met goes unseen.
+The check is the command's. The leader only makes sure that the node which it found is [still on the list](bug-192-two-archive-hosts-removed-at-once.md). It does not have history read through, so damage that nobody has met goes unseen.
 
 ## Tests
 `TestTheLastArchiveHostStaysOnceHistoryCannotBuildAnother` fails without the fix.
@@ -19,3 +19,6 @@ The check is the command's, and not the leader's. So two removals at the same mo
 In a network without history, or while that is down, the last archive host of a group goes only with `--force`.
 
 ## Review
+A tester tried it on separate processes. The removal was refused while history was paused, after history was dropped, and while the other archive host had not started, was down, or had been restored from a backup (also with the leaving one down).
+It went ahead beside a whole archive host, and so did `weft node replace`; old reads worked after both. The test fails without the fix.
+Two removals at once both went ahead: that is [bug 192](bug-192-two-archive-hosts-removed-at-once.md).

@@ -243,6 +243,9 @@ func (s *sequencer) checkLeaving(n cluster.Node, head protocol.Head, voters []ui
 	}
 	switch {
 	case n.Role == cluster.Host && !force:
+		if request.Keeper != "" && !slices.ContainsFunc(net.Members(), func(m *peers.Member) bool { return m.Name == request.Keeper }) {
+			return fmt.Errorf("%s was to keep the old state of %s, but has been removed meanwhile: try again", request.Keeper, n.Name)
+		}
 		if ready, lacking := caughtUp(others(net.Hosts(n.Group)), 0); ready == 0 {
 			return fmt.Errorf("%s may hold the last copy of group %d, as no other host of it is caught up %q", n.Name, n.Group, lacking)
 		}

@@ -45,6 +45,7 @@ type ChangeRequest struct {
 	Add    []cluster.Node
 	Force  bool // remove a host or a history node even though no other that could replace it is ready
 	// Keeper names the history node that has read its copy through for the one that is removed. No other then counts.
+	// For an archive host it names the node that has the old state, or can build it.
 	Keeper string
 	// RevokeOperators comes alone. It revokes every operator's certificate that is older than the caller's own,
 	// so whoever has stolen one can't shut out the holder of the authority's key.

@@ -14,6 +14,7 @@ import (
 )
 
 // checkArchive makes sure, before an archive host goes, that another has its group's old state, or that history could build one.
+// It makes that node the request's keeper, so that the leader refuses if it has been removed meanwhile.
 func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeRequest) error {
 	leaving, _ := e.File.Node(request.Remove)
 	if !leaving.Archive || len(request.Add) > 0 { // or else it only gets another address
@@ -30,6 +31,7 @@ func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeReque
 		for name, said := range health.AskAll(slices.Concat(archives, e.network.History()), protocol.Health, &protocol.None{}) {
 			stock, claim := stocks[name], claims[name]
 			if name != leaving.Name && said.NotReady == "" && (stock != nil && stock.Oldest <= oldest || claim != nil && claim.Confirmed && !claim.Dropped) {
+				request.Keeper = name
 				return nil
 			}
 		}
