@@ -23,3 +23,5 @@ The rest of that row of the inventory is fixed: what survivors have is kept (bug
 `TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft`, which is expected to fail.
 
 ## Review
+A tester gave `weft recover` a host's folder alone, on separate processes. One that had been stopped gently told the position of the last receipt. One that was killed before it had synced told nothing, as this page says.
+With each file of its store deleted, cut in half or overwritten in turn (33 cases), the recovery went on, and gave the right position or a warning. Nothing in the folder changed but the store's lock file. The test fails without the change.

@@ -26,3 +26,5 @@ Nothing is lost meanwhile, and the guide to upgrades says to take out only that 
 A new kind of note in the store's directory `damaged`.
 
 ## Review
+A tester only read the change, since it takes a node that computes wrongly. The test fails without the fix, and was made stricter.
+By the code, a note names a position but no log. One in a shared store outlasts a recovery that gives that position up, and the new log's receipt there is then an error until the note is deleted. A backup does not copy the notes.

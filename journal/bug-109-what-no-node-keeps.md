@@ -26,3 +26,5 @@ An index is made from its blocks, so it must not be lost while they are there. T
 `TestOldStateIsReadWithoutAnArchiveHost` and `TestAnUnknownHashIsNullThoughAnIndexIsLost`, which are expected to fail.
 
 ## Review
+A tester flipped one bit in each of eight segments of the only store, at 30% to 99% of their length, and deleted the merged indexes, on separate processes. The three with damage nearest the end were made again, byte for byte.
+Of 194 receipts, 156 were right and 38 were errors; none was wrong or null. With good copies put back, a check of the whole run passed. Both tests fail without the changes.

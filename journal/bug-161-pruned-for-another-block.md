@@ -19,3 +19,5 @@ A relay that can't read that batch in its own archive sends no hash.
 `ReadThroughRequest` has a new field.
 
 ## Review
+A tester looked for a false difference, which would stop pruning. In two runs of random procedures on separate processes, each with a recovery, no node logged one, and in a third recovered network no relay said that it kept more than its retention.
+The test fails without the fix. No fork was made on separate processes.

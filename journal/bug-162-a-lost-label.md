@@ -17,3 +17,5 @@ A store with no such object still counts as away, since a lost mount looks the s
 None.
 
 ## Review
+A tester deleted the label of a shared store under two running nodes, together with its merged indexes and with eight segments damaged, and again while both were killed. The label came back, and no receipt that was asked for was wrong or null. The test fails without the fix.
+That a node of an ended log puts no label back was only read. It rests on `ends`, whose objects are empty as the label is, so a tool that drops empty files would take both.

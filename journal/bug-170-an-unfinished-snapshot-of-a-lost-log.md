@@ -18,3 +18,5 @@ Hosts go on with copies too, but a host's folder of another log is refused as a 
 None.
 
 ## Review
+A tester ran the first case again on separate processes, with a restore of one group. `work` was empty after the recovery, and the count was right. The test fails without the fix.
+A kill between the deletion and the new name was only read: the teams are saved in between, which syncs the folder. A copy over an earlier one can bring `work` back, and is now [refused](bug-191-a-backup-copied-over-an-earlier-copy.md).

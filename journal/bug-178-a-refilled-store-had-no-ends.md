@@ -17,3 +17,7 @@ A copy takes the source's ends first (`copyEnds`, in `history/catalog/copy.go`).
 `SegmentsReply` has a new field, and each copy makes one more small request.
 
 ## Review
+A tester ran the first case again on separate processes, and it passed. A backup that was begun after the recovery had the ends, and so had stores whose nodes were killed eight times while they refilled them. The test fails without the fix.
+A store that was refilled without a restart of its node did not get them: that is [bug 190](bug-190-a-store-refilled-under-its-node.md).
+
+Two things were only read, and not shown. Nothing notices if a shared store, or the writer's, loses just its object in `ends`. And a store that is merged in from another recovery of a copy of the same backup is of a log that `ends` does not name, so its segments count.

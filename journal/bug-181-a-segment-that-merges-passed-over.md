@@ -17,3 +17,4 @@ A segment that is still damaged can get none, so the guide now says to drop hist
 None: a search read those segments' own indexes before.
 
 ## Review
+A tester ran the first case again on separate processes, and it passed. The test fails without the fix. That the new merge ends, also with segments that overlap, was only read.
