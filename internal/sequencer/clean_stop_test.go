@@ -27,7 +27,7 @@ import (
 // they read the clock or sync the disk. What is then left to chance is Go's choice among the ready cases of a select,
 // so each test makes several tries.
 
-// An loneSequencer is one sequencer, with hooks in its clock and in its Raft log's files.
+// A loneSequencer is one sequencer, with hooks in its clock and in its Raft log's files.
 type loneSequencer struct {
 	*nodetest.Cluster
 	t       *testing.T

@@ -14,7 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// An fillingDisk has 100 GiB, and says how much of that is free. Its writes succeed.
+// A fillingDisk has 100 GiB, and says how much of that is free. Its writes succeed.
 type fillingDisk struct {
 	vfs.FS
 	free atomic.Uint64

@@ -76,16 +76,17 @@ type Account struct {
 	Key     *ecdsa.PrivateKey
 	Address common.Address
 	Nonce   uint64
+	Gas     uint64 // of each transaction
 }
 
-// NewAccount returns one with a NewKey.
+// NewAccount returns one with a NewKey, whose transactions have three million gas.
 func NewAccount() *Account {
 	key := NewKey()
-	return &Account{Key: key, Address: Address(key)}
+	return &Account{Key: key, Address: Address(key), Gas: 3_000_000}
 }
 
-// Sign returns the account's next transaction for a dev network, with three million gas.
+// Sign returns the account's next transaction for a dev network.
 func (a *Account) Sign(to *common.Address, data []byte) hexutil.Bytes {
 	a.Nonce++
-	return Dev.Sign(a.Key, a.Nonce-1, to, 3_000_000, data)
+	return Dev.Sign(a.Key, a.Nonce-1, to, a.Gas, data)
 }

@@ -172,7 +172,7 @@ func (n *Net) Restart(target string) {
 	n.AwaitReady(target)
 }
 
-// AwaitReady waits until every node of a target is ready.
+// AwaitReady waits until every running node of a target is ready. One that has crashed ends the test.
 func (n *Net) AwaitReady(target string) {
 	n.T.Helper()
 	if n.machines != nil {

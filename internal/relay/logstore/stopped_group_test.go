@@ -24,7 +24,7 @@ import (
 // There are ten swaps a second on one pool. Each adds one to a key in group 0 and to one in group 1, and is settled at
 // once, with its inputs. Both witnesses are renewed every 1.6 s, as the lane does.
 const (
-	batchesASecond  = 10 // batches
+	batchesASecond  = 10
 	batchesAMinute  = 60 * batchesASecond
 	unsyncedBatches = 5 * batchesASecond
 	crashBatch      = 5 * batchesAMinute

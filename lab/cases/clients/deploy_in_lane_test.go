@@ -22,7 +22,7 @@ import (
 // The client has no key, no funds and no contract to help it. Its constructor reverts until another new account has sent a
 // transaction. A gateway asks the quota on that prediction, and never again.
 func TestAClientThatMayNotDeployDeploysNothing(t *testing.T) {
-	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2}})
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2}}, testnet.WithLinks)
 	clients := n.Clients(90 * time.Second)
 	n.Operate("team", "set", "anonymous", "--deploy=false")
 	returnCode := common.FromHex("60fe5f5360015ff3") // the contract is the one byte 0xfe

@@ -42,7 +42,7 @@ func attackSharedQuota(t *testing.T, misleads bool) {
 		constructor := []byte{0x61, 0x5f, 0xff - i, 0x5f, 0xf3} // returns so many zeros
 		code = slices.Concat(code, []byte{0x64}, constructor, common.FromHex("5f52"+"5f356005601b5ff550"))
 	}
-	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: gateways}, Genesis: map[common.Address]cluster.Account{filler: {Code: code}}})
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: gateways}, Genesis: map[common.Address]cluster.Account{filler: {Code: code}}}, testnet.WithLinks)
 	clients := n.Clients(90 * time.Second)
 	for gateway := range gateways {
 		clients[gateway].Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, &filler, nil))

@@ -56,12 +56,12 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 		}
 	}
 	n.Operate("dev", "start", damaged)
-	n.AwaitReady(damaged)
+	n.awaitServing(damaged)
 	for _, name := range []string{first, second} {
 		time.Sleep(2 * time.Second)
 		n.Operate("dev", "wipe", name)
 		n.Operate("dev", "start", name)
-		n.AwaitReady(name)
+		n.awaitServing(name)
 	}
 	time.Sleep(2 * time.Second)
 

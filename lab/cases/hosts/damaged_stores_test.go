@@ -111,7 +111,7 @@ func TestAHostThatLacksABlobFileRebuilds(t *testing.T) {
 	if panics := panicLine.FindAllString(n.Log(name), -1); len(panics) > 0 {
 		t.Fatalf("%s crashed %d times in 3 starts: %s", name, len(panics), panics[0])
 	}
-	n.AwaitReady(name)
+	n.awaitServing(name)
 }
 
 // The relay inside a sequencer opens its archive with the same guard, so there the missing file ends the sequencer.
@@ -140,7 +140,7 @@ func TestASequencerThatLacksABlobFileGoesOn(t *testing.T) {
 	if panics := panicLine.FindAllString(n.Log(name), -1); len(panics) > 0 {
 		t.Fatalf("%s crashed %d times in 3 starts: %s", name, len(panics), panics[0])
 	}
-	n.AwaitReady(name)
+	n.awaitServing(name)
 }
 
 // One bit flips on one host. The disks of the other two are then replaced, one after the other, each time until /readyz.
@@ -167,10 +167,10 @@ func replaceTwoDisks(t *testing.T, flip byte) {
 	}
 	n.Operate("dev", "start", c)
 	for _, name := range []string{a, b} {
-		n.AwaitReady(c)
+		n.awaitServing(c)
 		n.Operate("dev", "wipe", name)
 		n.Operate("dev", "start", name)
-		n.AwaitReady(name)
+		n.awaitServing(name)
 	}
 
 	n.send(&counter, nil, 100_000) // its receipt is final

@@ -208,7 +208,7 @@ func TestRecoverCanBeRepeatedWithASurvivingStore(t *testing.T) {
 	}
 }
 
-// An slowBucket is an S3 server that can take its time over one upload of a segment, whose whole body it has got.
+// A slowBucket is an S3 server that can take its time over one upload of a segment, whose whole body it has got.
 type slowBucket struct {
 	http.Handler
 	armed         atomic.Bool

@@ -36,7 +36,7 @@ func TestCallsThatReadTheBlockDoNotStopARealLane(t *testing.T) {
 				common.FromHex("62155cc060e01b5f52"+"33602052"), []byte{seed}, common.FromHex("604052"+"5f5f60d55f60095afa"))
 			n := testnet.Start(t, devnet.Config{Env: []string{"GOMAXPROCS=12"}, Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2, Lanes: 1}, Genesis: map[common.Address]cluster.Account{
 				burner: {Code: code}, counter: {Code: common.FromHex("5f546001015f55")},
-			}})
+			}}, testnet.WithLinks)
 			clients := n.Clients(90 * time.Second)
 			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 			defer cancel()

@@ -34,7 +34,7 @@ func TestReceiptsOutliveTheirGroupWhileTheyArePruned(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{
 		Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: groups, Replicas: 1}, Retention: retention,
 		Genesis: map[common.Address]cluster.Account{both: {Nonce: 1, Code: slices.Concat(callsSecond, counterCode)}, second: counter, alone: counter, other: counter},
-	})
+	}, testnet.WithLinks)
 	clients := n.Clients(0)
 	type sent struct {
 		name string
@@ -134,7 +134,7 @@ func TestANewTransactionAtSeveralGatewaysNeedsNoHistory(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{
 		Shape: cluster.Shape{Sequencers: 3, Gateways: gateways, Groups: 1, Replicas: 1}, Retention: 2 * time.Second,
 		Genesis: map[common.Address]cluster.Account{mint: {Nonce: 1, Code: mintCode().Bytes()}},
-	})
+	}, testnet.WithLinks)
 	clients := n.Clients(0)
 	var first testnet.Receipt
 	n.Must(clients[0].Within(20*time.Second).Get(&first, "eth_sendRawTransactionSync", smallCall(mint)))
@@ -169,7 +169,7 @@ func TestANewTransactionAtSeveralGatewaysNeedsNoHistory(t *testing.T) {
 // counterCode adds one to slot 0, and emits an event.
 var counterCode = common.FromHex("5f546001015f55" + "5f5fa0" + "00")
 
-// smallCall returns a new account's.
+// smallCall returns a new account's call, with little gas.
 func smallCall(to common.Address) hexutil.Bytes {
 	return testnet.Dev.Sign(testnet.NewKey(), 0, &to, 500_000, nil)
 }

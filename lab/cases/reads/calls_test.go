@@ -26,7 +26,7 @@ func TestAnOldNonceOfAGenesisAccountNeverChanges(t *testing.T) {
 	defer editor.Close()
 	n.Must(editor.Add(t.Context(), []cluster.Node{{Name: "archive-0", Role: cluster.Host, Archive: true}}, "", true))
 
-	c, from := n.client(0), testnet.NewAccount()
+	c, from := n.client(0), newAccount()
 	block := c.emit(from, 0).Get("blockNumber").Str
 	for began := time.Now(); time.Since(began) < 25*time.Second; time.Sleep(200 * time.Millisecond) {
 		c.emit(from, 0)
@@ -46,7 +46,7 @@ func TestACallIgnoresNoArgumentSilently(t *testing.T) {
 	c := n.client(0)
 
 	t.Run("txIndex of debug_traceCall", func(t *testing.T) {
-		receipt := c.Call("eth_sendRawTransactionSync", testnet.NewAccount().Sign(&counter, nil))
+		receipt := c.Call("eth_sendRawTransactionSync", newAccount().Sign(&counter, nil))
 		config := object{"tracer": "callTracer", "txIndex": receipt.Get("transactionIndex").Str}
 		trace, err := c.Try("debug_traceCall", object{"to": counter}, receipt.Get("blockNumber").Str, config)
 		if count := testnet.Quantity(trace.Get("output")); err == nil && count != 0 {
@@ -70,7 +70,7 @@ func TestACallIgnoresNoArgumentSilently(t *testing.T) {
 
 // An account that has sent three transactions is given code by an override, as wallets do to try a batch of calls.
 func TestAnAccountWithOverriddenCodeKeepsItsNonce(t *testing.T) {
-	c, owner := start(t, devnet.Config{Shape: smallest}).client(0), testnet.NewAccount()
+	c, owner := start(t, devnet.Config{Shape: smallest}).client(0), newAccount()
 	for range 3 {
 		c.emit(owner, 0)
 	}

@@ -52,7 +52,7 @@ func (c *client) startPoll(filter string) <-chan pollAnswer {
 // Two polls overlap, and the first keeper's answer to one of them is lost. Both succeed, and neither has the event.
 func TestOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) {
 	n := startGateways(t, 3)
-	one, two, from := n.client(1), n.client(2), testnet.NewAccount()
+	one, two, from := n.client(1), n.client(2), newAccount()
 	filter := filterLedBy(n, two, "gateway-0")
 	two.emit(from, 1)
 
@@ -81,7 +81,7 @@ func TestOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) {
 // No polls overlap. A gateway is cut off from the hosts for 29 s, and a keeper is frozen. The poll fails, but the filter has moved.
 func TestAPollThatTimesOutSkipsNoEvent(t *testing.T) {
 	n := startGateways(t, 2)
-	c, from := n.client(1), testnet.NewAccount()
+	c, from := n.client(1), newAccount()
 	filter := filterLedBy(n, c, "gateway-0")
 	c.emit(from, 1)
 
@@ -105,7 +105,7 @@ func TestAPollThatTimesOutSkipsNoEvent(t *testing.T) {
 // A gateway dies in the middle of a poll, before it has sent a byte of the reply. The client polls again at the other.
 func TestAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
 	n := startGateways(t, 2)
-	other, c, from := n.client(0), n.client(1), testnet.NewAccount()
+	other, c, from := n.client(0), n.client(1), newAccount()
 	filter := filterLedBy(n, other, "gateway-0")
 	other.emit(from, 1)
 
@@ -130,7 +130,7 @@ func TestAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
 // One of two gateways restarts while it can't reach the other, which runs and has the filter all along.
 func TestAFilterThatARunningGatewayKeepsIsNotCalledGone(t *testing.T) {
 	n := startGateways(t, 2)
-	c, from := n.client(0), testnet.NewAccount()
+	c, from := n.client(0), newAccount()
 	filter := c.Call("eth_newFilter", object{"address": emitter}).Str
 	c.emit(from, 1)
 
@@ -149,7 +149,7 @@ func TestAFilterThatARunningGatewayKeepsIsNotCalledGone(t *testing.T) {
 // Two gateways run, and serve clients, but can't reach each other. A client's polls go to one and then the other.
 func TestAFilterGivesAnEventOnceWhileItsKeepersAreApart(t *testing.T) {
 	n := startGateways(t, 2)
-	gateways, from := []*client{n.client(0), n.client(1)}, testnet.NewAccount()
+	gateways, from := []*client{n.client(0), n.client(1)}, newAccount()
 	filter := gateways[0].Call("eth_newFilter", object{"address": emitter}).Str
 	mend := n.Links.Part([]string{"gateway-0"}, []string{"gateway-1"})
 

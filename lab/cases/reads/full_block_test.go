@@ -22,7 +22,7 @@ func (c *client) fillBlock(least, most int) (block string, logs int) {
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
 		sends := make([]rpc.BatchElem, most/logsEach)
 		for i := range sends {
-			sends[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{testnet.NewAccount().Sign(nil, hostile.Log(logsEach, 0))}, Result: new(string)}
+			sends[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{newAccount().Sign(nil, hostile.Log(logsEach, 0))}, Result: new(string)}
 		}
 		first := testnet.Quantity(c.Call("eth_getBlockByNumber", "pending", false).Get("number"))
 		if err := c.RPC.BatchCall(sends); err != nil {

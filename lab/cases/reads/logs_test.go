@@ -37,7 +37,7 @@ func TestGetLogsOfTheLatestBlockFollowsAMove(t *testing.T) {
 	var running sync.WaitGroup
 	for range 8 {
 		running.Go(func() {
-			for from := testnet.NewAccount(); !over.Load(); time.Sleep(rand.N(10 * time.Millisecond)) {
+			for from := newAccount(); !over.Load(); time.Sleep(rand.N(10 * time.Millisecond)) {
 				if _, err := sender.Try("eth_sendRawTransactionSync", from.Sign(&emitter, nil)); err != nil {
 					t.Errorf("sending: %v", err)
 					return
@@ -82,7 +82,7 @@ func TestGetLogsOfTheLatestBlockFollowsAMove(t *testing.T) {
 // but never hears of a group that is added meanwhile, and leaves that group's events out of its answers.
 func TestGetLogsCoversAGroupThatWasAdded(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Relays: 1, Gateways: 2}}, testnet.WithLinks)
-	reader, from := n.client(0), testnet.NewAccount()
+	reader, from := n.client(0), newAccount()
 	reader.emit(from, 1)
 	filter := reader.Call("eth_newFilter", object{"topics": []any{common.Hash{31: 2}}}).Str
 
@@ -132,7 +132,7 @@ func TestEventsGoOnWhileAGroupIsCutOffFromTheLog(t *testing.T) {
 			}
 			genesis := map[common.Address]cluster.Account{other: {Nonce: 1, Code: emitterCode}}
 			n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1}, Genesis: genesis}, testnet.WithLinks)
-			c, from, busy := n.client(0), testnet.NewAccount(), testnet.NewAccount()
+			c, from, busy := n.client(0), newAccount(), newAccount()
 			c.emit(from, 1)
 			socket, err := rpc.Dial(strings.Replace(n.URLs()[0], "http", "ws", 1))
 			n.Must(err)

@@ -27,7 +27,7 @@ func TestPollsThatOverlapCloseNoConnection(t *testing.T) {
 	end := func() { stop.Store(true); running.Wait() }
 	defer end()
 	for i := range 8 {
-		c, other := clients[i%2], testnet.NewAccount()
+		c, other := clients[i%2], newAccount()
 		running.Go(func() {
 			for !stop.Load() {
 				_, _ = c.Try("eth_sendRawTransactionSync", other.Sign(&other.Address, nil))
@@ -45,7 +45,7 @@ func TestPollsThatOverlapCloseNoConnection(t *testing.T) {
 			}
 		})
 	}
-	for from := testnet.NewAccount(); len(want) < 500; want = append(want, len(want)) {
+	for from := newAccount(); len(want) < 500; want = append(want, len(want)) {
 		clients[0].emit(from, len(want))
 		clients[0].Call("eth_sendRawTransactionSync", from.Sign(&from.Address, nil))
 	}

@@ -46,7 +46,7 @@ func TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns(t *testing.T) {
 	if !strings.Contains(said.String(), "lane-0") {
 		t.Errorf("the command does not name the lane: %q", said.String())
 	}
-	victim := testnet.NewAccount().Address
+	victim := newAccount().Address
 	unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), To: &common.Address{0xaa}, Gas: 21_000}).MarshalBinary()
 	offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: victim, Raw: unsigned, Client: "thief", Term: math.MaxUint32}
 	_, err = protocol.Offer.Call(ctx, thief.Member("lane-0").Peer, &protocol.OfferRequest{Gateway: "gateway-0", Offers: []protocol.Offered{offer}})
@@ -55,7 +55,7 @@ func TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns(t *testing.T) {
 
 	time.Sleep(3 * time.Second)
 	c := n.client(0)
-	c.emit(testnet.NewAccount(), 1)
+	c.emit(newAccount(), 1)
 	if nonce := testnet.Quantity(c.Call("eth_getTransactionCount", victim, "pending")); nonce != 0 {
 		t.Errorf("the forged transaction is in the log: its sender's nonce is %d", nonce)
 	}
@@ -75,14 +75,14 @@ func TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed(t *testing.T) {
 	editor, err := membership.Open(ctx, n.ClusterFile, io.Discard)
 	n.Must(err)
 	defer editor.Close()
-	c, from := n.client(0), testnet.NewAccount()
+	c, from := n.client(0), newAccount()
 	c.Call("eth_sendRawTransactionSync", from.Sign(&silent, nil))
 
 	mend := n.Links.Part([]string{"lane-0"}, n.Role(cluster.Sequencer))
 	n.Must(editor.Remove(ctx, "gateway-1", false))
 	lie := entry.Claim{Key: entry.Key{Address: emitter, Kind: entry.Code}, Witness: entry.Witness{Value: crypto.Keccak256Hash([]byte{0}), AsOf: entry.Forever}}
 	unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), To: &emitter, Gas: 50_000}).MarshalBinary()
-	offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: testnet.NewAccount().Address, Raw: unsigned, Keys: entry.Claims{lie}, Client: "thief", Term: math.MaxUint32}
+	offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: newAccount().Address, Raw: unsigned, Keys: entry.Claims{lie}, Client: "thief", Term: math.MaxUint32}
 	_, err = protocol.Offer.Call(ctx, thief.Member("lane-0").Peer, &protocol.OfferRequest{Offers: []protocol.Offered{offer}})
 	n.Must(err)
 	mend()

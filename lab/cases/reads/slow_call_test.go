@@ -28,7 +28,7 @@ func TestACallAtLatestIsNotToldThatItIsPruned(t *testing.T) {
 		first:   {Code: callSlot0, Storage: map[common.Hash]common.Hash{{}: common.BytesToHash(second[:])}},
 		second:  {Code: giveSlot0, Storage: map[common.Hash]common.Hash{{}: {31: 7}}},
 		counter: {Code: common.FromHex("5f546001015f55")},
-	}})
+	}}, testnet.WithLinks)
 	clients := n.Clients(90 * time.Second)
 	count := func() {
 		clients[1].Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, &counter, nil))

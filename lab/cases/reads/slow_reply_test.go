@@ -58,7 +58,7 @@ func TestAReplyThatWasOvertakenIsNeverFinished(t *testing.T) {
 			t.Run(way+", "+fault, func(t *testing.T) {
 				genesis := map[common.Address]cluster.Account{large: {Nonce: 1, Code: common.FromHex("5f35620160005fa100")}} // as the emitter, with 88 KiB of data
 				n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 2}, Genesis: genesis}, testnet.WithLinks)
-				other, from := n.client(0), testnet.NewAccount()
+				other, from := n.client(0), newAccount()
 				filter := other.Call("eth_newFilter", object{"address": large}).Str
 				var want []int
 				for number := range events {
@@ -98,9 +98,9 @@ func TestAReplyThatWasOvertakenIsNeverFinished(t *testing.T) {
 // A poll's reply waits for a send in its batch, which times out after the gateway has been cut off from all other nodes.
 func TestAGatewayThatIsCutOffGivesNoEventsThatItHasHeld(t *testing.T) {
 	n := startGateways(t, 2)
-	other, struck, early := n.client(0), n.client(1), testnet.NewAccount()
+	other, struck, early := n.client(0), n.client(1), newAccount()
 	filter := other.Call("eth_newFilter", object{"address": emitter}).Str
-	other.emit(testnet.NewAccount(), 1)
+	other.emit(newAccount(), 1)
 
 	early.Nonce++
 	var held []object

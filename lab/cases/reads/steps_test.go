@@ -75,3 +75,10 @@ func numbersOf(events gjson.Result) (numbers []int) {
 	}
 	return numbers
 }
+
+// newAccount returns one whose transactions have too little gas to be heavy.
+func newAccount() *testnet.Account {
+	account := testnet.NewAccount()
+	account.Gas = 1_000_000
+	return account
+}

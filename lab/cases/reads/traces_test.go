@@ -15,7 +15,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/testnet"
 )
 
 // Two clients queue heavy calls, and then ask for four traces each. A third client's trace must not wait for their queues.
@@ -27,7 +26,7 @@ func TestATraceDoesNotWaitForOtherClientsHeavyCalls(t *testing.T) {
 				spinner: {Nonce: 1, Code: common.FromHex("5b5f56")}, // loops until its gas is gone
 			}})
 			c := n.client(0)
-			receipt := c.emit(testnet.NewAccount(), 1)
+			receipt := c.emit(newAccount(), 1)
 			opening := c.Call("eth_getBlockByNumber", receipt.Get("blockNumber").Str, false).Get("transactions.0").Str
 
 			var sockets []*websocket.Conn

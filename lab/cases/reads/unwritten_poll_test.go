@@ -11,7 +11,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/testnet"
 )
 
 // The poll has ended, but its reply waits for a send in the same batch, whose nonce comes too early.
@@ -19,7 +18,7 @@ func TestTheEventsOfAReplyThatWasNeverWrittenComeAgain(t *testing.T) {
 	for _, fault := range []string{"killed", "paused", "cut off from the log"} {
 		t.Run(fault, func(t *testing.T) {
 			n := startGateways(t, 2)
-			other, struck, from, early := n.client(0), n.client(1), testnet.NewAccount(), testnet.NewAccount()
+			other, struck, from, early := n.client(0), n.client(1), newAccount(), newAccount()
 			filter := other.Call("eth_newFilter", object{"address": emitter}).Str
 			other.emit(from, 1)
 

@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/testnet"
 )
 
 // A gateway polls many filters, and all that it sends to other nodes is cut off in the middle of that.
 // So some of its replies are written, and it can tell nobody. The clients go on at the other gateway.
 func TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites(t *testing.T) {
 	n := startGateways(t, 2)
-	other, struck, from := n.client(0), n.client(1), testnet.NewAccount()
+	other, struck, from := n.client(0), n.client(1), newAccount()
 	given, filters := make([][]int, 64), make([]string, 64)
 	for i := range filters {
 		filters[i] = other.Call("eth_newFilter", object{"address": emitter}).Str
