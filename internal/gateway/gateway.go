@@ -29,7 +29,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 	defer listener.Close()
 	if files := env.Cluster.GatewayTLS; files != nil {
-		if listener, err = listenTLS(listener, *files, env.Log); err != nil {
+		if listener, err = listenTLS(ctx, listener, *files, env.Cluster.Limits.TrustedProxies, env.Log); err != nil {
 			return err
 		}
 	}

@@ -38,13 +38,14 @@ type Chain struct {
 	stalledAt  sync.Map // when each group was last found to have stalled
 	work       *share.Work
 	lookups    *share.Work // an account of their own, so that no receipt waits for its client's searches
+	receipts   *share.Work // likewise, for their outcomes that may be large
 }
 
 // New returns the chain of a network. It charges each costly read to the client that its context names.
 func New(n *peers.Network, work *share.Work) *Chain {
 	return &Chain{
 		network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks),
-		rebuilding: share.NewTurns(rebuiltAtOnce), work: work, lookups: share.NewWork(lookupsAtOnce),
+		rebuilding: share.NewTurns(rebuiltAtOnce), work: work, lookups: share.NewWork(lookupsAtOnce), receipts: share.NewWork(receiptsAtOnce),
 	}
 }
 
@@ -170,7 +171,7 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 		return nil, nil, err
 	}
 	last := attempts[len(attempts)-1]
-	outcome, err := c.Outcome(ctx, last)
+	outcome, err := c.outcomeAt(ctx, c.receipts, last)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -30,6 +30,8 @@ const (
 	oldLookupCost = time.Millisecond
 	// lookupsAtOnce allows a client thousands of receipts a second.
 	lookupsAtOnce = 64
+	// receiptsAtOnce is far fewer, since each of those outcomes may have megabytes.
+	receiptsAtOnce = 8
 	// An entry that can use no more than smallOutcomeGas can emit no more than 64 KiB. Its outcome counts as an ordinary call.
 	smallOutcomeGas = 512 << 10
 	// groupsPerCore lets a client have more of the hosts' time in a large network, where one read may ask hundreds of groups.
@@ -160,10 +162,15 @@ func inTurn[Reply any](ctx context.Context, work *share.Work, source any, ask fu
 
 // Outcome returns an entry's. One that may be large is fetched at the client's turn.
 func (c *Chain) Outcome(ctx context.Context, e *entry.Entry) (*entry.Outcome, error) {
+	return c.outcomeAt(ctx, c.work, e)
+}
+
+// outcomeAt is Outcome, at the client's turn in one of its accounts.
+func (c *Chain) outcomeAt(ctx context.Context, work *share.Work, e *entry.Entry) (*entry.Outcome, error) {
 	if mostGas(e) <= smallOutcomeGas {
 		return c.network.Outcome(ctx, &e.Place)
 	}
-	end, err := c.work.Begin(ctx, identity.Of(ctx), e.Groups[0])
+	end, err := work.Begin(ctx, identity.Of(ctx), e.Groups[0])
 	if err != nil {
 		return nil, err
 	}

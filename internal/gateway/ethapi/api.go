@@ -62,6 +62,9 @@ const fewSubscriptions = 32
 // largeAtOnce bounds the replies of many megabytes that are being put together.
 const largeAtOnce = 8
 
+// longestSilence is as long as a read may wait. A subscriber then learns that it should try another gateway.
+const longestSilence = 30 * time.Second
+
 // largeReceiptsAtOnce gives each client one core for those.
 const largeReceiptsAtOnce = 2
 
@@ -120,7 +123,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 	}
 	b.hub = subscriptions.NewHub(subscriptions.Config{
 		Source: b.chain, EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
-		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, FewSubscriptions: fewSubscriptions, Metrics: metrics,
+		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, FewSubscriptions: fewSubscriptions, Silence: longestSilence, Metrics: metrics,
 	})
 	reads := rpc.NewServer()
 	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}

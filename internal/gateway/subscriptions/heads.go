@@ -28,6 +28,7 @@ func (h *Hub) Heads(client string, head chain.Head) (*Subscription, error) {
 		ctx, stop := context.WithCancel(context.Background())
 		h.heads = &headFollower{hub: h, stop: stop, subscribers: map[*Subscription]uint64{}}
 		go h.heads.follow(ctx, head.Number()+1)
+		go h.watchLog(ctx, h.heads.endAll)
 	}
 	f, active := h.heads, h.active.WithLabelValues("newHeads")
 	f.subscribers[s] = head.Number()

@@ -29,11 +29,17 @@ import (
 // roundInterval is how often a hub looks for news, unless many groups have some.
 const roundInterval = 50 * time.Millisecond
 
+// silentProbes is how many of a follower's questions in a row the log may leave unanswered. They are
+// counted, and not timed together, so that a pause of the gateway itself costs only one.
+const silentProbes = 6
+
 var (
 	// ErrNoRoom means that the client's subscriptions have their share of the gateway's memory.
 	ErrNoRoom = errors.New("subscription limit exceeded: end one first, or use a simpler filter")
 	// ErrBehind ends a subscription for which too much is waiting.
 	ErrBehind = errors.New("too many events are waiting to be sent")
+	// ErrNoLog ends the subscriptions of a gateway that can't tell whether it is missing events.
+	ErrNoLog = errors.New("this gateway is cut off from the log, or the log has stopped")
 )
 
 // A Source is the log, as a chain.Chain reads it.
@@ -57,7 +63,9 @@ type Config struct {
 	BacklogBytes int
 	// FewSubscriptions is how many of a client's subscriptions are served apart from all clients' further ones. If it is 0, all are served together.
 	FewSubscriptions int
-	Metrics          promauto.Factory
+	// Silence is about how long subscriptions outlast a log that does not answer. If it is 0, they wait for ever.
+	Silence time.Duration
+	Metrics promauto.Factory
 }
 
 // A Hub is safe for concurrent use.
@@ -130,4 +138,21 @@ func (h *Hub) unseat(client string) {
 // thus ask a host at about the same moment, and it wakes once for them all.
 func awaitRound(ctx context.Context, interval time.Duration) bool {
 	return wait.For(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+}
+
+// watchLog calls lost whenever the log has been silent for too long, until a follower's context ends.
+// The follower can't do that itself, since it may be waiting for any of its questions.
+func (h *Hub) watchLog(ctx context.Context, lost func(error)) {
+	every := h.config.Silence / silentProbes
+	for missed := 0; every > 0 && ctx.Err() == nil; {
+		probe, cancel := context.WithTimeout(ctx, every)
+		_, err := h.config.Source.Head(probe)
+		<-probe.Done()
+		cancel()
+		if missed++; err == nil {
+			missed = 0
+		} else if missed >= silentProbes {
+			lost(ErrNoLog)
+		}
+	}
 }

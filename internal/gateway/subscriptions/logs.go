@@ -131,7 +131,16 @@ func (h *Hub) startLogFollower(head chain.Head) *logFollower {
 	}
 	go f.runRounds(ctx, head.Position)
 	go f.runReleases(ctx)
+	go h.watchLog(ctx, f.endAll)
 	return f
+}
+
+func (f *logFollower) endAll(why error) {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	for s := range f.subscribers {
+		s.end(why)
+	}
 }
 
 func (f *logFollower) add(s *logSubscription, head chain.Head) {

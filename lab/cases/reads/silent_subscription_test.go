@@ -1,0 +1,47 @@
+//go:build slow
+
+package reads_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/lab/testnet"
+)
+
+// A gateway is cut off from the log while another saves an event. Its subscriber must get the event, or lose its connection.
+func TestASubscriptionAtAGatewayThatIsCutOffDoesNotStaySilent(t *testing.T) {
+	for name, mended := range map[string]bool{"for 10 s": true, "for good": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Lanes: 1, Gateways: 2}}, testnet.WithLinks)
+			socket, err := rpc.Dial(strings.Replace(n.URLs()[1], "http", "ws", 1))
+			n.Must(err)
+			defer socket.Close()
+			events := make(chan object, 1)
+			subscription, err := socket.EthSubscribe(t.Context(), events, "logs", object{"address": emitter})
+			n.Must(err)
+
+			mend := n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Sequencer))
+			n.client(0).emit(testnet.NewAccount(), 1)
+			if mended {
+				time.Sleep(10 * time.Second)
+				mend()
+			}
+			select {
+			case <-events:
+			case err := <-subscription.Err():
+				if t.Log(err); mended {
+					t.Error("a short cut has ended the subscription")
+				}
+			case <-time.After(70 * time.Second):
+				t.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
+			}
+		})
+	}
+}
