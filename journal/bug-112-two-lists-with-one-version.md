@@ -27,4 +27,4 @@ The first review was only by reading. It found that a node with an empty disk st
 A second tester used real processes, with a file that still had a removed gateway, under the log's version.
 - Two sequencers, two relays, a host and a gateway were each started with it on an empty folder. Each stopped with the error within 0.2 s, did so again at its next start, and rejoined on that folder with the right file. The next change did not bring the gateway back.
 - While no leader ran, a relay with that file, and in another run a sequencer, gave its list to a sequencer, a relay, a host and a gateway that were one version behind. All four had the log's list about half a second after the others had been started.
-- Only by reading: a node asks two sources at once, so the edited list can also arrive second, and replace the right one until the next answer. History nodes and lanes were not tried.
+- Only by reading: a node asks two sources at once, so the edited list can also arrive second, and replace the right one until the next answer. That was [bug 198](bug-198-an-edited-list-arrives-second.md), since fixed. History nodes and lanes were not tried.

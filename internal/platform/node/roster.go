@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,10 @@ func (e *Env) Roster() (protocol.Roster, <-chan struct{}) {
 
 // Learn takes what is new in a roster, and remembers it across restarts. From
 // then on the node exchanges no calls with one that follows another log.
-func (e *Env) Learn(r *protocol.Roster) error {
+func (e *Env) Learn(r *protocol.Roster) error { return e.learn(r, true) }
+
+// learn is Learn for a roster that may be second-hand: any node's, and not the log's own or its leader's.
+func (e *Env) learn(r *protocol.Roster, firstHand bool) error {
 	k := &e.roster
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -66,9 +70,8 @@ func (e *Env) Learn(r *protocol.Roster) error {
 	if r.Quarantines.Version > next.Quarantines.Version {
 		next.Quarantines = r.Quarantines
 	}
-	// A file that was edited by hand may have given another list the log's version. A roster with the log's name and
-	// the nodes of a version that this node has already is from the log itself, or from its leader. So it wins.
-	corrects := r.Version == next.Version && r.Version > 0 && r.Log != 0 && r.Nodes != nil && hashNames(r.Nodes) != hashNames(next.Nodes)
+	// A file that was edited by hand may have given another list the log's version. Only the log itself, or its leader, settles such a tie.
+	corrects := firstHand && r.Version == next.Version && r.Version > 0 && r.Log != 0 && r.Nodes != nil && hashNames(r.Nodes) != hashNames(next.Nodes)
 	if r.Version > next.Version || corrects {
 		next.Version, next.Nodes = r.Version, r.Nodes
 		e.Log.Info("the list of nodes has changed", "version", r.Version, "nodes", len(r.Nodes))
@@ -266,8 +269,8 @@ func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
 }
 
 // learnOrStop ends the role if the roster can't be taken.
-func (e *Env) learnOrStop(r *protocol.Roster) error {
-	err := e.Learn(r)
+func (e *Env) learnOrStop(r *protocol.Roster, firstHand bool) error {
+	err := e.learn(r, firstHand)
 	if err != nil {
 		e.roster.mu.Lock()
 		defer e.roster.mu.Unlock()
@@ -305,10 +308,12 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	if sequencer {
 		r.Log = 0
 	}
-	if !sequencer && r.Version == known.Version && r.Version > 0 && r.Names != 0 && r.Names != hashNames(known.Nodes) {
+	known, _ = e.Roster() // another source may have answered meanwhile
+	names := cmp.Or(r.Names, hashNames(r.Nodes))
+	if !sequencer && r.Version == known.Version && r.Version > 0 && names != 0 && names != hashNames(known.Nodes) {
 		_ = e.Network.UpdateRoster(ctx) // the leader says which list is right, or else after the next answer
 	}
-	if e.learnOrStop(r) == nil && first {
+	if e.learnOrStop(r, false) == nil && first {
 		e.noteAnswer()
 	}
 	return nil

@@ -193,8 +193,8 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	e.useRoster(roster)
 	e.roster.mu.Unlock()
 	if e.Self.Role != cluster.Sequencer {
-		e.Network.FollowRoster(e.learnOrStop)
-		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r) }) })
+		e.Network.FollowRoster(func(r *protocol.Roster) error { return e.learnOrStop(r, true) })
+		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r, false) }) })
 	}
 	serveRoster(e)
 	e.keepProof(member, &servers)
