@@ -12,10 +12,10 @@ A sequencer could not tell its disk from an old copy. The dead one and its own e
 A sequencer that can prove that it has forgotten nothing needs only a quorum (`consensus/memo.go`). A *life* is one run of its process, and has a random number.
 
 1. **A memo in the machine's memory** has the end of the durable Raft log and the highest term. It is written before any message leaves. So a disk that has that record has kept every promise
-   of the memo's author. The memo is a file in `/dev/shm` that must be on a tmpfs, this user's alone, of this boot and of this log.
+   of the memo's author. While a write replaces records, its first one does as well ([bug 197](bug-197-a-kill-amid-replacing-records.md)). The memo is a file in `/dev/shm` that must be on a tmpfs, this user's alone, of this boot and of this log.
 2. **Peers that have kept running vouch that no life came between.** Each sequencer counts, in its process's memory alone, how often the life that surveys it under a name has changed.
    A life that has recovered notes in its memo each peer's life, and that one's count. The next life takes a peer as a *voucher* if the same life of it answers, with a count that is higher by exactly one.
-   With the vouchers it must make a quorum of the voters that its disk names, and it needs at least one.
+   It must be one of the voters that its disk names, and make a quorum of them with the vouchers, of which it needs at least one.
 3. **The voters must not have changed.** Neither its own log nor a voucher's may hold a change of voters that is not known to be committed. A voucher must have recovered, and have applied no change beyond the commit on this disk.
 
 It then ends its survey after 0.3 s without a floor, and waits for no learner. It does not vote in the memo's term, nor in any that it heard of: its peers' votes can have made it lead before its own disk had the term.
@@ -56,7 +56,7 @@ These stay in the README's known issues. Their tests are expected to fail: `Test
 - The case that first showed it: `TestAMajorityWithIntactDisksCarriesOn`, but for its last case. Also with real processes: `TestSequencersRestartInTurnWhileOneIsDead`, `TestARestartOnAnOldDiskStillWaits`, `TestAPeerThatKeptRunningVouchesForNoOldDisk`,
   `TestGivingUpASequencerAfterALossOfPower`, and those of bugs 117, 132 and 133. The check of the promises counts the wait in `three-sequencers` as a broken promise.
 - In the simulation of consensus: `TestRestartedProcessesGoOnWhileAMinorityIsDead`, and the attacks in `memo_test.go` and `voters_test.go`, which include all those on the first proof.
-  Thirteen conditions of the proof were taken out in turn, and each time one of them failed.
+  Thirteen conditions of the proof were taken out in turn, and each time one of them failed. So does `TestALearnerIsNotVouchedFor`, without the condition that the node is a voter.
 - Every simulated run fails as soon as a life is vouched for that has missed another, whether or not a record is then lost. `TestRandomMovesOfAllNodes` moves every node among three machines,
   amid changes of voters, give-ups and messages that come again much later. It passed with 2,000 seeds, in which 4,009 lives were vouched for. The other random runs with memos passed with 1,399.
 - The file: `TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot`.
@@ -98,7 +98,9 @@ A tester who had not written it found no way to lose a record or to elect two le
 - With the count of lives taken out, five tests of old disks with real processes still passed, since in each the peer had restarted. `TestAPeerThatKeptRunningVouchesForNoOldDisk` was added, which fails then, and also without the check of the memo's record.
   In the simulation, six conditions were taken out in turn, and each time a test failed. With the proof off, `TestSequencersRestartInTurnWhileOneIsDead` fails.
 - The README lacked three cases that wait, which are now there. Two were shown with real processes, and that of the snapshot only in the simulation.
-- `give-up` is refused once a sequencer has started on an old disk, even if the right one is then put back: bug 184.
+- `give-up` is refused once a sequencer has started on an old disk, even if the right one is then put back: [bug 184](bug-184-the-right-disk-is-back.md), since fixed. A kill could also mark a whole disk as old: [bug 197](bug-197-a-kill-amid-replacing-records.md), since fixed.
 - Only by reading: the argument, for two to six voters and across changes of them; and late or repeated messages. Its last case had left out a disk from when there was one voter, which hears nobody.
   The replaced tests ask less only where the README admits a wait: too many restarts at once, and a lone voter; the simulation's new check is stricter than the one that it replaced.
 - Two processes of one name at once, a machine's memory that is put back, and giving up a sequencer that is only paused or cut off are outside the promises, and were not tried. The command now says the last of these itself.
+  A developer then showed in the simulation that it must. Of three, one is cut off and given up by another, which has moved to a new machine and saves records with the third. The mover returns to its old machine and disk,
+  the one that was cut off vouches for it, and those records are lost. If that one was off instead, and is started again, the mover waits.

@@ -61,6 +61,8 @@ type Write struct {
 	Stored
 	Sync bool
 	then []*pb.Message
+
+	replaces bool // it has a record in Memo.Instead
 }
 
 // A Message holds one of Raft, Survey and Report. Snapshots leave without their

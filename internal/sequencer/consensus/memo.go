@@ -10,17 +10,19 @@ import (
 // A Memo lets a node prove, after a restart of its process, that it has forgotten nothing. Then it needs to hear only a quorum.
 //
 // The caller keeps it where no copy of the disk reaches, and where it ends with the machine's power. It is brought up to date
-// before anything leaves the node. So a disk that has End has kept every promise of the life that wrote the memo.
+// before anything leaves the node. So a disk that has End (or see Instead) has kept every promise of the life that wrote the memo.
 //
 // That leaves to show that no other life has made promises since, on another machine. Such a life has surveyed somebody in every
 // quorum. So each node counts the lives of each peer that survey it, and a quorum must have counted just one more: the present one.
 // The counts are only in the memory of running processes. A peer that has restarted vouches for nothing before that,
 // so no voucher's word rests on a disk or a memo. See isIntact, and journal/bug-49-a-majority-waits-for-a-dead-sequencer.md.
 type Memo struct {
-	// Forgot says that the disk has been found empty or old, and has not caught up since.
+	// Forgot says that a life has ended its survey on a disk that was found empty or old, and that none has caught up since.
 	Forgot bool
 	Term   uint64          // the highest that the node has been in, durably or not
 	End    protocol.LogEnd // of the log that is durable
+	// Instead has the first record of each write under way that replaces others. A disk that has one of these need not have End.
+	Instead []protocol.LogEnd
 	// Vouchers, by id, are set once the disk has all that earlier lives promised. No life inherits any.
 	Vouchers map[uint64]Voucher
 }
@@ -30,9 +32,10 @@ type Voucher struct{ Life, Counted uint64 }
 
 // A continuity is what a node knows of its last life, and keeps for its next.
 type continuity struct {
-	Memo
-	kept     Memo // as Output last gave it
-	settled  bool // this life has recovered, durably
+	Memo           // but here Forgot is set as soon as the disk is found empty or old
+	found    Memo  // the last life's, or else an empty one
+	kept     *Memo // as Output last gave it; nil at first, as each life must replace the last one's
+	settled  bool  // this life has recovered, durably
 	vouchers map[uint64]Voucher
 
 	// The last life's memo, and what the disk said at the start. They are set only if the disk bears the memo out.
@@ -44,7 +47,10 @@ type continuity struct {
 func (n *Node) recall(memo *Memo, stored Stored) {
 	c := &n.continuity
 	c.vouchers, c.End = map[uint64]Voucher{}, n.last()
-	c.Forgot = stored.Snapshot == nil || memo != nil && (memo.Forgot || !n.has(memo.End))
+	if memo != nil {
+		c.found = *memo
+	}
+	c.Forgot = stored.Snapshot == nil || memo != nil && (memo.Forgot || !n.has(memo.End) && !slices.ContainsFunc(memo.Instead, n.has))
 	if memo != nil && !c.Forgot && slices.Contains(n.members.Voters, n.ID) && !n.changesVoters() {
 		c.last, c.voters, c.commit = *memo, n.members.Voters, n.handed.Index
 	}
@@ -90,7 +96,23 @@ func (n *Node) has(end protocol.LogEnd) bool {
 	return end.Index+1 < first || err == nil && term == end.Term
 }
 
+// noteWrite is called before the log in memory has the write. The process may be killed once the disk has it, and before Saved.
+func (n *Node) noteWrite(w *Write) {
+	var first protocol.LogEnd
+	if meta := w.Snapshot.GetMetadata(); meta.GetIndex() > 0 {
+		first = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
+	} else if last, _ := n.memory.LastIndex(); len(w.Entries) > 0 && w.Entries[0].GetIndex() <= last {
+		first = protocol.LogEnd{Term: w.Entries[0].GetTerm(), Index: w.Entries[0].GetIndex()}
+	} else {
+		return
+	}
+	w.replaces, n.continuity.Instead = true, append(n.continuity.Instead, first)
+}
+
 func (n *Node) noteSaved(w *Write) {
+	if w.replaces {
+		n.continuity.Instead = n.continuity.Instead[1:]
+	}
 	if len(w.Entries) > 0 {
 		last := w.Entries[len(w.Entries)-1]
 		n.continuity.End = protocol.LogEnd{Term: last.GetTerm(), Index: last.GetIndex()}
@@ -109,9 +131,13 @@ func (n *Node) newMemo() *Memo {
 		c.Vouchers = maps.Clone(c.vouchers) // memos that have been given out stay as they are
 	}
 	c.Term = n.raft.BasicStatus().GetTerm()
-	if k := &c.kept; k.Forgot == c.Forgot && k.Term == c.Term && k.End == c.End && maps.Equal(k.Vouchers, c.Vouchers) {
+	m := c.Memo
+	if c.Forgot && !r.surveyed { // it has promised nothing yet, so the next disk is judged as this one was
+		m.Forgot, m.End, m.Instead = c.found.Forgot, c.found.End, c.found.Instead
+	}
+	if k := c.kept; k != nil && k.Forgot == m.Forgot && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
 		return nil
 	}
-	c.kept = c.Memo
-	return new(c.Memo)
+	c.kept = new(m)
+	return c.kept
 }

@@ -21,6 +21,7 @@ func (n *Node) collect() {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				w := &Write{Stored: Stored{m.Snapshot, m.Entries, ready.HardState}, then: m.Responses}
+				n.noteWrite(w)
 				must(n.remember(w.Stored))
 				n.out.Writes = append(n.out.Writes, w)
 			case raft.LocalApplyThread:

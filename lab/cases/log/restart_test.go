@@ -185,3 +185,28 @@ func TestAMajorityCarriesOnByItselfAfterALossOfPower(t *testing.T) {
 		t.Errorf("no receipt, with two of three sequencers up: %v", err)
 	}
 }
+
+// One of three is gone. Another is started once on an old copy of its disk by mistake, and then gets its own disk back.
+func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
+	n := start(t, devnet.Config{Shape: tiny})
+	var saved savedCalls
+	saved.bump(n, 2)
+	gone, left := n.roles()
+	old, dir := n.copyDisk(left[0]), launch.NodeFolder(n.Dir, left[0])
+	n.Do(launch.Kill, gone)
+	saved.bump(n, 2)
+	n.Do(launch.Kill, left[0])
+	n.Must(os.Rename(dir, dir+".right"))
+	n.rollBack(old)
+	n.Do(launch.Start, left[0])
+	n.waitsFor(left[0], gone)
+	n.refuses("no majority", "node", "give-up", gone)
+
+	n.Do(launch.Wipe, left[0])
+	n.Must(os.Rename(dir+".right", dir))
+	n.Do(launch.Start, left[0])
+	n.waitsFor(left[0], gone)
+	n.Operate("node", "give-up", gone)
+	saved.bump(n, 1)
+	saved.check(n, 0)
+}
