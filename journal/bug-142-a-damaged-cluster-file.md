@@ -16,7 +16,7 @@ Each machine has its own copy of the file, which operators may edit. A folder's 
 The first frame of each connection now has the `rpc.Terms`: a digest of those three settings, and the server's group if it is a host. If the two ends differ, no call runs. Callers treat the other as a node that is down, and log why.
 A node with other settings never learns the log's name, so its role does not start and its folder stays empty. `/readyz` says that its *cluster file may be damaged or another network's*.
 
-The operator's tools check only a host's group, so that `weft status` can still ask such a node what is wrong. But `weft backup` checks all ([bug 188](bug-188-a-backup-with-damaged-settings.md)).
+The operator's tools check only a host's group, so that `weft status` can still ask such a node what is wrong. But `weft backup` and `weft verify` check all (bugs [188](bug-188-a-backup-with-damaged-settings.md) and [205](bug-205-verify-with-damaged-settings.md)).
 
 The rest of the file decides no answer. A wrong name, role or address fails on the certificates, and a wrong limit or retention costs time or old state. The list's version is [bug 112](bug-112-two-lists-with-one-version.md) and [bug 202](bug-202-a-flipped-version.md).
 

@@ -11,7 +11,7 @@ A connection's terms have only the server's group. So all of the host's own call
 A host that does not know its log yet lists itself when it asks for the list of nodes. A node that has it in another group refuses (`checkGroups`, in `platform/node/roster.go`).
 So it never learns the log's name, its role does not start, and `/readyz` blames its cluster file. Once a host has a label, that vouches for its group.
 
-This does not help if the relay that it asks was started on the same damaged file, and has heard of no newer list.
+This does not help if the relay that it asks was started on the same damaged file, and has heard of no newer list: [bug 204](bug-204-a-relay-shares-a-hosts-damaged-file.md).
 
 ## Test
 `TestAHostThatMistakesItsOwnGroupSaysSo`, in `internal/platform/node`. On real processes the host said so too, and copied its own group once the file was mended.
@@ -20,3 +20,5 @@ This does not help if the relay that it asks was started on the same damaged fil
 Protocol: a field of that question which was always empty is now used. A node that does not look at it answers as before.
 
 ## Review
+Another tester found two ways round it on real processes: `weft restore` gave the host a label with the wrong group ([bug 203](bug-203-a-restore-into-the-wrong-group.md)), and a sequencer on the same damaged file vouched for it ([bug 204](bug-204-a-relay-shares-a-hosts-damaged-file.md)).
+No honest host was refused: one of an added group, a restored one, or two on empty disks after a recovery. The test was only read, and run with the fix.

@@ -60,7 +60,7 @@ A tester made the chain through a gateway and a lane, on real processes with a r
 Along the way three groups were killed and one was paused, each just after it had taken a value from the chain. The relays cut the chain one entry before each group's own. All four were back within 3 s, and every receipt and stored value matched the tester's own sums.
 A second run also gave each sequencer an empty disk in turn, and killed the leader five times, with the same result. A build that prunes as before had none of the four back within 15 s. Chains with void attempts or moves in them were only read.
 
-With history the chain is not cut, and a group that returns recomputes all of it that was spared, at about two round trips a link: 18 s for 426 links here, and 66 s for 1,542. Its values are right, but meanwhile it says that *its disk may hang*.
+With history the chain is not cut, and a group that returns recomputes all of it that was spared, at about two round trips a link: 18 s for 426 links here, and 66 s for 1,542. Its values are right, but meanwhile it said that *its disk may hang*: [bug 206](bug-206-a-long-chain-is-blamed-on-the-disk.md).
 
 `TestAChainOfCreationsIsSparedForAGroupThatStops` is as strict as it was: it has the same log and the same demand, and fails if chains that leave an era are not spared.
 It calls `PruneAlone` itself, with entries that can't be run. That a relay chooses that way, and cuts rightly, is shown by `TestAGroupReturnsAtTheEndOfALongChainOfCreations`, which fails if it does not.

@@ -23,6 +23,15 @@ func openBackup(clusterFile, dir string) (*backup.Backup, error) {
 	return &backup.Backup{FS: vfs.Default, Dir: dir, Cluster: file, ClusterFile: clusterFile, Log: slog.Default()}, err
 }
 
+// dialStrictly returns the operator's view of a network, in which only nodes with the file's settings answer.
+func dialStrictly(file *cluster.File, path string) (*peers.Network, error) {
+	identity, err := certs.Load(certs.Beside(path), certs.Operator, cluster.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return peers.NewStrict(file, certs.Operator, identity), nil
+}
+
 func backupCommand() *cobra.Command {
 	var clusterFile, dir string
 	var groups []uint
@@ -39,11 +48,10 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			identity, err := certs.Load(certs.Beside(clusterFile), certs.Operator, cluster.Operator)
+			net, err := dialStrictly(b.Cluster, clusterFile) // a recovery has only these settings to go by
 			if err != nil {
 				return err
 			}
-			net := peers.NewStrict(b.Cluster, certs.Operator, identity) // a recovery has only these settings to go by
 			defer net.Close()
 			for _, g := range groups {
 				if g >= uint(net.Groups()) {

@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/verify"
-	"weft.dev/weft/internal/platform/node"
 )
 
 // checkedNetwork is the flags that name the network to load or check.
@@ -37,7 +36,7 @@ func (n *checkedNetwork) audit(ctx context.Context) (*verify.Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	net, err := node.Dial(n.path())
+	net, err := dialStrictly(file, n.path()) // the replay goes by these settings
 	if err != nil {
 		return nil, err
 	}

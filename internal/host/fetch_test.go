@@ -238,10 +238,28 @@ func TestAHostThatStandsStillSaysSo(t *testing.T) {
 	s.graph.Ready(nil) // its run does not end, as if it were reading code from a disk that hangs
 	s.mu.Unlock()
 	s.eventually("the host says that it is stuck", func() bool { return strings.HasPrefix(s.env.NotReady(), "stuck at position 100") })
+	if why := s.env.NotReady(); !strings.Contains(why, "its disk may hang") {
+		t.Errorf("it says %q", why)
+	}
 
 	s.change(func() { s.graph.Finish(task, &entry.Outcome{Position: en.Position, Verdict: entry.Void}) })
 	s.unstored.raise()
 	s.eventually("the host is ready again", func() bool { return s.env.NotReady() == "" })
+}
+
+// The last link of a long chain waits like that, for as long as the links are being fetched.
+func TestAHostThatWaitsForAnInputDoesNotBlameItsDisk(t *testing.T) {
+	s := new(stage).start(t)
+	s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
+	en := link(102, 101, 0)
+	s.mu.Lock()
+	s.graph.Start(s.graph.Hold(en, message(en)))
+	s.graph.Needs() // the input does not come, and is not found to be pruned either
+	s.mu.Unlock()
+	s.eventually("the host says that it is stuck", func() bool { return strings.HasPrefix(s.env.NotReady(), "stuck at position") })
+	if why := s.env.NotReady(); strings.Contains(why, "disk") || !strings.Contains(why, "input") {
+		t.Errorf("it says %q", why)
+	}
 }
 
 func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {

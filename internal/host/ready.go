@@ -49,13 +49,17 @@ func (e *engine) showReadiness() error {
 		if p, _ := e.store.Position(); p != stored || e.graph.Backlog() == 0 {
 			stored, still = p, 0
 		}
+		cause := "its disk may hang"
+		if e.graph.AwaitsInput() {
+			cause = "the first needs an input from another group, and the host may be recomputing a long chain for it"
+		}
 		e.mu.Unlock()
 
 		reason, show := "", func(string) { e.env.SetReady() }
 		if stuck > executed {
 			reason, show = fmt.Sprintf("down: its entry at position %d lacks an input: %v", stuck, why), e.env.SetBroken
 		} else if still >= stillAfter {
-			reason, show = fmt.Sprintf("stuck at position %d, with entries waiting: its disk may hang", stored), e.env.SetBroken
+			reason, show = fmt.Sprintf("stuck at position %d, with entries waiting: %s", stored, cause), e.env.SetBroken
 		} else if !current || goal > executed {
 			reason, show = "catching up with the log", e.env.SetNotReady
 		}

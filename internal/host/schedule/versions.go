@@ -69,6 +69,9 @@ func (g *Graph) Answer(placed *placement.Map, k entry.Key, p entry.Position, new
 // Backlog is how many of the group's entries are not yet stored.
 func (g *Graph) Backlog() int { return len(g.own) }
 
+// AwaitsInput reports whether the first of those entries lacks an input. The store then has nothing to take.
+func (g *Graph) AwaitsInput() bool { return len(g.own) > 0 && g.own[0].missing > 0 }
+
 // Creations is how many contracts those entries may create in the group. Their code stays in memory until it is stored.
 func (g *Graph) Creations() int { return g.creations }
 

@@ -24,6 +24,9 @@ import (
 // A sequencer can be restored only once, between Recover and the start of the recovered network.
 func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS, dir string) (string, error) {
 	if self.Role == cluster.Host {
+		if err := b.checkGroup(self); err != nil {
+			return "", err
+		}
 		position, err := b.Restore(ctx, self.Group, disk, dir)
 		return fmt.Sprintf("has group %d up to position %d", self.Group, position), err
 	}
@@ -43,6 +46,17 @@ func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS
 		return "", err
 	}
 	return result, own.Bind()
+}
+
+// checkGroup refuses a host that the backup's own list has in another group. The folder's label will vouch for the group, so no node is asked later.
+func (b *Backup) checkGroup(self cluster.Node) error {
+	var saved cluster.File
+	file := b.root().in(cluster.FileName)
+	_ = file.readJSON(&saved) // a restore can do without it
+	if listed, err := saved.Node(self.Name); err == nil && listed.Role == cluster.Host && listed.Group != self.Group {
+		return fmt.Errorf("the cluster file has it in group %d, but %s in group %d: one of them may be damaged", self.Group, file.path, listed.Group)
+	}
+	return nil
 }
 
 // openFolder locks a node's folder, unless that is of another log than the backup.

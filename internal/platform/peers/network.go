@@ -87,7 +87,7 @@ func New(file *cluster.File, self string, config *tls.Config) *Network {
 	return newNetwork(file, self, config, self != string(cluster.Operator)) // a tool must be able to ask a node whose file differs what is wrong
 }
 
-// NewStrict is New for a tool that passes the file's settings on. Like a node, it exchanges no calls with one that has others.
+// NewStrict is New for a tool that relies on the file's settings. Like a node, it exchanges no calls with one that has others.
 func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 	return newNetwork(file, self, config, true)
 }

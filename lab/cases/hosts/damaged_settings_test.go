@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -28,6 +29,15 @@ func flipBit(whole []byte, marks ...string) []byte {
 	damaged := bytes.Clone(whole)
 	damaged[at+bytes.IndexAny(whole[at:], ",\n")-1] ^= 1
 	return damaged
+}
+
+// damagedCopy returns the path of a copy of the cluster file with such a bit.
+func (n *network) damagedCopy(marks ...string) string {
+	whole, err := os.ReadFile(n.ClusterFile)
+	n.Must(err)
+	path := filepath.Join(n.Dir, "damaged.json")
+	n.Must(os.WriteFile(path, flipBit(whole, marks...), 0o644))
+	return path
 }
 
 // startWithFlippedBit starts a node that is down on a cluster file with such a bit. The others go on with the file that they have read.
@@ -101,12 +111,51 @@ func TestAGatewayThatMistakesAHostsGroupMissesNoEvent(t *testing.T) {
 func TestNoBackupIsBegunWithAnotherNumberOfGroups(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Sequencers: 1}})
 	n.deploy(counterCode)
-	whole, err := os.ReadFile(n.ClusterFile)
-	n.Must(err)
-	damaged, folder := filepath.Join(n.Dir, "damaged.json"), t.TempDir()
-	n.Must(os.WriteFile(damaged, flipBit(whole, `"groups"`), 0o644))
+	damaged, folder := n.damagedCopy(`"groups"`), t.TempDir()
 	if output, err := n.TryWeft("backup", "--cluster", damaged, "--to", folder); err == nil || !strings.Contains(output, "cluster files") {
 		t.Fatalf("the backup should have blamed its cluster file, and got %v", err)
 	}
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", folder)
+}
+
+// The folder's label would vouch for the wrong group, so that no node would be asked.
+func TestNoHostIsRestoredWithAnotherGroupsState(t *testing.T) {
+	const name = "host-0-0"
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 2, Sequencers: 1}})
+	n.deploy(counterCode)
+	from := t.TempDir()
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", from)
+	n.Do(launch.Wipe, name)
+	restore := []string{"restore", "--from", from, "--name", name, "--dir", launch.NodeFolder(n.Dir, name), "--cluster"}
+	if output, err := n.TryWeft(append(restore, n.damagedCopy(`"host-0-0"`, `"group"`))...); err == nil || !strings.Contains(output, "may be damaged") {
+		t.Fatalf("the restore should have blamed a cluster file, and got %v", err)
+	}
+	n.Weft(append(restore, n.ClusterFile)...)
+	n.Do(launch.Start, name)
+	n.AwaitReady(name)
+}
+
+// The nodes of one machine share a cluster file.
+func TestAHostInTheWrongGroupIsNotReadyThoughItsRelayAgrees(t *testing.T) {
+	known.Bug(t, 204)
+	const name, relay = "host-0-0", "relay-0"
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 2, Sequencers: 1, Relays: 1}})
+	n.deploy(counterCode)
+	for _, node := range []string{relay, name} {
+		n.Do(launch.Wipe, node)
+		n.startWithFlippedBit(node, `"host-0-0"`, `"group"`)
+	}
+	if !testnet.Within(time.Minute, func() bool { why := n.NotReady(name); return why == "" || strings.Contains(why, "cluster file") }) || n.NotReady(name) == "" {
+		t.Errorf("%s should blame its cluster file, and says %q", name, n.NotReady(name))
+	}
+}
+
+func TestVerifyBlamesItsOwnClusterFileAndNoHost(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Sequencers: 1}})
+	n.deploy(counterCode)
+	output, err := n.TryWeft("verify", "--cluster", n.damagedCopy(`"groups"`))
+	if err == nil || strings.Contains(output, "MISMATCH") || !strings.Contains(output, "cluster files") {
+		t.Fatalf("it should have blamed its cluster file alone, and got %v", err)
+	}
+	n.Weft("verify", "--cluster", n.ClusterFile)
 }

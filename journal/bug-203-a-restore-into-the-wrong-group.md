@@ -1,0 +1,21 @@
+# Bug 203: a restore gave a host another group's state, and the host was ready
+
+## How it showed
+A tester of the fix of [bug 189](bug-189-a-host-that-mistakes-its-own-group.md) ran `weft restore` for `host-2-0`, on real processes, with one flipped bit that put it in group 3. Started on that file, the host said that it was ready.
+Nobody could call it, so no answer was wrong. But its group had a replica less than the operator thought.
+
+## Cause
+A host has its group checked only until it has a label, and a restore writes one from the same file.
+
+## Fix
+`weft restore` refuses a host that the backup's own `cluster.json` has in another group (`checkGroup`, in `ops/backup/nodes.go`). That list came from the leader, or from `weft recover`.
+
+It checks nothing if that copy can't be read, or is older than the host.
+
+## Test
+`TestNoHostIsRestoredWithAnotherGroupsState`, in `lab/cases/hosts`, has real processes.
+
+## Cost
+If it is the backup's copy that is damaged there, the restore is refused until that is mended. The error names both groups.
+
+## Review

@@ -1,0 +1,21 @@
+# Bug 206: a host that recomputed a long chain said that its disk may hang
+
+## How it showed
+A tester of the fix of [bug 31](bug-31-a-group-returns-after-the-retention.md) stopped groups for longer than the retention, in a network with history, each just after it had taken a value from a long chain of creations.
+On their return they recomputed the chain: 92 s for 2,103 links, at a round trip of 20 ms. From the tenth second on, `/readyz` said *its disk may hang*. The disk was well, and a restart begins the chain anew.
+
+## Cause
+The host gave that reason whenever its store stood still while entries waited.
+
+## Fix
+If the first entry that is not stored lacks an input, the store has nothing to take. The host then says that instead (`Graph.AwaitsInput`). It is not ready in just the same cases as before.
+
+The wait is as long as it was: about two round trips for each link that the relays have spared. No bound on it is promised. To ask history for a link's outcome, rather than follow the chain to its start, would shorten it, and was not tried.
+
+## Tests
+`TestAHostThatWaitsForAnInputDoesNotBlameItsDisk`, in `internal/host`. `TestAHostThatStandsStillSaysSo` now demands the other reason too.
+
+## Cost
+None.
+
+## Review
