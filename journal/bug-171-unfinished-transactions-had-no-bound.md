@@ -16,7 +16,7 @@ The sum is in no snapshot and decides no rule: followers go by the leader's mark
 `TestTheLogHoldsOnlySoManyUnfinishedTransactions`, with a small bound. It covers attempts that are replaced, a count that comes back from a snapshot, and the end of the refusals.
 
 ## Cost
-If a group stops with that much under way, transactions that don't touch it are refused too until it is back. One client can bring that about, which is [bug 196](bug-196-one-client-fills-the-log.md).
+If a group stops with that much under way, transactions that don't touch it are refused too until it is back. A few clients can bring that about, which is [bug 196](bug-196-one-client-fills-the-log.md).
 Sequencers with much more memory than the guide asks for would have carried on. No format or rule changed.
 
 ## Review

@@ -34,5 +34,6 @@ The tester's case was run once after each step, on a machine with twice as much 
 If the lane really is cut off from the hosts, hot transactions wait for 1.3 s after every 8 s, where it was 0.65 s.
 
 A lane whose cores are starved until it is 2 s behind is still passed, since a gateway can't tell that from a lost link. And such a drain is slow with one lane too, as a void takes its sender's later attempts with it.
+So after these fixes the check's `-scenario torrents -seed 3` still went over its limit of 45 s, in its one run on that machine. Whether a lane was passed in that run was not recorded.
 
 ## Review

@@ -1,6 +1,6 @@
 # Bug 196: while a group is down, one client can have all new transactions refused
 
-**Open.** It came with the fix of [bug 171](bug-171-unfinished-transactions-had-no-bound.md), which stays: without it the sequencers' memory has no bound.
+**Open in part:** one client at one gateway no longer can, but many together do. It came with the fix of [bug 171](bug-171-unfinished-transactions-had-no-bound.md), which stays: without it the sequencers' memory has no bound.
 
 ## How it showed
 
@@ -12,12 +12,23 @@ That breaks P5. Nothing was lost, and no answer was wrong.
 
 A gateway's 32 MiB bound only transactions that are under way. One that is saved and waits for a group counts only against the gateway's whole room, of which one client may have 490 MiB. The sequencers have one bound of 256 MiB for everybody.
 
-## What might be done
+## Fix
 
-No fix has been tried. A gateway could take no new transactions from a client that has many bytes of saved ones waiting. A client with many addresses would get round that.
+The pool counts what the sequencers keep of each client's void attempts, until their transactions have ended. While that is 16 MiB, the client's new ones are refused, with "try again later".
+So with those that were under way it has about 32 MiB in the log, and others are served.
+
+## What is left
+
+Each gateway counts for itself, and forgets whose a transaction is when it restarts. So about eight to sixteen pairs of a client and a gateway still reach the bound, as do one client's calls over as many restarts, and a few more gateways or addresses are easy to come by.
+Only the sequencers could share their room fairly, and the log does not say whose a transaction is: see [bug 145](bug-145-accounts-are-not-exact.md). That was not tried.
 
 ## Tests
 
-`TestVoidsThatWaitKeepOutNobodyElse`, in `internal/sequencer`, is expected to fail. It shows only the sequencers' half, with a small bound.
+`TestOneClientLeavesOnlySoManyVoidsInTheLog`, in `gateway/txpool`, leaves 46 MiB of voids without the fix. The tester's case on real processes was run again for 170 rounds, where 130 had filled the log, and nobody else was refused.
+`TestVoidsThatWaitKeepOutNobodyElse`, in `internal/sequencer`, is expected to fail. It shows the sequencers' half, with a small bound.
+
+## Cost
+
+A client that has so many voids waiting is refused at that gateway even for transactions that do not touch the group, since nothing tells beforehand which will turn out to. That takes about 5,000 ordinary ones.
 
 ## Review

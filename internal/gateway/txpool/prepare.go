@@ -337,6 +337,9 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	result := j.prepared.run.Result
 	switch {
 	case j.exposure != unsent:
+	case j.client.void >= voidBytes:
+		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})
+		return
 	case errors.Is(result.Err, evm.ErrTooMuchCode):
 		p.refuse(j, &protocol.Refusal{Message: result.Err.Error()})
 		return
@@ -355,7 +358,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		return
 	}
 	p.counts.RoundTrips++
-	j.timeline.Prepared = p.age(j)
+	j.timeline.Prepared, j.keys = p.age(j), len(j.prepared.reads)
 	send(j)
 }
 

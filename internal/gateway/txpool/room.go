@@ -22,6 +22,11 @@ const (
 	// A slow run counts as bytes too, so that a client has only about activeWork waiting at the hosts.
 	activeWork = time.Second
 
+	// Every sequencer keeps a void attempt until its transaction has run, which may take as long as a group is down, and they have one bound
+	// for all clients. Nothing tells which attempts will be void. So a client that has voidBytes of them here gets no more saved.
+	voidBytes                = 16 << 20
+	attemptBytes, claimBytes = 512, 128 // what they count for an attempt besides its transaction, and for each key
+
 	jobBytes = 1536 // what a job takes besides its transaction
 	keyBytes = 384  // and each key of its run
 	// maxSenderJobs keeps one sender from taking all of a client's room.
@@ -60,6 +65,7 @@ type client struct {
 	id        uint64
 	footprint footprint
 	cost      time.Duration // of its recent runs
+	void      int           // the sum of its jobs' voidBytes
 
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
 	lateUntil time.Duration
@@ -94,6 +100,7 @@ func (p *Pool) makeRoom(j *job, name string) bool {
 func (p *Pool) freeRoom(j *job) {
 	r, c := &p.room, j.client
 	c.footprint.all, r.all.total = c.footprint.all-j.footprint.all, r.all.total-j.footprint.all
+	c.void -= j.voidBytes
 	if j.footprint.staying > 0 {
 		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
 		r.backlog--
