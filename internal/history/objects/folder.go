@@ -41,9 +41,9 @@ func (f *folder) String() string { return f.root }
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.root, name) }
 
-// explain tells a store that is away from a file that is missing.
-func (f *folder) explain(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+// explain tells a store, or a part of it, that is away from a file that is missing.
+func (f *folder) explain(name string, err error) error {
+	if err = snapshot.ExplainAbsence(f.path(name), err); errors.Is(err, fs.ErrNotExist) {
 		if _, away := f.fs.Stat(f.path(unfinished)); away != nil {
 			return fmt.Errorf("the folder is away: %v", away)
 		}
@@ -64,7 +64,7 @@ func (f *folder) makeFolder(path string) error {
 
 func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64) error {
 	if _, err := f.fs.Stat(f.path(unfinished)); err != nil {
-		return f.explain(err)
+		return f.explain(unfinished, err)
 	}
 	if usage, err := f.fs.GetDiskUsage(f.root); err == nil && usage.AvailBytes < min(usage.TotalBytes/50, mostReserveBytes)+uint64(max(size, 0)) {
 		return fmt.Errorf("its disk has only %d MiB left", usage.AvailBytes>>20)
@@ -108,7 +108,7 @@ func (f *folder) removeAbandoned() {
 func (f *folder) Read(_ context.Context, name string, offset int64, bytes int) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
-		return nil, f.explain(err)
+		return nil, f.explain(name, err)
 	}
 	defer file.Close()
 	data := make([]byte, bytes)
@@ -118,7 +118,7 @@ func (f *folder) Read(_ context.Context, name string, offset int64, bytes int) (
 
 func (f *folder) List(_ context.Context, directory, after string) ([]Object, error) {
 	files, err := f.fs.List(f.path(directory))
-	if err = f.explain(err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err = f.explain(directory, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var listed []Object
@@ -128,7 +128,7 @@ func (f *folder) List(_ context.Context, directory, after string) ([]Object, err
 			continue
 		}
 		info, err := f.fs.Stat(f.path(name))
-		if err = f.explain(err); err == nil {
+		if err = f.explain(name, err); err == nil {
 			listed = append(listed, Object{name, info.Size()})
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -139,7 +139,7 @@ func (f *folder) List(_ context.Context, directory, after string) ([]Object, err
 }
 
 func (f *folder) Delete(_ context.Context, name string) error {
-	switch err := f.explain(f.fs.Remove(f.path(name))); {
+	switch err := f.explain(name, f.fs.Remove(f.path(name))); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:

@@ -15,7 +15,7 @@ import (
 func (f folder) read(decode func(io.Reader) error) error {
 	file, err := f.fs.Open(f.path)
 	if err != nil {
-		return err
+		return snapshot.ExplainAbsence(f.path, err)
 	}
 	defer file.Close()
 	if err := decode(file); err != nil {

@@ -52,9 +52,20 @@ func (f folder) in(name string) folder { return folder{f.fs, f.fs.PathJoin(f.pat
 
 func (f folder) numbered(prefix string, n uint64) folder { return f.in(fmt.Sprint(prefix, n)) }
 
+// stat gives fs.ErrNotExist only for what is really absent, and not behind a link that leads nowhere. So do list and read.
+func (f folder) stat() error {
+	_, err := f.fs.Stat(f.path)
+	return snapshot.ExplainAbsence(f.path, err)
+}
+
+func (f folder) list() ([]string, error) {
+	names, err := f.fs.List(f.path)
+	return names, snapshot.ExplainAbsence(f.path, err)
+}
+
 // exists is true also if the disk won't say. Whoever goes on to use the folder then gets the error.
 func (f folder) exists() bool {
-	_, err := f.fs.Stat(f.path)
+	err := f.stat()
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
@@ -73,7 +84,7 @@ func (f folder) moveTo(to folder) error {
 
 // numbers returns those of the names with a prefix, highest first.
 func (f folder) numbers(prefix string) (numbers []uint64, err error) {
-	names, err := f.fs.List(f.path)
+	names, err := f.list()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -91,7 +102,7 @@ func (f folder) numbers(prefix string) (numbers []uint64, err error) {
 
 // groups returns those that have a snapshot.
 func (f folder) groups() (groups []entry.Group, _ error) {
-	names, err := f.fs.List(f.path)
+	names, err := f.list()
 	for _, name := range names {
 		var g entry.Group
 		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
@@ -144,7 +155,7 @@ func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
 
 // copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
 func (f folder) copyTo(to folder) error {
-	names, err := f.fs.List(f.path)
+	names, err := f.list()
 	if err := errors.Join(err, to.remove(), to.make()); err != nil {
 		return err
 	}

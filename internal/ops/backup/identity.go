@@ -87,7 +87,7 @@ func (b *Backup) settings() common.Hash {
 // If the folder is no backup yet, the error is fs.ErrNotExist.
 func (b *Backup) identity() (id identity, _ error) {
 	stored := b.root().in(identityFile)
-	if _, err := b.FS.Stat(stored.path); err != nil {
+	if err := stored.stat(); err != nil {
 		return id, fmt.Errorf("%s is no backup: %w", b.Dir, err)
 	}
 	version, err := format.Of(b.FS, b.Dir)

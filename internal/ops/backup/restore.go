@@ -54,6 +54,9 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	}
 	present := target.in(host.StateFolder)
 	if present.exists() {
+		if err := present.stat(); err != nil { // it may be further than the backup
+			return 0, err
+		}
 		if p, _, err := inspect(ctx, present); errors.Is(err, compat.ErrUnknown) {
 			return 0, err
 		} else if err == nil && p > position {
