@@ -12,10 +12,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 )
 
-// labels is a store's directory for one empty object, whose name says which log the store holds.
-const labels = "network"
-
-func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", labels, log) }
+func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", catalog.LabelsDirectory, log) }
 
 // AddLabel marks a store as holding a log. History nodes use only a store whose one label names their own log.
 func AddLabel(ctx context.Context, store objects.Store, log uint64) error {
@@ -24,17 +21,7 @@ func AddLabel(ctx context.Context, store objects.Store, log uint64) error {
 
 // Labels returns the logs that a store is marked with.
 func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
-	found, err := store.List(ctx, labels, "")
-	if err != nil {
-		return nil, err
-	}
-	logs := make([]uint64, len(found))
-	for i, object := range found {
-		if _, err := fmt.Sscanf(object.Name, labels+"/%x", &logs[i]); err != nil {
-			return nil, fmt.Errorf("%s names no log", object.Name)
-		}
-	}
-	return logs, nil
+	return catalog.ReadLabels(ctx, store)
 }
 
 // holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.

@@ -51,6 +51,7 @@ type Catalog struct {
 
 	update   sync.Mutex
 	ends     atomic.Pointer[Ends] // as last read
+	implied  Ends                 // by the last full listing, for logs that those don't name
 	current  atomic.Pointer[contents]
 	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
 	disputed sync.Map                           // from entry.Position, likewise
@@ -170,13 +171,19 @@ func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
 func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	c.update.Lock()
 	defer c.update.Unlock()
-	old, after := c.current.Load(), ""
+	old := c.current.Load()
+	var added []segment.Ref
+	var err error
+	if end := old.end(); !all && end.LastBlock > 0 {
+		added, err = c.list(ctx, segment.Segments, end.Name())
+		all = slices.ContainsFunc(added, func(r segment.Ref) bool { return r.Log != end.Log }) // only the rest can tell whether that log counts
+	} else if !all {
+		added, err = c.listSegments(ctx)
+	}
 	if all {
 		old = &contents{}
-	} else if end := old.end(); end.LastBlock > 0 {
-		after = end.Name()
+		added, err = c.listSegments(ctx)
 	}
-	added, err := c.list(ctx, segment.Segments, after)
 	if err != nil {
 		return err
 	}
@@ -194,16 +201,42 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	return nil
 }
 
-func (c *Catalog) list(ctx context.Context, directory, after string) (refs []segment.Ref, err error) {
+// listSegments returns all that are part of history, and notes which ends they imply. The lock is held.
+func (c *Catalog) listSegments(ctx context.Context) ([]segment.Ref, error) {
+	refs, err := c.listAny(ctx, segment.Segments, "")
+	if err != nil {
+		return nil, err
+	}
+	implied, err := impliedEnds(ctx, c.store, refs)
+	if err != nil {
+		return nil, c.explain(err)
+	}
+	c.implied = implied
+	return c.kept(refs), nil
+}
+
+// list returns the objects that are part of history. The lock is held.
+func (c *Catalog) list(ctx context.Context, directory, after string) ([]segment.Ref, error) {
+	refs, err := c.listAny(ctx, directory, after)
+	return c.kept(refs), err
+}
+
+func (c *Catalog) kept(refs []segment.Ref) []segment.Ref {
+	ends := *c.ends.Load()
+	return slices.DeleteFunc(refs, func(r segment.Ref) bool { return !ends.Keeps(r) || !c.implied.Keeps(r) })
+}
+
+// listAny returns the objects of every log, and reads the store's ends.
+func (c *Catalog) listAny(ctx context.Context, directory, after string) (refs []segment.Ref, err error) {
 	listed, err := c.store.List(ctx, directory, after)
-	var ends Ends
 	if err == nil && len(listed) > 0 {
+		var ends Ends
 		if ends, err = ReadEnds(ctx, c.store); err == nil {
 			c.ends.Store(&ends)
 		}
 	}
 	for _, object := range listed {
-		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok && ends.Keeps(r) {
+		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok {
 			refs = append(refs, r)
 		}
 	}

@@ -118,6 +118,12 @@ func (p *plan) gather(ctx context.Context) error {
 			return err
 		}
 	}
+	var refs []segment.Ref
+	for _, o := range p.all.inUse() {
+		refs = append(refs, o.ref)
+	}
+	implied := past.Implied(refs, p.base.Log)
+	maps.DeleteFunc(p.all.replicas, func(_ string, all []*replica) bool { return !implied.Keeps(all[0].ref) })
 	seen := catalog.Ends{}
 	for _, o := range p.all.inUse() {
 		if _, known := past[o.ref.Log]; !known && o.ref.Log != p.base.Log {

@@ -1,0 +1,23 @@
+package backup_test
+
+import (
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/hosttest"
+)
+
+func TestARecoveryTakesNoSegmentOfAnotherRecoverysLog(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	outrunHistory(t, r, b)
+	store := objects.Folder(b.FS, b.FS.PathJoin(b.Dir, history.OwnStore))
+	// It is empty, so a recovery that counts it fails at its damage.
+	foreign := segment.Ref{FirstBlock: 2, LastBlock: 1 << 20, Log: 2}
+	mustSucceed(t, store.Put(t.Context(), foreign.Name(), strings.NewReader(""), 0))
+	_, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+}
