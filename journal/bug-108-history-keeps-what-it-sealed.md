@@ -28,3 +28,5 @@ A new kind of note in the store's directory `damaged`.
 ## Review
 A tester only read the change, since it takes a node that computes wrongly. The test fails without the fix, and was made stricter.
 By the code, a note names a position but no log. One in a shared store outlasts a recovery that gives that position up, and the new log's receipt there is then an error until the note is deleted. A backup does not copy the notes.
+Another tester read that through, and gave it no number. A note can only turn an answer into an error, never into a wrong one, and only after a node has computed wrongly.
+A recovery keeps every segment of a shared store, so the note goes on naming the same receipt, unless `--until-gap` gives it up. The guide now says to delete the note then. That notes are not copied is in "What stays" above.

@@ -20,3 +20,5 @@ The two segments themselves are still missing, so the node is not ready and the 
 A source whose disk hangs costs 62 s, and no longer 42. To make up for that, a segment that has just failed is not tried again for its index.
 
 ## Review
+A tester made two, and then three, neighbouring segments of sixteen hang on the only history node, by putting named pipes in their place. Each time one `weft backup` took all the others, and failed after about a minute, naming what it lacked.
+The tests fail without the fix. A new history node as the one that copies was not tried.

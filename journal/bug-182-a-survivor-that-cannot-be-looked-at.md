@@ -18,4 +18,4 @@ If such an error can't be mended, the operator has to give a copy of the folder 
 ## Review
 A tester made each part of a sequencer's folder, the folder itself, and three directories of a surviving store unreadable in turn, with a link to itself, and ran `weft recover`.
 It failed with that error wherever it needed the part, and otherwise reached the last receipt. The test fails without the fix.
-A Raft log that is a link to nowhere, as to a disk that is not mounted, still counts as not there. The recovery then ended at position 15 of 65 without a warning.
+A Raft log that is a link to nowhere, as to a disk that is not mounted, still counted as not there. The recovery then ended at position 15 of 65 without a warning: that is [bug 207](bug-207-a-link-to-nowhere.md).

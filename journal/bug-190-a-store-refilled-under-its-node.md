@@ -17,3 +17,5 @@ A copy compares the source's ends with the store's (`copyEnds`, in `history/cata
 In a network that has been recovered, each copy lists one more small directory.
 
 ## Review
+A tester ran the first case again on separate processes, and a variant with ten minutes of retention. Both stores had their ends each time, and after the merge no receipt changed. The test fails without the fix.
+A store that loses only its ends is [bug 208](bug-208-a-store-that-lost-its-ends.md).

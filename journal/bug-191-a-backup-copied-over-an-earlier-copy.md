@@ -22,3 +22,5 @@ To go by the log that a snapshot's own proof names was considered. But the snaps
 One more small file in a backup. An older backup gets it at its next round, and copies from before that are not given away. An older release's `weft recover` leaves the mark, which then has to be deleted by hand.
 
 ## Review
+A tester, with history in a bucket, started twelve recoveries of one backup and killed six of them, at times that were not aimed at the mark. The next recovery passed, and a fresh copy was restored.
+Five mixtures of a copy from before with one from after, in both orders and with `cp -a`, `-an` and `-au`, were all refused, three by the mark and two by the bucket's label. The test fails without the fix.

@@ -17,3 +17,5 @@ The request names that node as its `Keeper`, as for a history node. The leader m
 None. A leader of an older release ignores the keeper.
 
 ## Review
+A tester ran the first case again on separate processes. One host was refused, and old reads went on. The test fails without the fix.
+Longer chains of hosts that count on each other, and a change of leader between two removals, were only read, and nothing was found.
