@@ -37,3 +37,14 @@ A lane whose cores are starved until it is 2 s behind is still passed, since a g
 So after these fixes the check's `-scenario torrents -seed 3` still went over its limit of 45 s, in its one run on that machine. Whether a lane was passed in that run was not recorded.
 
 ## Review
+
+A tester who had not written the fix checked that a lane which has really failed is still passed, with real processes and 150 mints a second for 22 s. None failed.
+
+| The lane | The longest wait |
+|---|---|
+| Is cut off from all hosts, or only from the contract's group, or only hears none of them | 1.6 s |
+| Can't deliver its reports | 4.1 s |
+| Is paused | 0.4 s |
+| Is cut off from another group | 0.04 s |
+
+Each of the three tests fails without its row. The third still passes if only the first of its two checks of `sent.to` is taken out. The drain that first showed the bug was not run again.

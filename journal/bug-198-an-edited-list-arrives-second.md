@@ -17,3 +17,5 @@ Only a list from the log or from its leader settles a tie (`learn`, in `platform
 If the edited list arrives first, the log's no longer replaces it by arriving second. That now takes one call to the leader, as it did in every other order.
 
 ## Review
+A tester who had not written the fix found no fault in it. Its test fails without it, and those of bug 112 still pass. The race was not tried with separate processes.
+By reading: only the sequencers' own log and the leader's answer now count as first-hand. A node that has the edited list keeps it while no sequencer leads, and asks again after the next answer.

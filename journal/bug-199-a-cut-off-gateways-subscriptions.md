@@ -24,4 +24,5 @@ Its client must subscribe again and [ask for the range in between](../docs/event
 
 ## Review
 
-Nobody but its author has tried this fix.
+A tester who had not written the fix tried it with real processes. A subscription to headers was closed 33 s into a cut from the sequencers, with the reason. Subscriptions got their news through a cut from the relays or the lane, and after a pause of the gateway for 37 s.
+One to logs still stays silent if the gateway hears the log and no host: [bug 210](bug-210-a-subscription-that-hears-no-host.md).

@@ -23,4 +23,4 @@ A client can have eight more requests open at each group, and one more core's wo
 
 ## Review
 
-Nobody but its author has tried this fix.
+A tester who had not written the fix ran the first case again with real processes: both receipts took under 4 ms, three times. The test fails without the fix. The rest was only read.

@@ -19,6 +19,7 @@ import (
 
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/fault"
 )
 
 const (
@@ -34,6 +35,7 @@ type Disks struct {
 }
 
 // WithDisks has the nodes run the test's own program, with the same roles as weft, on Net.Disks. The package's TestMain must be Main.
+// It may follow WithLinks.
 func WithDisks(n *Net) {
 	var err error
 	n.nodes, err = os.Executable()
@@ -53,6 +55,9 @@ func Main(m *testing.M) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	config, err := node.Prepare(ctx, *file, *name, *dir)
+	if err == nil {
+		err = fault.Attach(&config) // for its links
+	}
 	if err == nil {
 		config.FS = newDisk(filepath.Join(os.Getenv(disksVariable), *name), *dir)
 		err = roles.Serve(ctx, config)

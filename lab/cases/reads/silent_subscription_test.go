@@ -10,7 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -39,6 +41,32 @@ func TestASubscriptionAtAGatewayThatIsCutOffDoesNotStaySilent(t *testing.T) {
 				if t.Log(err); mended {
 					t.Error("a short cut has ended the subscription")
 				}
+			case <-time.After(70 * time.Second):
+				t.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
+			}
+		})
+	}
+}
+
+// The gateway hears the log, but no host that could give it the event or recompute it.
+func TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent(t *testing.T) {
+	known.Bug(t, 210)
+	for name, groups := range map[string]int{"control: it hears another group": 2, "it hears none": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: groups, Replicas: 1, Lanes: 1, Gateways: 2}}, testnet.WithLinks)
+			socket, err := rpc.Dial(strings.Replace(n.URLs()[1], "http", "ws", 1))
+			n.Must(err)
+			defer socket.Close()
+			events := make(chan object, 1)
+			subscription, err := socket.EthSubscribe(t.Context(), events, "logs", object{"address": emitter})
+			n.Must(err)
+
+			n.Links.Part([]string{"gateway-1"}, n.Hosts(placement.ByHash(emitter, groups)))
+			n.client(0).emit(testnet.NewAccount(), 1)
+			select {
+			case <-events:
+			case <-subscription.Err():
 			case <-time.After(70 * time.Second):
 				t.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
 			}
