@@ -11,7 +11,7 @@ Two more time-outs ignored a record under way: a leader resigns if no quorum ans
 Where only the leader's links are slow, that election is the cure, and it is kept. Patience begins only once it has failed.
 
 - The server notices when a frame has been arriving for over 50 ms (`rpc/arrival.go`). A sequencer then tells the caller so each second, which keeps the connection.
-- A follower counts the terms whose leaders were that slow. Once they are as many as a quorum, 2 of 3 or 3 of 5, it takes the leader's bytes for heartbeats (`consensus/slowlinks.go`). It forgets the count after 3 s without a slow frame.
+- A follower counts the terms in which such a frame held up the heartbeats for 0.25 s. Once the present term would make them a quorum, 2 of 3 or 3 of 5, it takes the leader's bytes for heartbeats (`consensus/slowlinks.go`). It forgets the count after 3 s without a frame that slow.
 - It then also sends the leader a sign of life, so that the leader does not resign. That is not given to Raft as an answer to a heartbeat, for each of those would queue another copy of the record.
 
 **The invariant:** all this only puts off elections and resignations. A sign of life acknowledges no record and confirms no read, and reads never relied on time.
@@ -33,3 +33,10 @@ Protocol: the sign of life is an answer to a heartbeat with `Reject` set. An old
 - **Longer time-outs after each election.** Every failover would be slower after any burst of elections.
 
 ## Review
+A tester found [bug 211](bug-211-a-lone-slow-leader-keeps-the-lead.md) in this fix. The rest held, on real processes, before that was fixed:
+
+- Three and five sequencers on links of 150 kB a second, with large transactions, met 36 faults: the leader was cut off with one gateway, left with a minority, deafened, paused or killed, or a follower was wiped.
+  All 3,898 calls of a counter ran once and in order, and none of 8,492 reads at two gateways was stale.
+- A leader that was being borne was cut off, killed, paused or deafened. The next receipt came after 0.3, 1.2, 1.9 and 2.2 s. What it has already sent goes on arriving, and counts as a sign of it.
+
+Only read: no read relies on time, and a filter's lease counts blocks. No older leader was tried. `TestALargeRecordIsSavedOverSlowLinks` fails without the fix.

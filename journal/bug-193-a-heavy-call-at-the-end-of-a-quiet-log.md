@@ -16,3 +16,6 @@ Such a call has a budget that stops no run (`evm.NoLimit`, in `simulate`).
 The interpreter looks at each opcode of such a call, as it does for a light one. No format or message changed.
 
 ## Review
+A tester made calls, estimates and access lists of 26,000 to 13 million gas on real processes, after the retention. With history down, those that never look at their block were answered as before, also those that revert.
+Those that read the number, the time or a block's hash, also in an inner call or a constructor, gave no answer within the second that they were given. With history back, all 49 answers equalled those at that block's number.
+The test was only read, and not run without the fix.

@@ -16,3 +16,5 @@ There is no such wait if the first of the four is already suspected, and they ar
 While a recomputation is awaited, four groups are pinged in place of one. No format or message changed.
 
 ## Review
+A tester searched 3,000 events on real processes, with twelve groups of one host, on a busy machine. Every answer was whole and in order. It took 0.7 s with the first five groups paused, 3.5 s with nine and 11 s with eleven.
+It also held with only the first bystander paused, with all four but that one, with all groups paused until one returned, and with five killed and four more paused half-way. The test fails without the fix.

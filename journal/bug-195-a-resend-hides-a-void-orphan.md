@@ -24,4 +24,5 @@ None is known.
 
 ## Review
 
-The tester wrote this fix, and nobody else has checked it yet.
+The tester who found it wrote this fix. A second tester ran the case again on real processes, with two gateways and history down: all 16 voids ran once, within about a second of the group's return, and so did their next nonces. The unit test fails without the fix.
+Only read: the other waits that count as `checking`, for a refusal's confirmation and for code to be sent. Their late answers are dropped, and a job that is known to be saved is never refused.

@@ -25,3 +25,8 @@ This keeps a wrong version out. It does not take back one that nodes have alread
 Format: one more field in the file, which an older binary refuses. Delete that line for it. A node whose file is damaged there is down until that is mended.
 
 ## Review
+A tester ran these with real processes, at versions 1 to 5: edits of settings, a lost sequencer moved by hand as the guide says, `weft certs`, `weft status` with an old copy, nodes added and removed,
+a backup, a recovery to other machines, and `weft dev` resumed on another port. All worked. `weft recover` and `weft dev` refused a flipped version. The unit test of flipped bits fails without the fix.
+
+A second move by hand, with no `weft node` change between the two, is refused as damage, since `weft certs` does not seal the file anew. Deleting the seal works, as the error says, and the guide now says so too.
+Only read: if the nodes were edited by hand and the version was not, a flip that adds 1 is taken.

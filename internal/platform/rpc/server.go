@@ -96,7 +96,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, in *arrival, out *ou
 	var greeted bool
 	var incompatible error
 	_ = readFrames(conn, func(id uint64, method byte, body []byte) { // callers come and go
-		in.began = 0
+		in.began.Store(0)
 		if !greeted {
 			greeted, c.hello = true, parseHello(method, body)
 			if incompatible = checkHellos(c.hello, ownHello(s.Terms)); incompatible == nil {

@@ -41,6 +41,7 @@ func (n *Node) tickElection() {
 	}
 	if e.quiet++; e.quiet == loyalTicks {
 		must(n.raft.ForgetLeader())
+		n.countSlowLeader() // the next packet may come too late
 	}
 	if s.GetTerm() != e.term && s.Vote != nil && s.GetVote() != raft.None {
 		// A vote waits for a disk. Leave more time after each failure, in case that is slow.
@@ -60,6 +61,7 @@ func (n *Node) tickElection() {
 func (n *Node) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		n.slowLinks.hear(m.GetFrom(), n.ticks)
 		if s := n.raft.BasicStatus(); m.GetTerm() == s.GetTerm() {
 			n.hearLeader(m.GetFrom(), s.GetTerm())
 		}

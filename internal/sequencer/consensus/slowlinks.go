@@ -12,7 +12,8 @@ const slowMemoryTicks = 300
 //
 // If only the leader's links are slow, an election is the cure, so at first a follower stands as usual. Once as many
 // leaders in a row as make a quorum have been slow, no minority is to blame. It then takes the leader's bytes for
-// heartbeats, and tells the leader that they arrive.
+// heartbeats, and tells the leader that they arrive. Only a message that holds up heartbeats for loyalTicks counts as slow:
+// a quicker one deposes nobody, and so does not show that an election is no cure.
 //
 // This only puts off elections and resignations. It acknowledges no record, and confirms no read.
 type slowLinks struct {
@@ -20,22 +21,30 @@ type slowLinks struct {
 	term    uint64 // the last of them
 	tick    int    // when a slow message was last arriving, from anyone
 	toldAt  int
+
+	heardAt  map[uint64]int // when each peer's last whole message as a leader came
+	underWay int            // when part of a message last came from the leader
 }
 
 // Arriving reports that more has come of a message from the peer which is slow to arrive.
 func (n *Node) Arriving(peer uint64) {
 	slow, s := &n.slowLinks, n.raft.BasicStatus()
 	if n.ticks-slow.tick > slowMemoryTicks {
-		*slow = slowLinks{}
+		slow.leaders, slow.term = 0, 0
 	}
-	slow.tick = n.ticks
+	if n.ticks-slow.heardAt[peer] >= loyalTicks {
+		slow.tick = n.ticks
+	}
 	if peer != n.election.leader || s.GetTerm() != n.election.term || s.RaftState != raft.StateFollower {
 		return
 	}
-	if slow.term != s.GetTerm() {
-		slow.term, slow.leaders = s.GetTerm(), slow.leaders+1
+	slow.underWay = n.ticks
+	n.countSlowLeader()
+	earlier := slow.leaders
+	if slow.term == s.GetTerm() {
+		earlier--
 	}
-	if slow.leaders <= len(n.members.Voters)/2 {
+	if earlier < len(n.members.Voters)/2 {
 		return
 	}
 	n.hearLeader(peer, s.GetTerm())
@@ -43,6 +52,22 @@ func (n *Node) Arriving(peer uint64) {
 		slow.toldAt = n.ticks
 		n.send(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Reject: new(true), From: &n.ID, To: &peer, Term: new(s.GetTerm())})
 	}
+}
+
+// countSlowLeader counts the term, once, if a message that is under way has held up its leader's heartbeats.
+func (n *Node) countSlowLeader() {
+	slow, e := &n.slowLinks, &n.election
+	heardAt := slow.heardAt[e.leader]
+	if e.leader != raft.None && slow.term != e.term && slow.underWay > heardAt && n.ticks-heardAt >= loyalTicks {
+		slow.term, slow.leaders, slow.tick = e.term, slow.leaders+1, n.ticks
+	}
+}
+
+func (slow *slowLinks) hear(leader uint64, tick int) {
+	if slow.heardAt == nil {
+		slow.heardAt = map[uint64]int{}
+	}
+	slow.heardAt[leader] = tick
 }
 
 // takeSignOfLife rewrites what Arriving sends. Given an answer to a heartbeat, the library would send the record again.

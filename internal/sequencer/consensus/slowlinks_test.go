@@ -60,6 +60,34 @@ func TestASlowLeaderIsBorneOnlyOnceNoMinorityIsToBlame(t *testing.T) {
 	}
 }
 
+// Every record is slow to arrive, but none holds up the heartbeats for long.
+func TestRecordsThatDeposeNobodyExcuseNoLaterLeader(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(t, seed, 3+2*int(seed%2))
+		lag := func(ticks int) *machine {
+			leader, followers := w.roles()
+			for range ticks {
+				w.tick()
+				for _, m := range followers {
+					m.Arriving(leader.id)
+				}
+			}
+			return leader
+		}
+		for range 3 {
+			lag(quorumTicks).Resign()
+			w.run(silenceTicks)
+		}
+		if w.trickle(lag(quorumTicks), 2*quorumTicks) {
+			t.Fatalf("seed %d: the first leader that is too slow keeps the lead", seed)
+		}
+		w.heal()
+		if w.trickle(lag(slowMemoryTicks+quorumTicks), 2*quorumTicks) {
+			t.Fatalf("seed %d: a lone slow leader is borne, long after another", seed)
+		}
+	}
+}
+
 func TestASignOfLifeConfirmsNothingAndAsksForNothing(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld(t, seed, 3)

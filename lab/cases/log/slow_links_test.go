@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
@@ -30,5 +31,24 @@ func TestALargeTransactionIsSavedOverSlowLinks(t *testing.T) {
 				t.Errorf("the counter is at %d", count)
 			}
 		})
+	}
+}
+
+// At first each large transaction takes 80 ms on every link, which deposes nobody.
+func TestALeaderWhoseLinksAloneBecomeSlowIsReplaced(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}}, testnet.WithLinks)
+	large := func() *types.Transaction { return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000)) }
+	n.Links.Narrow(n.Role(cluster.Sequencer), n.Role(cluster.Sequencer), 1_500_000)
+	n.mustSend(large())
+	first, _ := n.roles()
+	n.Restart(first)
+	n.mustSend(large())
+	leader, followers := n.roles()
+	n.Links.Narrow([]string{leader}, followers, 60_000)
+	for range 3 {
+		n.mustSend(large())
+	}
+	if now, _ := n.roles(); now == leader {
+		t.Errorf("%s has kept the lead", leader)
 	}
 }

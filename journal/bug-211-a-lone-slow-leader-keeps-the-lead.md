@@ -1,0 +1,26 @@
+# Bug 211: a leader whose links alone became slow kept the lead
+
+## How it showed
+A tester of the fix of [bug 172](bug-172-a-large-record-on-slow-links.md) found it on real processes. Three sequencers on links of 12 Mbit/s carried a transaction of 120 kB each second, with ease, and the leader was restarted once.
+Then the new leader's links fell to 60 kB a second. It kept the lead, and small transactions got no receipt in 20 s. Without the restart, or without that fix, another took the lead at once.
+
+The tester also saw that at 25 kB a second a large transaction, which usually took 6 s, now and then took up to 48 s and a dozen elections.
+
+## Cause
+Any frame of over 50 ms counted its term as slow, and kept the count alive, though it had deposed nobody. So followers were patient before any election had failed.
+
+And a frame was reported only with its second packet, which on so slow a link often came after the election had begun.
+
+## Fix
+Only a message that holds up the heartbeats for 0.25 s counts its term, or keeps the count (`countSlowLeader`). A frame's first packet is reported once the rest is 50 ms late (`rpc.Arriving`).
+The invariant is that of bug 172: this only times elections.
+
+## Tests
+`TestRecordsThatDeposeNobodyExcuseNoLaterLeader`, in `consensus`, and `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced`, in `lab/cases/log`, fail without the fix. In the tester's case, receipts now take 10 ms.
+Only repeated runs show the second part: before, 8 of 16 such transactions took 10 s or more, and now 15 of 15 took 5 or 6 s.
+
+## Cost
+None is known. No format or message changed.
+
+## Review
+The tester wrote this fix, and nobody else has checked it yet.
