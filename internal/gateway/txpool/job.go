@@ -85,7 +85,8 @@ type job struct {
 	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
 	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
 	footprint  footprint
-	isOverdue  bool // it was under way at backlogAge, and has yet to be given room to stay
+	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
+	rivalUntil time.Duration // see awaitsRival
 	timeline   Timeline
 	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
 }

@@ -324,6 +324,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.NonceTaken:
 		p.findOriginal(j)
 	case protocol.NonceOffered: // the other will probably take the nonce, and news of that ends the rest
+		j.rivalUntil = p.clock.Now() + backlogAge
 		p.restFor(j, forRival, longestRest)
 		p.watchSender(j.sender)
 	case protocol.NonceEarly:

@@ -51,6 +51,8 @@ type node struct {
 	holdQuestions, holdAnswers [topics]bool
 	// repeats makes each submission ambiguous, as if a copy had gone unanswered.
 	repeats bool
+	// holdsAttempts holds only the submissions that have any, so that the sequencers go on naming its lane.
+	holdsAttempts bool
 
 	losesReports     bool          // of its lane
 	takesOffersAfter time.Duration // its lane acknowledges them at once all the same
@@ -181,7 +183,8 @@ func (l *loop) Slots(group entry.Group, request *protocol.SlotsRequest, done fun
 func (l *loop) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
 	encoded, _ := request.MarshalMsg(nil) // the sequencer stamps its own copy
 	due := l.n.now + l.n.logTakes
-	l.ask(submissions, func() bool { return l.n.now < due || l.n.stalled }, func() func() {
+	hasAttempts := len(request.Submissions) > 0
+	l.ask(submissions, func() bool { return l.n.now < due || l.n.stalled || l.holdsAttempts && hasAttempts }, func() func() {
 		request := new(protocol.SubmitRequest)
 		if _, err := request.UnmarshalMsg(encoded); err != nil {
 			l.n.Fatal(err)

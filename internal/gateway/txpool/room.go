@@ -167,7 +167,7 @@ func (p *Pool) shedExcess() {
 		}
 	}
 	for r.overdue.Len() > 0 {
-		if j := r.overdue.Pop().job(); j != nil && j.isOverdue {
+		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && !p.awaitsRival(j) { // or else young has it still
 			p.keepOrShed(j)
 		}
 	}
@@ -182,13 +182,15 @@ func (p *Pool) keepOrShed(j *job) {
 	switch {
 	case j.exposure == saved:
 	case why == "": // it can't be taken back now, but may come to wait again
-		j.isOverdue = true
-		r.young.Push(arrival{j, p.clock.Now()})
+		p.lookAgainLater(j)
 		return
 	case j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs:
 		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
 		return
 	case r.staying.admits(c.footprint.staying):
+	case p.awaitsRival(j):
+		p.lookAgainLater(j)
+		return
 	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
 		p.end(j, errFull)
 		return
@@ -200,6 +202,16 @@ func (p *Pool) keepOrShed(j *job) {
 	c.footprint.staying, r.staying.total = c.footprint.staying+j.footprint.staying, r.staying.total+j.footprint.staying
 	r.backlog++
 }
+
+func (p *Pool) lookAgainLater(j *job) {
+	j.isOverdue = true
+	p.room.young.Push(arrival{j, p.clock.Now()})
+}
+
+// awaitsRival reports whether the lane has just said that it has a job with this nonce, as a rule the same transaction from another gateway.
+// That one is under way, and its end decides this one's answer, so this one needs no room to stay either.
+// The lane must say so again within backlogAge, so a job that comes to wait for something else is not spared for long.
+func (p *Pool) awaitsRival(j *job) bool { return p.clock.Now() < j.rivalUntil }
 
 // reasonForWait returns nothing if the job is under way, and can't be taken back.
 // It says only what the pool knows: a group that is suspected may be down, or merely slow, or this gateway may be.

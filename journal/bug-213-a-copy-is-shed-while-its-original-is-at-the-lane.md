@@ -1,0 +1,34 @@
+# Bug 213: a copy is turned away while its original is at the lane
+
+## How it showed
+The check of the promises found it, once, with `go run ./lab/promises -strict -parallel 1 -scenario overload -seed 5`, on a very busy machine. As a paused group came back under a flood,
+16 sends that needed neither that group nor the flooded contract ended with "too many transactions are waiting, and another with the same sender and nonce is under way".
+No answer was wrong and nothing was lost, but only the overloaded flow should wait (L4).
+
+## Cause
+The client's room to wait was full of its transactions for that group. Sends were slow, so it sent the same bytes to other gateways too.
+The lane returns such a copy, which then rests until the original has taken the nonce. After a second, a job that waits and has no room is shed.
+The original is spared, since it is under way. The copy was not, though it waited only for the original.
+
+Why the lane took over a second in that run was not found. The cores were probably full.
+
+## Fix
+In `gateway/txpool/room.go`, a job needs no room to stay for a second after the lane has said that it has another with that nonce. A copy is offered again every 320 ms, so that lasts while the original is there.
+The lane does not say whether the other has the same bytes, so a rival is spared too, and gets "nonce too low" if it loses.
+
+The fix only puts off a refusal. A job that comes to wait for something else is shed at most two seconds after the lane's last word.
+It is also shed as before if it has not reached the lane within its first second, and so are its sender's later nonces if they wait behind it at that gateway.
+
+## Tests
+In `gateway/txpool`, on the scripted network. All three fail without the fix, with the words above.
+
+- `TestACopyOfWhatIsAtTheLaneNeedsNoRoomToWait`
+- `TestARivalOfWhatIsAtTheLaneLearnsThatItHasLost`
+- `TestACopyThatComesToWaitForSomethingElseIsShed`
+
+The scenario that showed it passed in one run with the fix. That says little, since it had also passed twice on earlier code.
+
+## Cost
+No format or protocol changes. Such jobs stay in memory for longer, outside `limits.waiting`. They still count toward the bound on all of a client's bytes, and the rivals for one nonce are bounded as before.
+
+## Review
