@@ -32,3 +32,13 @@ Only the sequencers could share their room fairly, and the log does not say whos
 A client that has so many voids waiting is refused at that gateway even for transactions that do not touch the group, since nothing tells beforehand which will turn out to. That takes about 5,000 ordinary ones.
 
 ## Review
+A tester ran it on real processes, with one sequencer, two gateways and a group down. In three runs, one with chains of nonces, the client was refused from about 130 saved calls of 128 KB on. It found nothing wrong:
+- Other addresses were served at both gateways, and so was the same address at the other one.
+- Every resend of a saved transaction was told that it is saved, at both gateways and after a restart. Duplicates got their receipts, also just after another gateway had run them.
+- Once the group was back, every saved transaction ran once, none of the 180 refused ones ran, and the client was served again.
+- With no group down, 3,900 such calls in bursts of 300 and 400 met no refusal.
+
+A restart of the gateway let the client in again, as said above. The test fails without the fix. The limit was missing from the developers' guide, and is there now.
+
+Not shown: that many small calls with many keys reach the limit, since too few of them were void in the one run. Teams, and many addresses together, were not tried.
+Only read: a void is counted by the keys of the gateway's own run, so one of the lane's that has many more keys would count for too little.

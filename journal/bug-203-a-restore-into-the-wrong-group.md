@@ -19,3 +19,6 @@ It checks nothing if that copy can't be read, or is older than the host.
 If it is the backup's copy that is damaged there, the restore is refused until that is mended. The error names both groups.
 
 ## Review
+A tester looked for an honest restore that is now refused, on real processes, and found none. These went through: a host that is newer than the backup, one of an added group after a move,
+a backup whose `cluster.json` was cut short or missing, and a whole machine after `weft recover`. The restored hosts were not started, but for the test's own.
+A name can't come back in another group, since `weft node add` refuses that of a removed node. The test fails without the fix.

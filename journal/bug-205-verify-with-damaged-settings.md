@@ -17,3 +17,5 @@ It states them when it connects, as `weft backup` does. If they differ, nobody a
 None. A host with other settings than the rest does not answer it, but such a host has not started its role either.
 
 ## Review
+A tester ran `weft verify` on real processes after a host had been added, another removed, a group added and a contract moved to it. It passed with `--dir`, with the present cluster file and with the one from before those changes.
+With a host down, it named that host as unchecked and found no mismatch. The test fails without the fix. Two releases together were not tried.

@@ -19,3 +19,5 @@ The wait is as long as it was: about two round trips for each link that the rela
 None.
 
 ## Review
+A tester ran the first case again on real processes. Three hosts came back, after 18, 42 and 67 s, with the right values, and gave the new reason while they waited.
+But each blamed its disk once more as its chain ended, which is [bug 214](bug-214-the-disk-is-blamed-as-a-chain-ends.md). The test fails without the fix.

@@ -262,6 +262,28 @@ func TestAHostThatWaitsForAnInputDoesNotBlameItsDisk(t *testing.T) {
 	}
 }
 
+// The store has had nothing to take, so it gets its whole time from when the input comes.
+func TestAHostBlamesItsDiskOnlyLongAfterAnInputHasCome(t *testing.T) {
+	s := new(stage).start(t)
+	s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
+	en := link(102, 101, 0)
+	s.mu.Lock()
+	s.graph.Start(s.graph.Hold(en, message(en)))
+	s.graph.Needs()
+	s.mu.Unlock()
+	s.eventually("the host says that it lacks an input", func() bool { return strings.Contains(s.env.NotReady(), "input") })
+
+	s.mu.Lock()
+	came := time.Now()
+	s.graph.Learn(&entry.Outcome{Position: 101, Verdict: entry.Void, Changes: []entry.Change{{Key: en.Claims[0].Key, Group: en.Claims[0].Group}}})
+	s.graph.Ready(nil) // its run does not end
+	s.mu.Unlock()
+	s.eventually("the host blames its disk", func() bool { return strings.Contains(s.env.NotReady(), "its disk may hang") })
+	if after := time.Since(came); after < stillAfter/2 {
+		t.Errorf("it did so %v after the input came", after)
+	}
+}
+
 func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {
 	const links = 50
 	log := []*entry.Entry{link(1, 0, 1)}

@@ -36,6 +36,7 @@ func (e *engine) showReadiness() error {
 	var goal entry.Position // the log's end when the engine last came to hear it
 	var stored entry.Position
 	var still time.Duration // counted in rests, so that a pause of the process is no standstill
+	var fed time.Duration   // how much of that has passed since the first entry last lacked an input
 	heard, shown := false, "nothing"
 	for {
 		current := e.current()
@@ -47,14 +48,17 @@ func (e *engine) showReadiness() error {
 		_, executed := e.graph.Prefix()
 		stuck, why := e.readiness.stuck, e.readiness.why
 		if p, _ := e.store.Position(); p != stored || e.graph.Backlog() == 0 {
-			stored, still = p, 0
+			stored, still, fed = p, 0, 0
 		}
-		cause := "its disk may hang"
 		if e.graph.AwaitsInput() {
-			cause = "the first needs an input from another group, and the host may be recomputing a long chain for it"
+			fed = 0
 		}
 		e.mu.Unlock()
 
+		cause := "its disk may hang"
+		if fed < stillAfter {
+			cause = "the first needs an input from another group, and the host may be recomputing a long chain for it"
+		}
 		reason, show := "", func(string) { e.env.SetReady() }
 		if stuck > executed {
 			reason, show = fmt.Sprintf("down: its entry at position %d lacks an input: %v", stuck, why), e.env.SetBroken
@@ -73,7 +77,7 @@ func (e *engine) showReadiness() error {
 		}
 		select {
 		case <-time.After(rest):
-			still += rest
+			still, fed = still+rest, fed+rest
 		case <-e.readiness.changed:
 		case <-e.ctx.Done():
 			return e.ctx.Err()
