@@ -20,3 +20,9 @@ That takes a segment which contradicts the lost ones. The cases without one are 
 In a network that has been recovered, each full listing reads two more small directories.
 
 ## Review
+A second tester asked whether the rule can hide true history, on separate processes, and found no such case. The first case now gives 235 right receipts.
+Four networks were recovered three times each, losing their last blocks each time. In one the backup's `ends` were deleted before each recovery. No receipt of 120 changed or became null: not after a recovery,
+nor with all of the store's `ends` deleted, nor with those put back and the three old stores merged in. The only errors were for a segment that had been removed on purpose.
+Two more networks dropped history after a recovery, one within the old log and one beyond its end, lost their `ends`, and were recovered from a new backup. No receipt was wrong, and neither step added errors. In the second, every receipt had been dropped.
+
+The test fails with the rule switched off. Only read: a store with segments of one log, as in a network that was never recovered, is not subject to the rule. Buckets, several history nodes and kills during a recovery were not tried.

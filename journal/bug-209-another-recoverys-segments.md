@@ -28,3 +28,7 @@ To count no unnamed log at all was rejected: a store that has lost an end would 
 That of bug 208.
 
 ## Review
+A second tester ran the first case again on separate processes: all 235 receipts were right. Both tests fail with the rule switched off. [Bug 208](bug-208-a-store-that-lost-its-ends.md#review) has the runs that looked for true history being hidden.
+The case of an earlier copy, and those that stay, were not run.
+
+Only read: if the store has lost the end of a middle log, and another recovery's store brings a later end of the first log, with its segments, then the whole middle log stops counting. That is a form of the second case that stays.
