@@ -21,6 +21,6 @@ An empty directory on which a disk should have been mounted is no link, and is n
 If the disk behind a link is lost, the operator has to delete the link first. A history node whose store has such a link takes the store to be away, and no longer to have a gap.
 
 ## Review
-A second tester ran the case again on separate processes, for 21 paths. Each command either failed and named the path, or recovered all 65 positions.
+A second tester ran the case again on separate processes, for 21 paths. Each command either failed and named the path, or recovered all 65 positions. For the ledger it warned and succeeded, and the position was not noted.
 Links that do lead somewhere still work: with `segments` behind one, in the backup and in the history node's store, three recoveries in a row kept all 120 receipts. The test fails with the fix switched off.
 Not tried: a link that breaks under a running history node.
