@@ -20,7 +20,14 @@ The invariant is that of bug 172: this only times elections.
 Only repeated runs show the second part: before, 8 of 16 such transactions took 10 s or more, and now 15 of 15 took 5 or 6 s.
 
 ## Cost
-None is known. No format or message changed.
+[Bug 215](bug-215-records-that-nearly-depose-a-leader.md) is what is left of it. No format or message changed.
 
 ## Review
-The tester wrote this fix, and nobody else has checked it yet.
+The tester who found it wrote this fix. A second tester found [bug 215](bug-215-records-that-nearly-depose-a-leader.md), the same case with records of a quarter of a second. The rest held, on real processes and busy cores:
+
+- The first case, also with five sequencers and two restarts, and with a pause in place of the restart: receipts took 0.1 s at most.
+- On links of 150 kB a second, three and five sequencers met seven faults each. All 1,522 calls of a counter ran once and in order, and none of 2,591 reads was stale.
+- At 25 kB a second, four large transactions took 5 or 6 s, and one took 12 s.
+
+The test in `consensus` has a fake clock, and fails without the fix. The other was not run without it, and passed 14 times of 14 on busy cores.
+By reading, it can still fail by chance, if a stall stretches its first records to 0.25 s.

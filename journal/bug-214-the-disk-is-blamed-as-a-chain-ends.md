@@ -17,3 +17,6 @@ The host blames its disk only when the first entry has had its inputs for 10 s (
 If the disk does hang just then, the host gives the other reason for up to 10 s more.
 
 ## Review
+A second tester ran the case on real processes. Two hosts came back, after 18 and 43 s, with the right values, and neither blamed its disk.
+The test fails without the fix, and passed 18 times of 18 on busy cores, where a delay only lengthens the time that it checks.
+Only read: a disk that hangs while no input is lacking is blamed as soon as before. No hanging disk was tried.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/lab/known"
 )
 
 // trickle has all that the leader sends wait behind a record that is arriving, for some ticks or until another leads.
@@ -144,5 +146,25 @@ func TestFalseReportsOfArrivalsBreakNothing(t *testing.T) {
 		}
 		w.heal()
 		w.progress(w.machines...)
+	}
+}
+
+// Each record holds up the heartbeats for longer than a follower is loyal, but not until it stands.
+func TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne(t *testing.T) {
+	known.Bug(t, 215)
+	w := newWorld(t, 0, 3)
+	lag := func() *machine {
+		leader, _ := w.roles()
+		if !w.trickle(leader, loyalTicks+1) {
+			t.Skip("the record has deposed the leader")
+		}
+		w.heal()
+		w.run(quorumTicks)
+		return leader
+	}
+	lag().Resign()
+	w.run(silenceTicks)
+	if w.trickle(lag(), 2*quorumTicks) {
+		t.Error("the first leader that is too slow keeps the lead")
 	}
 }
