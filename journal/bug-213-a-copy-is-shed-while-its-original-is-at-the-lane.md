@@ -32,3 +32,14 @@ The scenario that showed it passed in one run with the fix. That says little, si
 No format or protocol changes. Such jobs stay in memory for longer, outside `limits.waiting`. They still count toward the bound on all of a client's bytes, and the rivals for one nonce are bounded as before.
 
 ## Review
+A tester ran `overload` with `-strict` at `f5023b3`, once for each seed that had shown the bug, on four cores each and at a load average of up to about 90. Neither run failed by such a refusal, but **only one passed.**
+
+- Seed 31 passed.
+- Seed 5 broke **L4** in another way: 35 sends got their receipts only after 5.1 to 11.0 s. They began 6 to 15 s after the group returned, while the flood went on. No answer was wrong and nothing was lost.
+  The cause was not found, and the run was not repeated. The earlier failures were refusals, so it is not ruled out that the fix has a part in this.
+
+On the scripted network only: the three tests fail with the old `room.go`, and no older test was loosened. Of 100 rivals for a nonce that a stalled lane held, 84 were turned away and 16 were spared.
+Within three seconds the original had run, and those 16 had "nonce too low".
+
+Only read: spared jobs count toward the bound on all of a client's bytes, and rest for 320 ms between offers. They have no time limit of their own, and stay for as long as the lane keeps saying that it has the other.
+Rivals of many senders at once, and what their repeated offers cost in cores, were not tried.
