@@ -11,7 +11,8 @@ The followers asked for the end of the log for ever. The gateway's `/readyz` fai
 
 ## Fix
 
-While it has subscriptions, a gateway asks for the end of the log every 5 s, apart from its followers (`Hub.watchLog`). After six questions in a row without an answer it ends them all, and the close frame says why.
+A follower that has got nowhere for 30 s ends all its subscriptions, and the close frame says why (`Hub.watchdog`).
+At first the gateway asked for the end of the log every 5 s instead, which missed [bug 210](bug-210-a-subscription-that-hears-no-host.md).
 
 ## Tests
 
@@ -25,4 +26,4 @@ Its client must subscribe again and [ask for the range in between](../docs/event
 ## Review
 
 A tester who had not written the fix tried it with real processes. A subscription to headers was closed 33 s into a cut from the sequencers, with the reason. Subscriptions got their news through a cut from the relays or the lane, and after a pause of the gateway for 37 s.
-One to logs still stays silent if the gateway hears the log and no host: [bug 210](bug-210-a-subscription-that-hears-no-host.md).
+One to logs still stayed silent if the gateway heard the log and no host: [bug 210](bug-210-a-subscription-that-hears-no-host.md).

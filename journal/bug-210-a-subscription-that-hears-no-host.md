@@ -1,22 +1,31 @@
-# Bug 210: a subscription stays open and silent at a gateway that hears no host
-
-**Open.**
+# Bug 210: a subscription stayed open and silent at a gateway that heard no host
 
 ## How it showed
 
 A tester of the fix of [bug 199](bug-199-a-cut-off-gateways-subscriptions.md) found it with real processes. One of two gateways was cut off from every host, but not from the sequencers, and the other saved an event.
 70 s later the first one's subscriber had neither the event nor a closed connection, one of which is promised (E5). Its `/readyz` passed.
-The event does come if the gateway hears another group, which recomputes it. Headers come in any case.
+The event did come if the gateway heard another group, which recomputed it.
 
 ## Cause
 
-`Hub.watchLog` asks only for the end of the log. The follower of logs waits for ever for a group's events (`runFetch`), and can neither search the group nor have them rebuilt.
+The fix of bug 199 asked only for the end of the log. But the followers also wait for a group's events, for the groups' last entries and for a block's header, and did so for ever.
 
-## Why it is open
+## Fix
 
-No fix was tried. One would end the subscriptions that watch a group whose fetch has not moved for 30 s.
-But a fetch can also wait for a saved transaction that needs a group which is down, and such a group must not stop subscriptions. A fix has to tell the two apart.
+Each of the three loops that wait for other nodes has a watchdog (`Hub.watchdog`), which goes by the loop's own progress. That replaces bug 199's separate questions.
+If the fetch of a group's events gets nowhere for 30 s, the subscriptions that wait for it are ended, and the close frame says why. Those that watch other groups, or began after the missing events, go on.
+
+A group that is down must not stop subscriptions, and does not: the log alone gives every entry's outcome, so any other group recomputes it. A transaction that needs that group's state waits outside the log, or as a void attempt.
+Each entry that is rebuilt counts as progress, so a long page does not end anything.
 
 ## Tests
 
-`TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent` is expected to fail.
+`TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent`, on real processes. On a fake clock, `TestEventsThatNoHostGivesEndOnlyTheSubscriptionsThatWaitForThem` and
+`TestSubscriptionsEndIfTheLogNamesItsEndAndNothingElse`. All three fail without the fix. `TestEachRebuiltEntryCountsAsProgress` is in `internal/gateway/chain`.
+
+## Cost
+
+Availability. A gateway can't tell its own cut from hosts that have all stopped. So if every host of the network is away for over 30 s, and there are events to fetch, the subscriptions that wait for those are closed,
+where they used to go on afterwards. That includes a network whose only group is down. No format or message changed.
+
+## Review

@@ -132,10 +132,20 @@ func (c *Chain) eventsIn(ctx context.Context, s *protocol.Summary, g entry.Group
 	if err != nil {
 		return nil, err
 	}
+	if moved, ok := ctx.Value(progressKey{}).(func()); ok {
+		moved()
+	}
 	for n, log := range outcome.Logs {
 		if log.Group == g && filter.Matches(&log) {
 			events = append(events, protocol.Event{Record: protocol.RecordOf(&s.Place, s.Hash), Index: uint32(n), Log: log})
 		}
 	}
 	return events, nil
+}
+
+type progressKey struct{}
+
+// WithProgress returns the context for a read of events that calls moved for each entry that it has rebuilt. A page can take long, and still get on.
+func WithProgress(ctx context.Context, moved func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, moved)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -67,5 +69,30 @@ func TestLongSearchesOfAGroupThatIsDownHoldUpNoShortOne(t *testing.T) {
 		if _, err := reader.Events(identity.With(ctx, client), protocol.Filter{}, 1, 5); err != nil {
 			t.Errorf("%s: %v", client, err)
 		}
+	}
+}
+
+// A subscription takes that for a sign that it is not cut off from the hosts.
+func TestEachRebuiltEntryCountsAsProgress(t *testing.T) {
+	const entries = 3
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
+	protocol.Share.Handle(c.Start("sequencer-0", idle).Server, func(_ context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
+		next := entry.Place{Position: request.After + 1, Groups: []entry.Group{0}}
+		return &protocol.ShareReply{Entries: []protocol.Summary{{Place: next}}, Through: next.Position}, nil
+	})
+	host := c.Start("host-0-0", idle).Server
+	protocol.Logs.Handle(host, func(ctx context.Context, _ *protocol.LogsRequest) (*protocol.LogsReply, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	protocol.Await.Handle(host, func(_ context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		return &entry.Outcome{Position: request.Position, Verdict: entry.Committed}, nil
+	})
+	var moves atomic.Int32
+	ctx, cancel := context.WithTimeout(chain.WithProgress(t.Context(), func() { moves.Add(1) }), time.Minute)
+	defer cancel()
+	if _, err := chain.New(c.Dial("gateway-0"), share.NewWork(8)).GroupEvents(ctx, 0, 1, entries); err != nil || moves.Load() != entries {
+		t.Errorf("it moved %d times for %d entries: %v", moves.Load(), entries, err)
 	}
 }

@@ -28,7 +28,6 @@ func (h *Hub) Heads(client string, head chain.Head) (*Subscription, error) {
 		ctx, stop := context.WithCancel(context.Background())
 		h.heads = &headFollower{hub: h, stop: stop, subscribers: map[*Subscription]uint64{}}
 		go h.heads.follow(ctx, head.Number()+1)
-		go h.watchLog(ctx, h.heads.endAll)
 	}
 	f, active := h.heads, h.active.WithLabelValues("newHeads")
 	f.subscribers[s] = head.Number()
@@ -46,13 +45,18 @@ func (h *Hub) Heads(client string, head chain.Head) (*Subscription, error) {
 
 func (f *headFollower) follow(ctx context.Context, next uint64) {
 	source := f.hub.config.Source
+	moved := f.hub.watchdog(ctx, func() { f.endAll(ErrNoLog) })
 	for awaitRound(ctx, roundInterval) {
 		head, err := source.Head(ctx)
+		if err == nil && next > head.Number() {
+			moved()
+		}
 		for err == nil && next <= head.Number() {
 			var block *chain.Span
 			if block, err = source.Span(ctx, head, next); err == nil {
 				f.publish(block)
 				next++
+				moved()
 			}
 		}
 		if rpc.CodeOf(err) == rpc.Pruned { // any other failure may pass

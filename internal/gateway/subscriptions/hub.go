@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,9 +30,9 @@ import (
 // roundInterval is how often a hub looks for news, unless many groups have some.
 const roundInterval = 50 * time.Millisecond
 
-// silentProbes is how many of a follower's questions in a row the log may leave unanswered. They are
-// counted, and not timed together, so that a pause of the gateway itself costs only one.
-const silentProbes = 6
+// silentTicks is how many parts Config.Silence has. They are counted, and not
+// timed together, so that a pause of the gateway itself costs only one.
+const silentTicks = 6
 
 var (
 	// ErrNoRoom means that the client's subscriptions have their share of the gateway's memory.
@@ -40,6 +41,8 @@ var (
 	ErrBehind = errors.New("too many events are waiting to be sent")
 	// ErrNoLog ends the subscriptions of a gateway that can't tell whether it is missing events.
 	ErrNoLog = errors.New("this gateway is cut off from the log, or the log has stopped")
+	// ErrNoHost ends the subscriptions that wait for a group's events, if no host gives or recomputes any.
+	ErrNoHost = errors.New("this gateway is cut off from the hosts, or they have stopped")
 )
 
 // A Source is the log, as a chain.Chain reads it.
@@ -63,7 +66,7 @@ type Config struct {
 	BacklogBytes int
 	// FewSubscriptions is how many of a client's subscriptions are served apart from all clients' further ones. If it is 0, all are served together.
 	FewSubscriptions int
-	// Silence is about how long subscriptions outlast a log that does not answer. If it is 0, they wait for ever.
+	// Silence is about how long subscriptions outlast a log or hosts that do not answer. If it is 0, they wait for ever.
 	Silence time.Duration
 	Metrics promauto.Factory
 }
@@ -140,19 +143,16 @@ func awaitRound(ctx context.Context, interval time.Duration) bool {
 	return wait.For(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
 }
 
-// watchLog calls lost whenever the log has been silent for too long, until a follower's context ends.
-// The follower can't do that itself, since it may be waiting for any of its questions.
-func (h *Hub) watchLog(ctx context.Context, lost func(error)) {
-	every := h.config.Silence / silentProbes
-	for missed := 0; every > 0 && ctx.Err() == nil; {
-		probe, cancel := context.WithTimeout(ctx, every)
-		_, err := h.config.Source.Head(probe)
-		<-probe.Done()
-		cancel()
-		if missed++; err == nil {
-			missed = 0
-		} else if missed >= silentProbes {
-			lost(ErrNoLog)
+// watchdog calls stuck whenever moved has not been called for Config.Silence, until the context ends.
+// Every loop that waits for other nodes has one, so that no subscription stays open and silent for good.
+func (h *Hub) watchdog(ctx context.Context, stuck func()) (moved func()) {
+	var ticks atomic.Int32
+	go func() {
+		for every := h.config.Silence / silentTicks; every > 0 && wait.For(ctx, every); {
+			if ticks.Add(1) > silentTicks {
+				stuck()
+			}
 		}
-	}
+	}()
+	return func() { ticks.Store(0) }
 }

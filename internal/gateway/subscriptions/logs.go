@@ -131,7 +131,6 @@ func (h *Hub) startLogFollower(head chain.Head) *logFollower {
 	}
 	go f.runRounds(ctx, head.Position)
 	go f.runReleases(ctx)
-	go h.watchLog(ctx, f.endAll)
 	return f
 }
 
@@ -194,16 +193,22 @@ func (f *logFollower) watched(g entry.Group) bool { return f.watchingAll > 0 || 
 
 func (f *logFollower) runRounds(ctx context.Context, after entry.Position) {
 	source := f.hub.config.Source
+	moved := f.hub.watchdog(ctx, func() { f.endAll(ErrNoLog) })
 	for interval := roundInterval; awaitRound(ctx, interval); {
 		// After a failure, the next round covers this one's positions too.
 		head, err := source.Head(ctx)
-		if err != nil || head.Position <= after {
+		if err != nil {
+			continue
+		}
+		if head.Position <= after {
+			moved()
 			continue
 		}
 		lastEntries, err := source.LastEntries(ctx, after, head.Position)
 		if err != nil || !wait.For(ctx, runTime) {
 			continue
 		}
+		moved()
 		after, interval = head.Position, roundInterval
 		if asked := f.plan(ctx, head, lastEntries); asked > manyGroups {
 			interval = 2 * roundInterval
@@ -240,10 +245,21 @@ func (f *logFollower) plan(ctx context.Context, head chain.Head, lastEntries []p
 
 // runFetch fetches a group's events until it has caught up.
 func (f *logFollower) runFetch(ctx context.Context, g entry.Group) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !f.fetchUnlessStuck(ctx, g) {
+	}
+}
+
+// fetchUnlessStuck reports whether it has caught up. If it gets nowhere for too long, it ends the subscriptions that wait.
+// A group that is down does not cause that, since any other can recompute its entries, and each of those counts as progress.
+func (f *logFollower) fetchUnlessStuck(ctx context.Context, g entry.Group) (caughtUp bool) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	moved := f.hub.watchdog(ctx, giveUp)
+	ctx = chain.WithProgress(ctx, moved)
+	for {
 		first, last, behind := f.nextRange(g)
 		if !behind {
-			return
+			return true
 		}
 		page, err := f.hub.config.Source.GroupEvents(ctx, g, first, last)
 		switch {
@@ -253,8 +269,14 @@ func (f *logFollower) runFetch(ctx context.Context, g entry.Group) {
 			f.match(g, page.Events, last)
 		case rpc.CodeOf(err) == rpc.Pruned:
 			f.endWatchers(g, first, err)
+		case wait.For(ctx, roundInterval):
+			continue
 		default:
-			wait.For(ctx, roundInterval)
+			f.endWatchers(g, last, ErrNoHost)
+			return false
+		}
+		if moved(); ctx.Err() != nil {
+			return false
 		}
 	}
 }
@@ -305,7 +327,7 @@ func (f *logFollower) hold(e *protocol.Event, given map[string]int) {
 	}
 }
 
-// endWatchers ends the subscriptions that need a group's events from a position, which is lost. It skips
+// endWatchers ends the subscriptions that need a group's events up to a position, which can't be had. It skips
 // what no other subscription needs.
 func (f *logFollower) endWatchers(g entry.Group, lost entry.Position, why error) {
 	f.hub.mu.Lock()

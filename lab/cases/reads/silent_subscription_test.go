@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -50,7 +49,6 @@ func TestASubscriptionAtAGatewayThatIsCutOffDoesNotStaySilent(t *testing.T) {
 
 // The gateway hears the log, but no host that could give it the event or recompute it.
 func TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent(t *testing.T) {
-	known.Bug(t, 210)
 	for name, groups := range map[string]int{"control: it hears another group": 2, "it hears none": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +64,10 @@ func TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent(t *testing.T) {
 			n.client(0).emit(testnet.NewAccount(), 1)
 			select {
 			case <-events:
-			case <-subscription.Err():
+			case err := <-subscription.Err():
+				if t.Log(err); groups > 1 {
+					t.Error("the subscription has ended, though another group can recompute its event")
+				}
 			case <-time.After(70 * time.Second):
 				t.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
 			}
