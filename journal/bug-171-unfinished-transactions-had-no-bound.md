@@ -8,7 +8,7 @@
 The sequencers had no bound of their own.
 
 ## Fix
-The machine keeps a sum of the unfinished transactions' sizes. Beyond 256 MiB the leader marks its proposals as full, as it does when disks are. New transactions are then refused with
+The machine keeps a sum of the unfinished transactions' sizes. Beyond 256 MiB the log takes [only attempts that can't be void](bug-196-one-client-fills-the-log.md#fix). If those under way have over 32 MiB too, the leader marks its proposals as full, as it does when disks are. New transactions are then refused with
 *the network takes no new transactions until it has room for them again*, and `weft status` says why. Saved ones may still be tried again and settled, so it ends by itself as they finish.
 The sum is in no snapshot and decides no rule: followers go by the leader's mark. Requests that the leader had already taken may pass the bound by up to 128 MiB.
 
@@ -16,8 +16,8 @@ The sum is in no snapshot and decides no rule: followers go by the leader's mark
 `TestTheLogHoldsOnlySoManyUnfinishedTransactions`, with a small bound. It covers attempts that are replaced, a count that comes back from a snapshot, and the end of the refusals.
 
 ## Cost
-If a group stops with that much under way, transactions that don't touch it are refused too until it is back. A few clients can bring that about, which is [bug 196](bug-196-one-client-fills-the-log.md).
-Sequencers with much more memory than the guide asks for would have carried on. No format or rule changed.
+At first, with that much waiting for a group, transactions that don't touch it were refused too until it was back. That was [bug 196](bug-196-one-client-fills-the-log.md).
+No format or rule changed.
 
 ## Review
 

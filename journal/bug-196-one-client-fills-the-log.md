@@ -1,6 +1,6 @@
 # Bug 196: while a group is down, one client can have all new transactions refused
 
-**Open in part:** one client at one gateway no longer can, but many together do. It came with the fix of [bug 171](bug-171-unfinished-transactions-had-no-bound.md), which stays: without it the sequencers' memory has no bound.
+It came with the fix of [bug 171](bug-171-unfinished-transactions-had-no-bound.md), which stays: without it the sequencers' memory has no bound.
 
 ## How it showed
 
@@ -10,35 +10,38 @@ That breaks P5. Nothing was lost, and no answer was wrong.
 
 ## Cause
 
-A gateway's 32 MiB bound only transactions that are under way. One that is saved and waits for a group counts only against the gateway's whole room, of which one client may have 490 MiB. The sequencers have one bound of 256 MiB for everybody.
+A gateway's 32 MiB bound only transactions that are under way. One that is saved and waits for a group counts only against the gateway's whole room, of which one client may have 490 MiB. The sequencers have one bound of 256 MiB for everybody,
+and beyond it they turned down every new transaction, even one that could not add to what waits.
 
 ## Fix
 
-The pool counts what the sequencers keep of each client's void attempts, until their transactions have ended. While that is 16 MiB, the client's new ones are refused, with "try again later".
-So with those that were under way it has about 32 MiB in the log, and others are served.
+- **At the gateway.** The pool counts what the sequencers keep of each client's void attempts, until their transactions have ended. While that is 16 MiB, the client's new ones are refused, with "try again later".
+  Each gateway counts for itself and forgets when it restarts, so about ten addresses still reach the sequencers' bound.
+- **At the sequencers.** Beyond the bound the log is *crowded*. It takes a new transaction only if its attempt is exact, and was predicted on its very witnesses and block. Such an attempt can't be void, and it ends whatever group is down.
+  Any other is turned down as inexact, and the lane makes an exact one, as it does after eight voids. All new ones are refused only while attempts that are under way have over 32 MiB, and those end by themselves.
+- **A void attempt is kept without its claims,** which nothing needed. Before, a retry with thousands of keys took far more room than its transaction had been admitted with, and than the gateway counted.
 
-## What is left
-
-Each gateway counts for itself, and forgets whose a transaction is when it restarts. So about eight to sixteen pairs of a client and a gateway still reach the bound, as do one client's calls over as many restarts, and a few more gateways or addresses are easy to come by.
-Only the sequencers could share their room fairly, and the log does not say whose a transaction is: see [bug 145](bug-145-accounts-are-not-exact.md). That was not tried.
+So the invariant is: **what can wait in the log for a group does not grow while the log is crowded, and never keeps out what can't.** Should predictions be wrong even on the right values, the log still takes nothing beyond twice the bound.
 
 ## Tests
 
-`TestOneClientLeavesOnlySoManyVoidsInTheLog`, in `gateway/txpool`, leaves 46 MiB of voids without the fix. The tester's case on real processes was run again for 170 rounds, where 130 had filled the log, and nobody else was refused.
-`TestVoidsThatWaitKeepOutNobodyElse`, in `internal/sequencer`, is expected to fail. It shows the sequencers' half, with a small bound.
+- `internal/sequencer`, with a small bound: `TestVoidsThatWaitKeepOutNobodyElse`, which was expected to fail, and `TestBeyondItsBoundTheLogTakesOnlyWhatCannotBeVoid`, which also covers a retry with many keys.
+- `gateway/txpool`: `TestOneClientLeavesOnlySoManyVoidsInTheLog` leaves 46 MiB of voids without the first part. `crowded_test.go` has a busy contract and a chain of nonces commit in a crowded log, and keeps the attack's calls out of it.
+- `attempt/finish`: `TestACrowdedLogTakesOnlyARunThatItsEntryWouldRepeat`.
+- The simulation's full log is now crowded for a second afterwards. Unless predictions are being spoiled, no entry that it takes then may be void.
 
 ## Cost
 
-A client that has so many voids waiting is refused at that gateway even for transactions that do not touch the group, since nothing tells beforehand which will turn out to. That takes about 5,000 ordinary ones.
+- **Speed, while the log is crowded:** the writers of a busy key, and a sender's nonces, take turns of a round trip or two. On the scripted network, with round trips of 1 ms, 200 mints and 50 nonces took 0.8 s.
+  A busy contract that is offered more is overloaded until the group is back, and many addresses together can still bring that about. A fair share of the log would need it to say whose a transaction is ([bug 145](bug-145-accounts-are-not-exact.md)), and addresses are easy to come by ([known issue 157](../README.md#known-issues)).
+- A client that has 16 MiB of voids waiting is refused at that gateway even for transactions that do not touch the group. That takes about 20,000 ordinary ones.
+- **Format and protocol:** `Proposal` and `Submission` each have a new field, so Raft's records have changed. The golden files were recorded again.
 
 ## Review
-A tester ran it on real processes, with one sequencer, two gateways and a group down. In three runs, one with chains of nonces, the client was refused from about 130 saved calls of 128 KB on. It found nothing wrong:
+A tester ran the first part on real processes, with one sequencer, two gateways and a group down. In three runs, one with chains of nonces, the client was refused from about 130 saved calls of 128 KB on. It found nothing wrong:
 - Other addresses were served at both gateways, and so was the same address at the other one.
 - Every resend of a saved transaction was told that it is saved, at both gateways and after a restart. Duplicates got their receipts, also just after another gateway had run them.
 - Once the group was back, every saved transaction ran once, none of the 180 refused ones ran, and the client was served again.
 - With no group down, 3,900 such calls in bursts of 300 and 400 met no refusal.
 
-A restart of the gateway let the client in again, as said above. The test fails without the fix. The limit was missing from the developers' guide, and is there now.
-
-Not shown: that many small calls with many keys reach the limit, since too few of them were void in the one run. Teams, and many addresses together, were not tried.
-Only read: a void is counted by the keys of the gateway's own run, so one of the lane's that has many more keys would count for too little.
+A restart of the gateway let the client in again. That, and the keys that went uncounted, led to the other two parts.

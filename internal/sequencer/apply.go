@@ -35,9 +35,16 @@ type compaction struct {
 // a follower may need them, and they may be the only source of their batches. Beyond this many the node takes no more.
 const mostUnsavedBytes = 512 << 20
 
-// Beyond this many bytes of transactions that have yet to run, the log takes no new ones. They are in every sequencer's memory and
-// in each snapshot, so all would run out of memory together. Each gateway has its own bound, but there may be any number of those.
-const mostUnfinishedBytes = 256 << 20
+// Transactions that have yet to run are in every sequencer's memory and in each snapshot, so all would run out of
+// memory together. Each gateway has its own bound, but there may be any number of those.
+//
+// Beyond mostUnfinishedBytes the log is crowded: it takes only new transactions that can't be void. Those end whatever group is
+// down, so one part in exactShare of that room is enough for them. It is swamped, and takes none, while attempts that are under way have more.
+// So voids alone, which may wait for any time, never keep out everybody. Only wrong predictions could take them to twice the bound.
+const (
+	mostUnfinishedBytes = 256 << 20
+	exactShare          = 8
+)
 
 var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20, catchUpBytes: 256 << 20}
 
@@ -86,7 +93,8 @@ type applier struct {
 	snapshots chan snapshot
 	saving    atomic.Bool
 	overfull  atomic.Bool  // too much has been applied while saving: see mostUnsavedBytes
-	swamped   atomic.Bool  // see mostUnfinishedBytes
+	crowded   atomic.Bool  // see mostUnfinishedBytes
+	swamped   atomic.Bool  // likewise
 	moving    atomic.Bool  // a move is under way
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
@@ -184,7 +192,10 @@ func (a *applier) advance() {
 	head := a.machine.Head()
 	a.chain.add(head)
 	a.s.env.FollowRules(head.Rules)
-	a.swamped.Store(a.machine.UnfinishedBytes() > cmp.Or(a.unfinishedBytes, mostUnfinishedBytes))
+	most := cmp.Or(a.unfinishedBytes, mostUnfinishedBytes)
+	all, void := a.machine.UnfinishedBytes()
+	a.crowded.Store(all > most)
+	a.swamped.Store(all > most && all-void > most/exactShare || all > 2*most)
 }
 
 func (a *applier) applyRoster(data []byte) error {

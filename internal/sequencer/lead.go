@@ -337,7 +337,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		r, more = s.inbox.takeRound()
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
 		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.chain.last.Load()
-		r.proposal.Full = s.full() != ""
+		r.proposal.Full, r.proposal.Crowded = s.full() != "", s.applier.crowded.Load()
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
 			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))

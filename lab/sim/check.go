@@ -57,6 +57,11 @@ func (w *world) check() {
 			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
 		}
 	}
+	for _, p := range w.log.certain {
+		if w.mispredictions == 0 && w.history.outcomes[p].Verdict == entry.Void {
+			failf("the log took entry %d while it was crowded, and that is void", p)
+		}
+	}
 	for _, h := range slices.Concat(w.groups...) {
 		w.checkStore(h, final)
 	}

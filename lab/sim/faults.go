@@ -191,10 +191,14 @@ func (w *world) evictCode() {
 	clear(p.codes)
 }
 
+// fillLog has the log take no new transactions, and then for a second only exact ones.
 func (w *world) fillLog() {
 	w.mark("fault: the log is full")
-	w.weather.full = true
-	w.later(func() { w.weather.full = false })
+	w.weather.full, w.weather.crowded = true, true
+	w.later(func() {
+		w.weather.full = false
+		w.schedule(time.Second, func() { w.weather.crowded = false })
+	})
 }
 
 // delayCopies has the log turn down submissions whose copies it takes a moment later. Those must not have been refused.

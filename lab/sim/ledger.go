@@ -28,6 +28,7 @@ type ledger struct {
 	longestChain int                            // of entries that were unsettled at once, each depending on the one before
 	attempts     map[common.Hash][]*entry.Entry // by transaction
 	unfinished   map[common.Hash]bool           // saved, and not known to have run
+	certain      []entry.Position               // first attempts that were placed while the log was crowded
 }
 
 // maxAttempts is how many entries one transaction may take. The last is exact, so it can't be void.
@@ -77,6 +78,10 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 		w.mark("entry", e.Position, "nonce", e.Nonce, "of", e.Sender, "groups", e.Groups, e.Hash)
 		if !e.IsStep() {
 			w.attempted(e)
+			if len(l.attempts[e.Hash]) == 1 && decodeProposal(proposal).Crowded {
+				w.mark("crowded log takes a transaction", e.Position)
+				l.certain = append(l.certain, e.Position)
+			}
 		}
 		if p, ok := e.Placement(); ok {
 			w.mark("move switches", p.Range, "to", p.Group)

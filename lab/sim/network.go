@@ -24,6 +24,7 @@ type weather struct {
 	witnessDelay                time.Duration // added to each fetch from slowGroup
 	slowGroup                   entry.Group
 	full                        bool          // the log takes no new transactions
+	crowded                     bool          // or only those whose attempts are exact
 	lateCopies                  time.Duration // unless it is 0, an unanswered copy of each request with attempts reaches the leader so much later
 	oneWay                      bool          // the partition stops only what goes from a lower side to a higher
 }

@@ -213,7 +213,7 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 }
 
 func (s *sequencer) propose() {
-	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds(), Full: s.w.weather.full}, s.inbox
+	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds(), Full: s.w.weather.full, Crowded: s.w.weather.crowded}, s.inbox
 	for _, call := range calls {
 		proposal.Requests = append(proposal.Requests, call.request)
 	}

@@ -42,7 +42,7 @@ func TestSeeds(t *testing.T) {
 		"submission is a duplicate", "submission has a used nonce", "submission needs its code",
 		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
 		"submission went unanswered", "fault: an unanswered submission arrives late",
-		"submission must be exact", "pool loads a page", "passer-by is served",
+		"submission must be exact", "crowded log takes a transaction", "pool loads a page", "passer-by is served",
 		"follower restarts after acknowledging what is not yet committed",
 	}
 	for reason, words := range reasonMarks {

@@ -54,6 +54,7 @@ type network struct {
 	outcomes []*entry.Outcome // by position, from 1
 	counts   []common.Hash    // after each position, from 0
 	hostsErr error
+	crowded  bool
 }
 
 // A node is a finisher and its finish.World.
@@ -81,7 +82,7 @@ func start(t *testing.T, seed uint64, nodes int) *network {
 }
 
 func (n *network) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
-	proposal := &protocol.Proposal{WallMs: 1_800_000_000_000 + n.clock.Now().Milliseconds(), Requests: []*protocol.SubmitRequest{request}}
+	proposal := &protocol.Proposal{WallMs: 1_800_000_000_000 + n.clock.Now().Milliseconds(), Crowded: n.crowded, Requests: []*protocol.SubmitRequest{request}}
 	batch, replies := n.rules.Apply(proposal)
 	n.feed.Add(proposal, batch, n.rules.IsHot)
 	for _, e := range batch.Entries {
@@ -322,5 +323,20 @@ func TestAnotherNodesWriteThatMakesAnAttemptVoidIsBlamed(t *testing.T) {
 	n.pass(2 * roundTrips)
 	if o := d.ended[a].Outcome; o == nil || o.Verdict != entry.Void || !slices.Equal(d.blamed, []entry.Key{count}) {
 		t.Errorf("the outcome is %+v, and it has blamed %v", o, d.blamed)
+	}
+}
+
+// All three are exact, but the first was predicted on another count than its witness, and the second for any block.
+func TestACrowdedLogTakesOnlyARunThatItsEntryWouldRepeat(t *testing.T) {
+	d := start(t, 1, 1).nodes[0]
+	d.crowded = true
+	d.call(1, nil)
+	anyBlock := attempt(d.newSender(), 0, 0, nil)
+	anyBlock.AnyBlock = true
+	d.Finisher.Submit(anyBlock)
+	sure := d.call(0, nil)
+	d.pass(roundTrips)
+	if d.logs(sure, 1); len(d.outcomes) != 1 {
+		t.Errorf("the log has %d entries", len(d.outcomes))
 	}
 }

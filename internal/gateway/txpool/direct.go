@@ -163,7 +163,7 @@ func (p *Pool) noteVoid(j *job, position entry.Position) {
 	if position > j.replaces {
 		j.exposure, j.replaces, j.nature.hot = saved, position, true
 		j.nature.setbacks++
-		bytes := attemptBytes + len(j.tx.Raw) + claimBytes*j.keys
+		bytes := attemptBytes + len(j.tx.Raw)
 		j.client.void, j.voidBytes = j.client.void+bytes-j.voidBytes, bytes
 	}
 	p.stopSender(j.sender, min(j.sender.next, j.tx.Nonce))

@@ -72,8 +72,8 @@ type job struct {
 
 	exposure exposure
 	replaces entry.Position // its last void attempt
-	// keys is how many its last submission or offer had, and voidBytes about what the sequencers keep of its last void attempt.
-	keys, voidBytes int
+	// voidBytes is about what the sequencers keep of that.
+	voidBytes int
 	bill
 
 	nature     nature

@@ -61,6 +61,7 @@ type network struct {
 	relaySeq     uint64         // unless it is 0, relays have the log only this far
 	hostsTake    time.Duration  // for an outcome, give or take a half, however many they are asked for
 	logTakes     time.Duration
+	crowded      bool                  // see protocol.Proposal
 	stalled      bool                  // the leader does nothing, so no block begins
 	farBy        [groups]time.Duration // how much longer than usual each takes to give a witness
 	perGas       time.Duration         // what a run takes
@@ -200,7 +201,7 @@ func (n *network) until(what string, within time.Duration, holds func() bool) {
 
 // apply has the sequencer take requests, and executes what it places.
 func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitReply {
-	proposal := &protocol.Proposal{WallMs: startMs + n.now.Milliseconds(), Requests: requests}
+	proposal := &protocol.Proposal{WallMs: startMs + n.now.Milliseconds(), Crowded: n.crowded, Requests: requests}
 	batch, replies := n.rules.Apply(proposal)
 	n.feed.Add(proposal, batch, n.rules.IsHot)
 	for _, e := range batch.Entries {

@@ -358,7 +358,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		return
 	}
 	p.counts.RoundTrips++
-	j.timeline.Prepared, j.keys = p.age(j), len(j.prepared.reads)
+	j.timeline.Prepared = p.age(j)
 	send(j)
 }
 

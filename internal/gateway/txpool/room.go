@@ -23,9 +23,9 @@ const (
 	activeWork = time.Second
 
 	// Every sequencer keeps a void attempt until its transaction has run, which may take as long as a group is down, and they have one bound
-	// for all clients. Nothing tells which attempts will be void. So a client that has voidBytes of them here gets no more saved.
-	voidBytes                = 16 << 20
-	attemptBytes, claimBytes = 512, 128 // what they count for an attempt besides its transaction, and for each key
+	// for all clients, beyond which busy keys are slow for all. So a client that has voidBytes of them here gets no more saved.
+	voidBytes    = 16 << 20
+	attemptBytes = 512 // what they count for a void attempt besides its transaction
 
 	jobBytes = 1536 // what a job takes besides its transaction
 	keyBytes = 384  // and each key of its run

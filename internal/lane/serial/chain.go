@@ -491,6 +491,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
 	j.claims, j.inputs = nil, nil
 	s.Time, s.Ancestry = a.run.Block()
+	s.AnyBlock = j.wasFreed && !j.Exact
 	follow := func(first *attempt) {
 		if first != nil && first.phase == sent && !slices.Contains(a.after, first) {
 			a.after, s.After = append(a.after, first), append(s.After, first.submitted)

@@ -8729,8 +8729,8 @@ func (z *Proof) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -8739,6 +8739,7 @@ func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.WallMs)
 	o = msgp.AppendUint64(o, z.Tenure)
 	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendBool(o, z.Crowded)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
 	for za0001 := range z.Requests {
 		if z.Requests[za0001] == nil {
@@ -8762,8 +8763,8 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -8810,6 +8811,11 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Full")
 		return
 	}
+	z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crowded")
+		return
+	}
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -8845,7 +8851,7 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proposal) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Requests {
 		if z.Requests[za0001] == nil {
 			s += msgp.NilSize
@@ -13232,8 +13238,8 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -13252,6 +13258,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Independent)
+	o = msgp.AppendBool(o, z.Speculative)
 	return
 }
 
@@ -13263,8 +13270,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -13319,13 +13326,18 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Independent")
 		return
 	}
+	z.Speculative, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Speculative")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -91,6 +91,9 @@ type Submission struct {
 	// The lane's chain takes inputs from gateways' entries. If those could in turn wait for that chain, it
 	// would cross the network twice at each, and so take longer to finish than to grow.
 	Independent bool
+	// Speculative means that its prediction ran on other values than its witnesses, or may have been for another block.
+	// So it may be void even if it is exact.
+	Speculative bool
 }
 
 // MaxPending bounds a sender's attempts that are not yet settled. One more is a NonceGap.
@@ -141,7 +144,7 @@ const (
 	UnknownCode                   // send the code of Missing along
 	OtherBlock                    // it was predicted for an earlier or a later block
 	Spoiled                       // a submission that it was to follow has no position
-	Inexact                       // the transaction has been void so often that only an exact attempt will do
+	Inexact                       // only an exact attempt will do: the transaction has often been void, or the log is crowded
 	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
 	Full                          // the log takes no new transactions until it has room again
 )
@@ -166,6 +169,7 @@ type Proposal struct {
 	WallMs   int64          // the leader's clock, in Unix milliseconds
 	Tenure   uint64         // for the batch
 	Full     bool           // the leader wants no new transactions
+	Crowded  bool           // or only those whose attempts can't be void
 	Requests []*SubmitRequest
 }
 

@@ -35,6 +35,7 @@ type Machine struct {
 	head    protocol.Head
 	wallMs  int64  // of the last proposal
 	full    bool   // as that one said
+	crowded bool   // likewise
 	clockMs int64  // never jumps and never goes back
 	encoded []byte // a buffer for seal
 
@@ -82,7 +83,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
 	}
 	m.tick(p.WallMs)
-	m.full, m.head.Tenure = p.Full, p.Tenure
+	m.full, m.crowded, m.head.Tenure = p.Full, p.Crowded, p.Tenure
 	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
@@ -172,8 +173,12 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	default:
 		answer = m.checkWitnesses(a.Claims)
 	}
-	if answer.Status == 0 && voids >= maxVoids {
-		answer = m.checkExact(a.Claims, previous)
+	switch {
+	case answer.Status != 0:
+	case voids >= maxVoids:
+		answer = m.checkExact(a.Claims, previous == nil)
+	case m.crowded && voids == 0: // a void one might stay for as long as a group is down, and an exact one needs no group to end
+		answer = m.checkExact(a.Claims, previous == nil && !s.Speculative)
 	}
 	if answer.Status != 0 {
 		return answer
@@ -227,9 +232,9 @@ func (m *Machine) hasUnsettledWriter(claims entry.Claims) bool {
 	return false
 }
 
-// checkExact turns down an attempt that needs more than its own witnesses.
-func (m *Machine) checkExact(claims entry.Claims, previous *attempt) protocol.Admission {
-	writers, exact := make([]entry.Position, len(claims)), previous == nil
+// checkExact turns down an attempt that needs more than its own witnesses. exact says whether it is so in all but its writers.
+func (m *Machine) checkExact(claims entry.Claims, exact bool) protocol.Admission {
+	writers := make([]entry.Position, len(claims))
 	for i, w := range m.lastWriters {
 		if w.position > claims[i].AsOf {
 			writers[i], exact = w.position, false

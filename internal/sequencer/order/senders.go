@@ -23,7 +23,7 @@ const (
 
 // An attempt is the latest one at a nonce that has not been passed.
 type attempt struct {
-	Entry    *entry.Entry
+	Entry    *entry.Entry  // without its claims, once it is void
 	Verdict  entry.Verdict // 0 until it is settled
 	PlacedMs int64
 	SavedMs  int64  // when the transaction's first attempt was placed
@@ -40,7 +40,8 @@ type attempt struct {
 type senders struct {
 	nonces  nonces
 	pending map[common.Address][]*attempt
-	bytes   int // the sum of their sizes
+	// The sums of their sizes: of all, and of those that are void.
+	bytes, voidBytes int
 	// Of those that have no verdict:
 	tags      map[uint64]struct{}
 	unsettled map[entry.Position]bool
@@ -93,12 +94,13 @@ func (s *senders) add(a *attempt) {
 	sender, pending := a.Entry.Sender, s.pending[a.Entry.Sender]
 	if i := indexOf(pending, a.Entry.Nonce); i >= 0 {
 		a.SavedMs, a.Retries = pending[i].SavedMs, pending[i].Retries+1
-		s.bytes -= pending[i].size()
+		s.count(pending[i], -1)
 		pending[i] = a
 	} else {
 		s.pending[sender] = append(pending, a)
 	}
-	s.bytes += a.size()
+	a.dropVoidClaims()
+	s.count(a, +1)
 	if a.Verdict == 0 {
 		s.unsettled[a.Entry.Position] = true
 	}
@@ -115,7 +117,10 @@ func indexOf(pending []*attempt, nonce uint64) int {
 }
 
 func (s *senders) decide(a *attempt, verdict entry.Verdict) {
+	s.count(a, -1)
 	a.Verdict = verdict
+	a.dropVoidClaims()
+	s.count(a, +1)
 	delete(s.tags, a.Tag)
 	delete(s.unsettled, a.Entry.Position)
 }
@@ -140,7 +145,7 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 	}
 	passed := 0
 	for passed < len(pending) && pending[passed].Verdict != 0 && pending[passed].Verdict != entry.Void {
-		s.bytes -= pending[passed].size()
+		s.count(pending[passed], -1)
 		passed++
 	}
 	if passed > 0 {
@@ -154,8 +159,25 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 // size is about what an attempt takes in memory.
 func (a *attempt) size() int { return 512 + len(a.Entry.Raw) + 128*len(a.Entry.Claims) }
 
-// UnfinishedBytes is about what the machine holds for transactions that have yet to run. No rule depends on it.
-func (m *Machine) UnfinishedBytes() int { return m.senders.bytes }
+func (s *senders) count(a *attempt, n int) {
+	s.bytes += n * a.size()
+	if a.Verdict == entry.Void {
+		s.voidBytes += n * a.size()
+	}
+}
+
+// dropVoidClaims leaves of a void attempt what it takes to try again. That may wait for as long as a group is down, and
+// a saved transaction's retries can't be turned down. So it must take no more room than when it was admitted.
+func (a *attempt) dropVoidClaims() {
+	if a.Verdict == entry.Void && a.Entry.Claims != nil {
+		a.Entry = new(*a.Entry) // its batch has the other, and so may a snapshot
+		a.Entry.Claims = nil
+	}
+}
+
+// UnfinishedBytes is about what the machine holds for transactions that have yet to run, and how
+// much of that is for those whose last attempt is void. No rule depends on it.
+func (m *Machine) UnfinishedBytes() (all, void int) { return m.senders.bytes, m.senders.voidBytes }
 
 // Nonces says how far each sender has come.
 func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply {
