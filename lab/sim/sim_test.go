@@ -163,6 +163,13 @@ func TestAWaitForAWriteOutlastsAHostThatLags(t *testing.T) {
 	}
 }
 
+// Likewise, a lane waited for 53 ms for the settlement of an entry whose gateway waited for such a host. Package finish has an exact test.
+func TestAWaitForASettlementOutlastsAHostThatLags(t *testing.T) {
+	if r := Run(9888, nil); r.Err != nil {
+		t.Error(r.Err)
+	}
+}
+
 // A lane asked hosts for the outcomes of a chain of 25 entries, and waited for their paused lead at each. Package peers has an exact test.
 func TestAChainOfOutcomesWaitsForAPausedLeadOnlyOnce(t *testing.T) {
 	if r := Run(586, nil); r.Err != nil {

@@ -51,10 +51,11 @@ type network struct {
 	nodes    []*node
 	senders  int
 
-	outcomes []*entry.Outcome // by position, from 1
-	counts   []common.Hash    // after each position, from 0
-	hostsErr error
-	crowded  bool
+	outcomes  []*entry.Outcome // by position, from 1
+	counts    []common.Hash    // after each position, from 0
+	hostsErr  error
+	hostsTake time.Duration
+	crowded   bool
 }
 
 // A node is a finisher and its finish.World.
@@ -159,7 +160,12 @@ func (d *node) Outputs(request *protocol.OutputsRequest, done func(*protocol.Out
 }
 
 func (d *node) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
-	d.later(func() { done(d.outcomes[place.Position-1], d.hostsErr) })
+	answer := func() { d.later(func() { done(d.outcomes[place.Position-1], d.hostsErr) }) }
+	if d.hostsTake > 0 {
+		d.clock.After(d.hostsTake, answer)
+	} else {
+		answer()
+	}
 }
 
 func (d *node) Execute(runs []*finish.Run, done func()) {
@@ -338,5 +344,46 @@ func TestACrowdedLogTakesOnlyARunThatItsEntryWouldRepeat(t *testing.T) {
 	d.pass(roundTrips)
 	if d.logs(sure, 1); len(d.outcomes) != 1 {
 		t.Errorf("the log has %d entries", len(d.outcomes))
+	}
+}
+
+// The first entry's outcome has to come from hosts. Each later one reads the count that the one before it has left.
+func TestAWaitForASettlementAllowsForItsWritersHostsButNotForLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes     []int // of the later entries
+		hostsTake time.Duration
+		timeOuts  uint64
+	}{
+		"the writer waits for hosts":            {[]int{1}, 90 * time.Millisecond, 0},
+		"it waits for its own node's entry":     {[]int{0, 0, 1}, 90 * time.Millisecond, 0},
+		"it waits for another node's":           {[]int{1, 1, 2, 0}, 90 * time.Millisecond, 0},
+		"the hosts are slower than they may be": {[]int{1}, 200 * time.Millisecond, 1},
+	} {
+		for _, apart := range []time.Duration{time.Microsecond, 5 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, "/", apart), func(t *testing.T) {
+				n := start(t, 1, 3)
+				n.hostsTake = c.hostsTake
+				last := attempt(n.newSender(), 0, 0, nil)
+				last.ByHosts = true
+				d := n.nodes[0]
+				d.Finisher.Submit(last)
+				for i, node := range c.nodes {
+					for n.pass(apart); len(n.outcomes) <= i; {
+						n.pass(time.Microsecond)
+					}
+					d = n.nodes[node]
+					last = d.call(i+1, nil)
+				}
+				n.pass(time.Second)
+				d.logs(last, len(c.nodes)+1)
+				var timeOuts uint64
+				for _, d := range n.nodes {
+					timeOuts += d.Counts.TimeOuts
+				}
+				if timeOuts != c.timeOuts {
+					t.Errorf("%d time-outs, not %d", timeOuts, c.timeOuts)
+				}
+			})
+		}
 	}
 }

@@ -19,6 +19,9 @@ const (
 	// runsPerCore is how many runs are handed over together, since waking a core takes as long as one.
 	runsPerCore = 16
 
+	// HostsTake is how long a healthy host may take to read an entry from the log, if it takes its entries in batches.
+	HostsTake = 100 * time.Millisecond
+
 	// previousAttempt is the claim of an input that is the verdict of the sender's previous attempt.
 	previousAttempt = -1
 )
@@ -65,6 +68,7 @@ type result struct {
 	verdict  entry.Verdict // 0 until it is final
 	outputs  []entry.Change
 	waiting  []input // until then
+	delayed  bool    // it waits for hosts, itself or through an input. See noteDelay
 }
 
 // An input is one that an attempt takes from an earlier entry.
@@ -158,6 +162,9 @@ func (f *Finisher) seek(in input, source protocol.Source) {
 	case writer.verdict == 0:
 		a.own++
 		writer.waiting = append(writer.waiting, in)
+		if writer.delayed {
+			f.noteDelay(a)
+		}
 	default:
 		in.take(writer.output(in))
 	}
@@ -287,6 +294,7 @@ func (f *Finisher) passOn(a *Attempt) {
 func (f *Finisher) askHosts(a *Attempt) {
 	a.stage = askedHosts
 	f.Counts.FromHosts++
+	f.noteDelay(a)
 	f.world.Outcome(&a.entry.Place, func(o *entry.Outcome, err error) {
 		if err != nil {
 			f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.entry.Place, Err: err})
@@ -299,6 +307,20 @@ func (f *Finisher) askHosts(a *Attempt) {
 		}
 		f.conclude(a, o)
 	})
+}
+
+// noteDelay tells the leader that an attempt waits for hosts, and with it all those here that wait for the attempt. Other
+// finishers that need one of them then allow for that, where they would take this node for dead after a few round trips.
+func (f *Finisher) noteDelay(a *Attempt) {
+	for next := []*result{a.result}; len(next) > 0; next = next[1:] {
+		if r := next[0]; !r.delayed && r.position != 0 {
+			r.delayed, f.next.Delayed = true, append(f.next.Delayed, r.position)
+			f.sendWithin(settleWithin)
+			for _, in := range r.waiting {
+				next = append(next, in.attempt.result)
+			}
+		}
+	}
 }
 
 // flushQuestions asks the leader for what other nodes' entries have written, again and again until they are settled.
@@ -333,8 +355,13 @@ func (f *Finisher) answer(q question, output protocol.Output) {
 	if a.stage != runHere {
 		return
 	}
+	patience := 2 * f.log.Overdue()
+	if output.Delayed {
+		patience += HostsTake
+		f.noteDelay(a)
+	}
 	// It goes on asking while it waits for others here, since hosts could not be asked yet.
-	if output.Pending && (a.own > 0 || f.clock.Now()-a.placedAt < 2*f.log.Overdue()) {
+	if output.Pending && (a.own > 0 || f.clock.Now()-a.placedAt < patience) {
 		f.questions = append(f.questions, q)
 		return
 	}

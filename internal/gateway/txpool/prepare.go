@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -28,8 +29,6 @@ const (
 	mostQueued = time.Second
 	// A job that misses its block although it has aimed mostLead ahead goes to the lane, which ends it or has it refused.
 	mostLead = 30 * time.Second
-	// hostsTake is how long a healthy host may take to read an entry from the log, if it takes its entries in batches.
-	hostsTake = 100 * time.Millisecond
 	// After so many missed blocks a job may become urgent.
 	missesToUrge = 2
 	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
@@ -388,7 +387,7 @@ func (w *writes) of(tag uint64) *write {
 	return w.byTag[tag]
 }
 
-// awaitWrite waits for as long as a write takes: a few trips to the log and, if its outcome has to come from hosts, hostsTake more.
+// awaitWrite waits for as long as a write takes: a few trips to the log and, if its outcome has to come from hosts, finish.HostsTake more.
 func (p *Pool) awaitWrite(j *job, f *findings) {
 	key, tag := j.prepared.run.Result.Accesses[f.writtenAt].Key, f.written
 	p.counts.RoundTrips++
@@ -408,7 +407,7 @@ func (p *Pool) awaitWrite(j *job, f *findings) {
 	}
 	p.clock.After(2*p.log.Overdue(), func() {
 		if known := p.cache.Look(&key, tag); known.IsBeingWritten() || p.writes.isOwn(tag) {
-			p.clock.After(hostsTake, giveUp)
+			p.clock.After(finish.HostsTake, giveUp)
 		} else { // the write is over, so more time would only hide that nothing has woken the job
 			giveUp()
 		}

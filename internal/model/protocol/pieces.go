@@ -1,6 +1,10 @@
 package protocol
 
-import "weft.dev/weft/internal/model/limits"
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"weft.dev/weft/internal/model/limits"
+)
 
 // Pieces cuts a request into ones that the sequencer takes, whatever its size. Applied in
 // order they do what the whole would.
@@ -23,6 +27,10 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 	for _, settlement := range r.Settled {
 		p := pieceFor(settlement.Msgsize())
 		p.Settled = append(p.Settled, settlement)
+	}
+	for _, position := range r.Delayed {
+		p := pieceFor(msgp.Uint64Size)
+		p.Delayed = append(p.Delayed, position)
 	}
 	for _, key := range r.Misleading {
 		p := pieceFor(key.Msgsize())

@@ -8236,8 +8236,8 @@ func (z OutcomesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Verdict.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Verdict")
@@ -8245,6 +8245,7 @@ func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.Value)[:])
 	o = msgp.AppendBool(o, z.Pending)
+	o = msgp.AppendBool(o, z.Delayed)
 	return
 }
 
@@ -8256,8 +8257,8 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Verdict.UnmarshalMsg(bts)
@@ -8275,13 +8276,18 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pending")
 		return
 	}
+	z.Delayed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Delayed")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Output) Msgsize() (s int) {
-	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize
+	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -13581,8 +13587,8 @@ func (z *SubmitReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -13613,11 +13619,15 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Delayed)))
+	for za0005 := range z.Delayed {
+		o = msgp.AppendUint64(o, uint64(z.Delayed[za0005]))
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
-	for za0005 := range z.Submissions {
-		o, err = z.Submissions[za0005].MarshalMsg(o)
+	for za0006 := range z.Submissions {
+		o, err = z.Submissions[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0005)
+			err = msgp.WrapError(err, "Submissions", za0006)
 			return
 		}
 	}
@@ -13664,8 +13674,8 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Trust.Roster)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Trust.Vouchers)))
-		for za0006 := range z.Trust.Vouchers {
-			o = msgp.AppendString(o, z.Trust.Vouchers[za0006])
+		for za0007 := range z.Trust.Vouchers {
+			o = msgp.AppendString(o, z.Trust.Vouchers[za0007])
 		}
 	}
 	return
@@ -13679,8 +13689,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -13768,18 +13778,40 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Delayed")
+		return
+	}
+	if cap(z.Delayed) >= int(zb0006) {
+		z.Delayed = (z.Delayed)[:zb0006]
+	} else {
+		z.Delayed = make([]entry.Position, zb0006)
+	}
+	for za0005 := range z.Delayed {
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delayed", za0005)
+				return
+			}
+			z.Delayed[za0005] = entry.Position(zb0007)
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Submissions")
 		return
 	}
-	if cap(z.Submissions) >= int(zb0006) {
-		z.Submissions = (z.Submissions)[:zb0006]
+	if cap(z.Submissions) >= int(zb0008) {
+		z.Submissions = (z.Submissions)[:zb0008]
 	} else {
-		z.Submissions = make([]Submission, zb0006)
+		z.Submissions = make([]Submission, zb0008)
 	}
-	for za0005 := range z.Submissions {
-		bts, err = z.Submissions[za0005].UnmarshalMsg(bts)
+	for za0006 := range z.Submissions {
+		bts, err = z.Submissions[za0006].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0005)
+			err = msgp.WrapError(err, "Submissions", za0006)
 			return
 		}
 	}
@@ -13857,14 +13889,14 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Trust == nil {
 			z.Trust = new(Trust)
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Trust")
 			return
 		}
-		if zb0007 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+		if zb0009 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
 			return
 		}
 		z.Trust.Roster, bts, err = msgp.ReadUint64Bytes(bts)
@@ -13872,21 +13904,21 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Trust", "Roster")
 			return
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Trust", "Vouchers")
 			return
 		}
-		if cap(z.Trust.Vouchers) >= int(zb0008) {
-			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0008]
+		if cap(z.Trust.Vouchers) >= int(zb0010) {
+			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0010]
 		} else {
-			z.Trust.Vouchers = make([]string, zb0008)
+			z.Trust.Vouchers = make([]string, zb0010)
 		}
-		for za0006 := range z.Trust.Vouchers {
-			z.Trust.Vouchers[za0006], bts, err = msgp.ReadStringBytes(bts)
+		for za0007 := range z.Trust.Vouchers {
+			z.Trust.Vouchers[za0007], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Trust", "Vouchers", za0006)
+				err = msgp.WrapError(err, "Trust", "Vouchers", za0007)
 				return
 			}
 		}
@@ -13913,9 +13945,9 @@ func (z *SubmitRequest) Msgsize() (s int) {
 	for za0004 := range z.Reserved {
 		s += z.Reserved[za0004].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Submissions {
-		s += z.Submissions[za0005].Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Delayed) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0006 := range z.Submissions {
+		s += z.Submissions[za0006].Msgsize()
 	}
 	if z.Move == nil {
 		s += msgp.NilSize
@@ -13941,8 +13973,8 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0006 := range z.Trust.Vouchers {
-			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0006])
+		for za0007 := range z.Trust.Vouchers {
+			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0007])
 		}
 	}
 	return

@@ -56,8 +56,9 @@ type SubmitRequest struct {
 	LaneOnly    bool   // the node serves no clients
 	Code        [][]byte
 	Settled     []entry.Settlement
-	Misleading  []entry.Key // whose writers have spoiled a prediction. They are passed on in updates
-	Reserved    []entry.Key // whose writers are to go to the lane for a moment. Likewise
+	Misleading  []entry.Key      // whose writers have spoiled a prediction. They are passed on in updates
+	Reserved    []entry.Key      // whose writers are to go to the lane for a moment. Likewise
+	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output
 	Submissions []Submission
 	Move        *MoveRequest  // comes alone, and not from a gateway
 	Team        *TeamChange   // likewise
@@ -254,6 +255,7 @@ type Output struct {
 	Verdict entry.Verdict // 0 unless the output is known
 	Value   common.Hash
 	Pending bool // the entry is not settled yet, so it is worth asking again
+	Delayed bool // and its finisher has said that it waits for hosts, for this outcome or for an input
 }
 
 // An OrphansRequest asks for those of the gateway's senders that have waited a while.

@@ -43,6 +43,7 @@ type placed struct {
 	position entry.Position
 	claims   entry.Claims // until its outputs have been told
 	verdict  entry.Verdict
+	delayed  bool   // see protocol.Output
 	from, to uint64 // the numbers of the updates that have its outputs
 }
 
@@ -60,6 +61,11 @@ func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(e
 		}
 		for _, key := range request.Reserved {
 			f.push(update{key: key, news: entry.Reserved})
+		}
+		for _, position := range request.Delayed {
+			if p := &f.entries[position%keptEntries]; p.position == position {
+				p.delayed = true
+			}
 		}
 	}
 	for _, e := range batch.Entries {
@@ -181,7 +187,7 @@ func (f *Feed) output(source *protocol.Source) protocol.Output {
 	case p.position != source.Position || p.verdict != 0 && f.count-p.from > keptUpdates:
 		return protocol.Output{}
 	case p.verdict == 0:
-		return protocol.Output{Pending: true}
+		return protocol.Output{Pending: true, Delayed: p.delayed}
 	case source.Key.Kind == entry.Logs:
 		return protocol.Output{Verdict: p.verdict}
 	}
