@@ -10,8 +10,8 @@ A merged index of the old log's later blocks stayed in the store. The catalog we
 
 ## Fix
 
-An object's name ends with the name of the log that its last block came from. A store's directory `ends` says at which block each earlier log was ended, and the catalog's listing leaves out whatever reaches beyond its log's end
-(`internal/history/catalog/ends.go`). `weft recover` writes the ends while the store has two labels, so that nobody uses it, and `weft restore` copies them. [Bug 15](bug-15-a-late-segment-of-the-old-log.md) has the same fix.
+An object's name ends with the name of the log that its last block came from. The new log records at which block each earlier one was ended, and every listing leaves out whatever reaches beyond its log's end
+(`internal/history/catalog/lineage.go`). At first the store had that record, until [bug 209](bug-209-another-recoverys-segments.md). [Bug 15](bug-15-a-late-segment-of-the-old-log.md) has the same fix.
 
 An index that has both dropped blocks and lost ones is the only record of the former. The recovery cuts it at the end (`segment.Cut`), so unknown hashes stay null.
 
@@ -21,7 +21,7 @@ An index that has both dropped blocks and lost ones is the only record of the fo
 
 ## Cost
 
-Objects have other names, so older stores can't be read. Each listing that finds something lists `ends` too; that was not measured. Objects of lost blocks stay on the disk.
+Objects have other names, so older stores can't be read. Objects of lost blocks stay on the disk.
 
 ## Review
 

@@ -18,4 +18,4 @@ None.
 
 ## Review
 A tester deleted the label of a shared store under two running nodes, together with its merged indexes and with eight segments damaged, and again while both were killed. The label came back, and no receipt that was asked for was wrong or null. The test fails without the fix.
-That a node of an ended log puts no label back was only read. It rests on `ends`, whose objects are empty as the label is, so a tool that drops empty files would take both.
+That a node of an ended log puts no label back was only read. It rests on the directory `ended`, whose objects are empty as the label is, so a tool that drops empty files would take both.

@@ -8,16 +8,16 @@ The lost log's segments took the place of the new log's, and receipts became nul
 Only `weft recover` and `weft restore` wrote a store's `ends`. A node that copied another's store took the segments alone, and so did a backup that was begun after the recovery.
 
 ## Fix
-A copy takes the source's ends first (`copyEnds`, in `history/catalog/copy.go`).
+No store has ends any more. Every node and every backup has them from the log: see [bug 209](bug-209-another-recoverys-segments.md). A first fix had a copy take the source's ends before its segments, and is gone.
 
 ## Tests
-`TestACopyKnowsWhereEarlierLogsHaveEnded` fails without the fix. The tester's case was run again, and passed.
+`TestNoStoreThatIsMergedInChangesAReceipt`, on real processes, merges old stores into one that has nothing but its label and its objects.
 
 ## Cost
-`SegmentsReply` has a new field, and each copy makes one more small request.
+That of bug 209.
 
 ## Review
-A tester ran the first case again on separate processes, and it passed. A backup that was begun after the recovery had the ends, and so had stores whose nodes were killed eight times while they refilled them. The test fails without the fix.
+This was of the first fix. A tester ran the first case again on separate processes, and it passed. A backup that was begun after the recovery had the ends, and so had stores whose nodes were killed eight times while they refilled them. The test fails without the fix.
 A store that was refilled without a restart of its node did not get them: that is [bug 190](bug-190-a-store-refilled-under-its-node.md).
 
 Two things were only read, and not shown. Nothing notices if a shared store, or the writer's, loses just its object in `ends`. And a store that is merged in from another recovery of a copy of the same backup is of a log that `ends` does not name, so its segments count.

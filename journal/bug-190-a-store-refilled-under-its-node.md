@@ -8,14 +8,14 @@ The nodes refilled their stores and were ready, but often without `ends`. An old
 A copy wrote only the ends that the node did not have in memory, and its memory had outlived the store. A node that only copies made up for that after its next listing, but the writer copies nothing more.
 
 ## Fix
-A copy compares the source's ends with the store's (`copyEnds`, in `history/catalog/copy.go`).
+No store has ends any more. Every node and every backup has them from the log: see [bug 209](bug-209-another-recoverys-segments.md). A first fix had a copy compare the source's ends with the store's, and is gone.
 
 ## Tests
-`TestAStoreThatIsLostUnderItsCatalogGetsTheEndsAgain` fails without the fix. The tester's case passed in three runs of three.
+`TestNoStoreThatIsMergedInChangesAReceipt`, on real processes, merges old stores into one that has nothing but its label and its objects.
 
 ## Cost
-In a network that has been recovered, each copy lists one more small directory.
+That of bug 209.
 
 ## Review
-A tester ran the first case again on separate processes, and a variant with ten minutes of retention. Both stores had their ends each time, and after the merge no receipt changed. The test fails without the fix.
+This was of the first fix. A tester ran the first case again on separate processes, and a variant with ten minutes of retention. Both stores had their ends each time, and after the merge no receipt changed. The test fails without the fix.
 A store that loses only its ends is [bug 208](bug-208-a-store-that-lost-its-ends.md).

@@ -8,19 +8,18 @@ Of 235 receipts, 20 changed or became null, while the node was ready. With the o
 That object was the store's only record of where the old log had ended, and a log that `ends` did not name counted in full.
 
 ## Fix
-The logs of one past follow each other, and the store's label says which is the last. So any other log that `ends` does not name is taken to end before the first segment, of the label's log or a named one, that reaches its beginning
-(`Implied`, in `history/catalog/ends.go`). Each full listing works that out again, and nothing is written or deleted. A listing of what is new becomes a full one when it meets another log.
+No store has ends any more. Every node has them from the log, and counts only what they vouch for: see [bug 209](bug-209-another-recoverys-segments.md).
 
-That takes a segment which contradicts the lost ones. The cases without one are open, as [bug 209](bug-209-another-recoverys-segments.md).
+A first fix took a log that `ends` did not name to end before the first segment that contradicted it. That needed such a segment, and is gone.
 
 ## Tests
-`TestALostLogDoesNotCountThoughTheStoreHasLostItsEnd` fails without the fix. In the tester's case all 235 receipts are now right.
+`TestNoStoreThatIsMergedInChangesAReceipt`, on real processes, and `TestSegmentsThatAreMergedInCountOnlyIfTheyAreOfTheLogsPast`.
 
 ## Cost
-In a network that has been recovered, each full listing reads two more small directories.
+That of bug 209.
 
 ## Review
-A second tester asked whether the rule can hide true history, on separate processes, and found no such case. The first case now gives 235 right receipts.
+This was of the first fix. A second tester asked whether the rule can hide true history, on separate processes, and found no such case. The first case now gives 235 right receipts.
 Four networks were recovered three times each, losing their last blocks each time. In one the backup's `ends` were deleted before each recovery. No receipt of 120 changed or became null: not after a recovery,
 nor with all of the store's `ends` deleted, nor with those put back and the three old stores merged in. The only errors were for a segment that had been removed on purpose.
 Two more networks dropped history after a recovery, one within the old log and one beyond its end, lost their `ends`, and were recovered from a new backup. No receipt was wrong, and neither step added errors. In the second, every receipt had been dropped.

@@ -1,34 +1,41 @@
-# Bug 209: segments from another recovery of the same backup count as history
-
-**Partly fixed.**
+# Bug 209: segments from another recovery of the same backup counted as history
 
 ## How it showed
 A tester of the fix of [bug 178](bug-178-a-refilled-store-had-no-ends.md) suspected it, and another showed it on separate processes. A copy of a backup was recovered and run, as in a rehearsal, and then the backup itself.
 The first network's store was merged into the second's. Of 235 receipts, 85 changed or became null, while the node was ready. When the copy was an earlier one, 170 of 355 did.
 
 ## Cause
-The other recovery's log is not in `ends`, and such a log counted in full. To copy `segments` and `ends` leaves behind the label, which would have given it away.
+It is that of bugs 178, [190](bug-190-a-store-refilled-under-its-node.md) and [208](bug-208-a-store-that-lost-its-ends.md) too. A store's directory `ends` said which objects did *not* count, and all others did.
+That record could be lost, left behind by a copy, or mixed with another network's, and each time the answer was wrong.
 
 ## Fix
-The rule of [bug 208](bug-208-a-store-that-lost-its-ends.md) ends that log where it contradicts the store's own past. `weft recover` applies it too.
-An earlier recovery also brings a second, earlier end of the old log. The blocks between the two are then a gap, and give errors. Delete the earlier object in `ends`.
+**An object counts only if the log's own lineage vouches for it** (`Lineage`, in `history/catalog/lineage.go`): it is of this log, or of an earlier one and within the blocks that the two share.
 
-## What stays, and why
-- The other network was itself recovered again, so the `ends` that come with it name its first log. They look like the store's own.
-- No segment of the store's own log, or of a named one, contradicts the foreign ones: none has been sealed yet, those blocks have been dropped, or they are of an earlier log whose end is lost too.
+The lineage is no longer in any store. `weft recover` works it out, and `weft restore` seeds the new log with it, as `Roster.Past`. It never changes, and goes wherever the log's name does:
+to every node, into each folder's label, and into the checksummed identity of a backup, also one that is begun later. Nobody who knows the name can lack it.
+History nodes, backups, restores and recoveries all see a store through `Lineage.In`, which leaves every other object out of the listing. The catalog knows nothing of logs.
 
-These follow from the code, and only the first has a test. An end does not say which log's past it describes. To mend that takes a new format for `ends`, or a record of the earlier logs in the log itself. Neither has been tried.
-To count no unnamed log at all was rejected: a store that has lost an end would lose that whole log, and the first case would stay.
+That replaces the directory `ends`, its copying between nodes, the ends that were inferred from contradictions, and a recovery's gathering of ends from the survivors.
+A store keeps only an empty mark for each ended log, in `ended`, so that an old node does not [put its label back](bug-162-a-lost-label.md). No answer depends on those.
+
+The fixes of bugs [169](bug-169-a-new-groups-lost-snapshot.md), [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) and [191](bug-191-a-backup-copied-over-an-earlier-copy.md) stay. They are about snapshots, whose names have no log,
+and which a backup chooses, keeps and deletes by name alone. Those are never merged: a folder that mixes two logs' is refused whole.
+
+A name can't tell apart two branches of one log that has [gone back](bug-96-a-log-goes-on-unheard.md). That is what proofs are for.
 
 ## Tests
-`TestAnotherRecoverysSegmentsDoNotCount` and `TestARecoveryTakesNoSegmentOfAnotherRecoverysLog` fail without the fix. In the tester's two cases no receipt changes now, and in the second 120 are errors.
-`TestAnotherRecoverysSegmentsDoNotCountThoughItWasRecoveredInTurn` is expected to fail.
+`TestNoStoreThatIsMergedInChangesAReceipt`, in `lab/cases/operator`, has real processes, and fails without the fix. It has the tester's harder case, with the rehearsal recovered a second time.
+It also refills a store, takes from the last one all but its label and its objects, and recovers once more from a backup that has seen no recovery.
+`TestSegmentsThatAreMergedInCountOnlyIfTheyAreOfTheLogsPast` has ten mixtures, `TestALogsPastGoesWhereverItsNameDoes` the roster, and `TestARecoveryTakesNoSegmentOfAnotherRecoverysLog` a recovery.
+
+Those replace five tests that wrote to `ends`. They have each of their cases, and demand the true history where one of them allowed a gap.
 
 ## Cost
-That of bug 208.
+Format and protocol: the roster has 16 more bytes or so for each recovery, and `SegmentsReply` has lost a field. A network that was recovered before this change has no lineage in its log, so the earlier logs' blocks are a gap there until it is recovered again from the same backup.
+Listings read one to three directories fewer.
+
+## Failed attempts
+The first fix ended an unnamed log where it contradicted the store's own segments. That left the cases in which nothing contradicted it, or the other network's `ends` named it, and an earlier recovery's end made a gap.
+To keep the lineage in the store, under its log's name, would have been right too. But a store that lost that one object would have lost all earlier logs with it.
 
 ## Review
-A second tester ran the first case again on separate processes: all 235 receipts were right. Both tests fail with the rule switched off. [Bug 208](bug-208-a-store-that-lost-its-ends.md#review) has the runs that looked for true history being hidden.
-The case of an earlier copy, and those that stay, were not run.
-
-Only read: if the store has lost the end of a middle log, and another recovery's store brings a later end of the first log, with its segments, then the whole middle log stops counting. That is a form of the second case that stays.

@@ -117,7 +117,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	if err != nil {
 		return err
 	}
-	h.store = objects.WithDeadlines(store)
+	roster, _ := env.Roster()
+	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
 	h.comparer = newComparer(h)

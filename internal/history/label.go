@@ -7,12 +7,20 @@ import (
 	"slices"
 	"strings"
 
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 )
 
-func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", catalog.LabelsDirectory, log) }
+const (
+	// LabelsDirectory has one empty object, whose name says which log the store holds.
+	LabelsDirectory = "network"
+	// EndedDirectory has an empty object for each log that must not have the store's label again. Nothing else depends on those.
+	EndedDirectory = "ended"
+)
+
+func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", LabelsDirectory, log) }
+
+func endedMark(log uint64) string { return fmt.Sprintf("%s/%016x", EndedDirectory, log) }
 
 // AddLabel marks a store as holding a log. History nodes use only a store whose one label names their own log.
 func AddLabel(ctx context.Context, store objects.Store, log uint64) error {
@@ -21,13 +29,28 @@ func AddLabel(ctx context.Context, store objects.Store, log uint64) error {
 
 // Labels returns the logs that a store is marked with.
 func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
-	return catalog.ReadLabels(ctx, store)
+	found, err := store.List(ctx, LabelsDirectory, "")
+	if err != nil {
+		return nil, err
+	}
+	logs := make([]uint64, len(found))
+	for i, object := range found {
+		if _, err := fmt.Sscanf(object.Name, LabelsDirectory+"/%x", &logs[i]); err != nil {
+			return nil, fmt.Errorf("%s names no log", object.Name)
+		}
+	}
+	return logs, nil
+}
+
+// MarkEnded keeps a log's nodes from taking a store back, should that lose its label.
+func MarkEnded(ctx context.Context, store objects.Store, log uint64) error {
+	return store.Put(ctx, endedMark(log), strings.NewReader(""), 0)
 }
 
 // holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.
 func holdsLog(ctx context.Context, store objects.Store, log uint64) bool {
-	ends, err := catalog.ReadEnds(ctx, store)
-	if _, ended := ends[log]; ended || err != nil {
+	marks, err := store.List(ctx, EndedDirectory, "")
+	if err != nil || slices.ContainsFunc(marks, func(mark objects.Object) bool { return mark.Name == endedMark(log) }) {
 		return false
 	}
 	return slices.ContainsFunc([]string{segment.Indexes, segment.Segments}, func(directory string) bool { // indexes are far fewer

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -27,7 +26,7 @@ func TestAStoreThatHasLostOnlyItsLabelIsUsedAgain(t *testing.T) {
 
 	// But not if a recovery has ended the log, and so has given the store to another.
 	loseLabel()
-	n.must(catalog.Ends{logs[0]: 1 << 30}.AddTo(t.Context(), store))
+	n.must(history.MarkEnded(t.Context(), store, logs[0]))
 	n.run("history-0")
 	n.awaitState("history-0", "was in use")
 }

@@ -40,7 +40,7 @@ func (s *sequencer) proposeRoster(kind pb.ConfChangeType, id uint64, r *protocol
 // nameLog makes the first record of a new log, which sets it apart from any other.
 func (s *sequencer) nameLog() error {
 	r, _ := s.env.Roster()
-	r.Log = rand.Uint64() | 1
+	r.Log, r.Past = rand.Uint64()|1, nil
 	return s.proposeRoster(pb.ConfChangeUpdateNode, 0, &r)
 }
 

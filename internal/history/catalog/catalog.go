@@ -50,8 +50,6 @@ type Catalog struct {
 	listed atomic.Bool // until then, to have no segments says nothing about the store
 
 	update   sync.Mutex
-	ends     atomic.Pointer[Ends] // as last read
-	implied  Ends                 // by the last full listing, for logs that those don't name
 	current  atomic.Pointer[contents]
 	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
 	disputed sync.Map                           // from entry.Position, likewise
@@ -63,7 +61,7 @@ type Catalog struct {
 	loading singleflight.Group
 }
 
-// New returns the catalog of a network's store.
+// New returns the catalog of a store that lists one log's history and nothing else, as that of Lineage.In does.
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{
 		store: store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
@@ -76,7 +74,6 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
 	c.current.Store(&contents{})
-	c.ends.Store(&Ends{})
 	return c
 }
 
@@ -172,18 +169,13 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	c.update.Lock()
 	defer c.update.Unlock()
 	old := c.current.Load()
-	var added []segment.Ref
-	var err error
-	if end := old.end(); !all && end.LastBlock > 0 {
-		added, err = c.list(ctx, segment.Segments, end.Name())
-		all = slices.ContainsFunc(added, func(r segment.Ref) bool { return r.Log != end.Log }) // only the rest can tell whether that log counts
-	} else if !all {
-		added, err = c.listSegments(ctx)
-	}
+	var after string
 	if all {
 		old = &contents{}
-		added, err = c.listSegments(ctx)
+	} else if end := old.end(); end.LastBlock > 0 {
+		after = end.Name()
 	}
+	added, err := c.list(ctx, segment.Segments, after)
 	if err != nil {
 		return err
 	}
@@ -201,40 +193,8 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	return nil
 }
 
-// listSegments returns all that are part of history, and notes which ends they imply. The lock is held.
-func (c *Catalog) listSegments(ctx context.Context) ([]segment.Ref, error) {
-	refs, err := c.listAny(ctx, segment.Segments, "")
-	if err != nil {
-		return nil, err
-	}
-	implied, err := impliedEnds(ctx, c.store, refs)
-	if err != nil {
-		return nil, c.explain(err)
-	}
-	c.implied = implied
-	return c.kept(refs), nil
-}
-
-// list returns the objects that are part of history. The lock is held.
-func (c *Catalog) list(ctx context.Context, directory, after string) ([]segment.Ref, error) {
-	refs, err := c.listAny(ctx, directory, after)
-	return c.kept(refs), err
-}
-
-func (c *Catalog) kept(refs []segment.Ref) []segment.Ref {
-	ends := *c.ends.Load()
-	return slices.DeleteFunc(refs, func(r segment.Ref) bool { return !ends.Keeps(r) || !c.implied.Keeps(r) })
-}
-
-// listAny returns the objects of every log, and reads the store's ends.
-func (c *Catalog) listAny(ctx context.Context, directory, after string) (refs []segment.Ref, err error) {
+func (c *Catalog) list(ctx context.Context, directory, after string) (refs []segment.Ref, _ error) {
 	listed, err := c.store.List(ctx, directory, after)
-	if err == nil && len(listed) > 0 {
-		var ends Ends
-		if ends, err = ReadEnds(ctx, c.store); err == nil {
-			c.ends.Store(&ends)
-		}
-	}
 	for _, object := range listed {
 		if r, ok := segment.ParseRef(object.Name, object.Bytes); ok {
 			refs = append(refs, r)

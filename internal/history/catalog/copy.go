@@ -44,9 +44,6 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 		for _, ref := range refs[:min(len(refs), listedAtOnce)] {
 			reply.Segments = append(reply.Segments, protocol.SnapshotFile{Name: ref.Name(), Bytes: ref.Bytes})
 		}
-		for log, block := range *c.ends.Load() {
-			reply.Ends = append(reply.Ends, protocol.HistoryEnd{Log: log, Block: block})
-		}
 		return reply, nil
 	})
 	protocol.ReadSegment.Handle(s, func(ctx context.Context, request *protocol.ChunkRequest) (*protocol.Chunk, error) {
@@ -62,9 +59,6 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 // Copy fetches from a history node what this store lacks: the segments after its end, those in its gaps,
 // the indexes of blocks whose segments are gone, and good copies of damaged segments. It calls progress before each.
 func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segment.Ref)) error {
-	if err := c.copyEnds(ctx, from); err != nil {
-		return err
-	}
 	// What the source can't give must not keep the rest from being copied.
 	var failure error
 	stops := func(err error) bool {
@@ -92,39 +86,6 @@ func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segmen
 		}
 	}
 	return failure
-}
-
-// copyEnds comes before any segment, so that no store has a recovered log's history without knowing where the earlier logs ended.
-func (c *Catalog) copyEnds(ctx context.Context, from *rpc.Peer) error {
-	asking, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	reply, err := protocol.ListSegments.Call(asking, from, &protocol.SegmentsRequest{AfterBlock: math.MaxUint64})
-	if err != nil {
-		return fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
-	}
-	if len(reply.Ends) == 0 {
-		return nil
-	}
-	reading, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	ends, err := ReadEnds(reading, c.store) // not c.ends: the store may have been lost since those were read
-	if err != nil {
-		return c.explain(err)
-	}
-	known := len(ends)
-	for _, end := range reply.Ends {
-		if _, has := ends[end.Log]; !has {
-			ends[end.Log] = end.Block
-		}
-	}
-	if len(ends) == known {
-		return nil
-	}
-	if err := ends.AddTo(ctx, c.store); err != nil {
-		return c.explain(err)
-	}
-	c.ends.Store(&ends)
-	return c.Refresh(ctx, true)
 }
 
 // mend replaces a damaged segment by the node's copy of it. If the node has the same blocks in other

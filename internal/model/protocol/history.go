@@ -105,11 +105,4 @@ type SegmentsRequest struct {
 // A SegmentsReply names segments.
 type SegmentsReply struct {
 	Segments []SnapshotFile
-	// Ends are those of the logs before this one. A store that is filled from this one needs them too.
-	Ends []HistoryEnd
-}
-
-// A HistoryEnd is the last block of a log that a recovery has ended.
-type HistoryEnd struct {
-	Log, Block uint64
 }

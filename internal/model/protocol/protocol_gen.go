@@ -4365,67 +4365,6 @@ func (z *Heat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z HistoryEnd) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Log"
-	o = append(o, 0x82, 0xa3, 0x4c, 0x6f, 0x67)
-	o = msgp.AppendUint64(o, z.Log)
-	// string "Block"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.Block)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HistoryEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Log":
-			z.Log, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Log")
-				return
-			}
-		case "Block":
-			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Block")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z HistoryEnd) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 6 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *HoldsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -8492,6 +8431,67 @@ func (z Part) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PastLog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Log"
+	o = append(o, 0x82, 0xa3, 0x4c, 0x6f, 0x67)
+	o = msgp.AppendUint64(o, z.Log)
+	// string "LastBlock"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.LastBlock)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PastLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Log":
+			z.Log, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log")
+				return
+			}
+		case "LastBlock":
+			z.LastBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastBlock")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PastLog) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint64Size + 10 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PendingAttempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -10629,12 +10629,16 @@ func (z *Returned) Msgsize() (s int) {
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
+	if z.Past == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
 	if z.Names == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -10644,24 +10648,38 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Log"
 		o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
 		o = msgp.AppendUint64(o, z.Log)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Past"
+			o = append(o, 0xa4, 0x50, 0x61, 0x73, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Past)))
+			for za0001 := range z.Past {
+				// map header, size 2
+				// string "Log"
+				o = append(o, 0x82, 0xa3, 0x4c, 0x6f, 0x67)
+				o = msgp.AppendUint64(o, z.Past[za0001].Log)
+				// string "LastBlock"
+				o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+				o = msgp.AppendUint64(o, z.Past[za0001].LastBlock)
+			}
+		}
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, z.Version)
 		// string "Nodes"
 		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-		for za0001 := range z.Nodes {
-			o, err = z.Nodes[za0001].MarshalMsg(o)
+		for za0002 := range z.Nodes {
+			o, err = z.Nodes[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0001)
+				err = msgp.WrapError(err, "Nodes", za0002)
 				return
 			}
 		}
 		// string "Retired"
 		o = append(o, 0xa7, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
-		for za0002 := range z.Retired {
-			o = msgp.AppendString(o, z.Retired[za0002])
+		for za0003 := range z.Retired {
+			o = msgp.AppendString(o, z.Retired[za0003])
 		}
 		// string "OldestOperator"
 		o = append(o, 0xae, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
@@ -10675,14 +10693,14 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "List"
 		o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantines.List)))
-		for za0003 := range z.Quarantines.List {
-			o, err = z.Quarantines.List[za0003].MarshalMsg(o)
+		for za0004 := range z.Quarantines.List {
+			o, err = z.Quarantines.List[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Quarantines", "List", za0003)
+				err = msgp.WrapError(err, "Quarantines", "List", za0004)
 				return
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Names"
 			o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Names)
@@ -10715,6 +10733,54 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Log")
 				return
 			}
+		case "Past":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Past")
+				return
+			}
+			if cap(z.Past) >= int(zb0002) {
+				z.Past = (z.Past)[:zb0002]
+			} else {
+				z.Past = make([]PastLog, zb0002)
+			}
+			for za0001 := range z.Past {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Past", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Past", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Log":
+						z.Past[za0001].Log, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Past", za0001, "Log")
+							return
+						}
+					case "LastBlock":
+						z.Past[za0001].LastBlock, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Past", za0001, "LastBlock")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Past", za0001)
+							return
+						}
+					}
+				}
+			}
 		case "Version":
 			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -10722,40 +10788,40 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Nodes":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0002) {
-				z.Nodes = (z.Nodes)[:zb0002]
+			if cap(z.Nodes) >= int(zb0004) {
+				z.Nodes = (z.Nodes)[:zb0004]
 			} else {
-				z.Nodes = make([]cluster.Node, zb0002)
+				z.Nodes = make([]cluster.Node, zb0004)
 			}
-			for za0001 := range z.Nodes {
-				bts, err = z.Nodes[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Nodes {
+				bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0001)
+					err = msgp.WrapError(err, "Nodes", za0002)
 					return
 				}
 			}
 		case "Retired":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Retired")
 				return
 			}
-			if cap(z.Retired) >= int(zb0003) {
-				z.Retired = (z.Retired)[:zb0003]
+			if cap(z.Retired) >= int(zb0005) {
+				z.Retired = (z.Retired)[:zb0005]
 			} else {
-				z.Retired = make([]string, zb0003)
+				z.Retired = make([]string, zb0005)
 			}
-			for za0002 := range z.Retired {
-				z.Retired[za0002], bts, err = msgp.ReadStringBytes(bts)
+			for za0003 := range z.Retired {
+				z.Retired[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Retired", za0002)
+					err = msgp.WrapError(err, "Retired", za0003)
 					return
 				}
 			}
@@ -10766,14 +10832,14 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Quarantines":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quarantines")
 				return
 			}
-			for zb0004 > 0 {
-				zb0004--
+			for zb0006 > 0 {
+				zb0006--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Quarantines")
@@ -10787,21 +10853,21 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				case "List":
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Quarantines", "List")
 						return
 					}
-					if cap(z.Quarantines.List) >= int(zb0005) {
-						z.Quarantines.List = (z.Quarantines.List)[:zb0005]
+					if cap(z.Quarantines.List) >= int(zb0007) {
+						z.Quarantines.List = (z.Quarantines.List)[:zb0007]
 					} else {
-						z.Quarantines.List = make([]Quarantine, zb0005)
+						z.Quarantines.List = make([]Quarantine, zb0007)
 					}
-					for za0003 := range z.Quarantines.List {
-						bts, err = z.Quarantines.List[za0003].UnmarshalMsg(bts)
+					for za0004 := range z.Quarantines.List {
+						bts, err = z.Quarantines.List[za0004].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Quarantines", "List", za0003)
+							err = msgp.WrapError(err, "Quarantines", "List", za0004)
 							return
 						}
 					}
@@ -10833,17 +10899,17 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Roster) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Nodes {
-		s += z.Nodes[za0001].Msgsize()
+	s = 1 + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Past) * (15 + msgp.Uint64Size + msgp.Uint64Size)) + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Nodes {
+		s += z.Nodes[za0002].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Retired {
-		s += msgp.StringPrefixSize + len(z.Retired[za0002])
+	for za0003 := range z.Retired {
+		s += msgp.StringPrefixSize + len(z.Retired[za0003])
 	}
 	s += 15 + msgp.Uint64Size + 12 + 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Quarantines.List {
-		s += z.Quarantines.List[za0003].Msgsize()
+	for za0004 := range z.Quarantines.List {
+		s += z.Quarantines.List[za0004].Msgsize()
 	}
 	s += 6 + msgp.Uint64Size
 	return
@@ -11497,9 +11563,9 @@ func (z *SealedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 1
 	// string "Segments"
-	o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = append(o, 0x81, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
 	for za0001 := range z.Segments {
 		// map header, size 2
@@ -11509,18 +11575,6 @@ func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Bytes"
 		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
-	}
-	// string "Ends"
-	o = append(o, 0xa4, 0x45, 0x6e, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
-	for za0002 := range z.Ends {
-		// map header, size 2
-		// string "Log"
-		o = append(o, 0x82, 0xa3, 0x4c, 0x6f, 0x67)
-		o = msgp.AppendUint64(o, z.Ends[za0002].Log)
-		// string "Block"
-		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-		o = msgp.AppendUint64(o, z.Ends[za0002].Block)
 	}
 	return
 }
@@ -11591,54 +11645,6 @@ func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Ends":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ends")
-				return
-			}
-			if cap(z.Ends) >= int(zb0004) {
-				z.Ends = (z.Ends)[:zb0004]
-			} else {
-				z.Ends = make([]HistoryEnd, zb0004)
-			}
-			for za0002 := range z.Ends {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ends", za0002)
-					return
-				}
-				for zb0005 > 0 {
-					zb0005--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Ends", za0002)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Log":
-						z.Ends[za0002].Log, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Ends", za0002, "Log")
-							return
-						}
-					case "Block":
-						z.Ends[za0002].Block, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Ends", za0002, "Block")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Ends", za0002)
-							return
-						}
-					}
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11657,7 +11663,6 @@ func (z *SegmentsReply) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Segments[za0001].Name) + 6 + msgp.Int64Size
 	}
-	s += 5 + msgp.ArrayHeaderSize + (len(z.Ends) * (11 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

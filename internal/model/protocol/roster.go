@@ -23,7 +23,10 @@ var (
 
 // A Roster is the list of nodes, as the log has it.
 type Roster struct {
-	Log     uint64 // drawn at random when the log began; 0 if not yet known
+	Log uint64 // drawn at random when the log began; 0 if not yet known
+	// Past has the logs that recoveries have made this one from. It never changes, and whoever takes Log must take it too.
+	Past []PastLog `msg:",omitempty" json:",omitempty"`
+
 	Version uint64 // counts the changes; see cluster.File
 	Nodes   []cluster.Node
 	Retired []string // former nodes, whose names may not be used again
@@ -33,6 +36,11 @@ type Roster struct {
 	Quarantines Quarantines
 	// Names is a hash of the nodes' names. It is set only where WatchRoster leaves out Nodes.
 	Names uint64 `msg:",omitempty" json:"-"`
+}
+
+// A PastLog is one that a recovery has ended. Its blocks up to LastBlock are those of the later log too.
+type PastLog struct {
+	Log, LastBlock uint64
 }
 
 // Revision grows whenever the nodes that may be trusted change.

@@ -39,7 +39,7 @@ type identity struct {
 	// FirstBlock is 0 unless Recover has made the log. The blocks before it are those of the log that it was made from.
 	FirstBlock uint64
 	FirstSeq   uint64 `json:",omitempty"` // of that block's first batch
-	// Past says where the logs before it have ended.
+	// Past says where the logs before it have ended. It is what the log has in its roster.
 	Past catalog.Ends `json:",omitempty"`
 	// Former is the last log that is known to have run, until this one is. A recovery that is repeated begins from it again.
 	Former *identity `json:",omitempty"`
@@ -52,6 +52,8 @@ func (id identity) alone() identity {
 	id.Former, id.Tries = nil, nil
 	return id
 }
+
+func (id identity) lineage() catalog.Lineage { return catalog.Lineage{Log: id.Log, Past: id.Past} }
 
 // A storedIdentity is the content of identityFile. A changed digit in Past would bring lost blocks back, so it has a checksum.
 type storedIdentity struct {
@@ -124,21 +126,21 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 	if err != nil && !isNew {
 		return id, err
 	}
-	log, err := logOf(ctx, net)
+	live, err := lineageOf(ctx, net)
 	switch {
 	case err != nil:
 		return id, err
 	case isNew:
-		id = identity{Settings: b.settings(), Log: log}
+		id = identity{Settings: b.settings(), Log: live.Log, Past: live.Past}
 		if err := format.Claim(b.FS, b.Dir, compat.Backup); err != nil {
 			return id, err
 		}
 		if err := b.saveIdentity(id); err != nil {
 			return id, err
 		}
-	case id.Log != log:
+	case id.Log != live.Log:
 		return id, fmt.Errorf("%s is the backup of log %016x, but the network follows log %016x: "+
-			"it is another network, or its sequencers lost their disks and began anew. The backup was left as it is", b.Dir, id.Log, log)
+			"it is another network, or its sequencers lost their disks and began anew. The backup was left as it is", b.Dir, id.Log, live.Log)
 	case id.Former != nil:
 		id = id.alone()
 		if err := b.saveIdentity(id); err != nil {
@@ -156,18 +158,18 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 	})
 }
 
-// logOf asks which log a network follows. History nodes can tell while the sequencers are down.
-func logOf(ctx context.Context, net *peers.Network) (uint64, error) {
+// lineageOf asks which log a network follows. History nodes can tell while the sequencers are down.
+func lineageOf(ctx context.Context, net *peers.Network) (catalog.Lineage, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	question := &protocol.Roster{Version: math.MaxUint64} // it wants no list of nodes
 	for {
 		roster, err := peers.Ask(ctx, slices.Concat(net.Relays(), net.History()), protocol.WatchRoster, question, peers.Patience)
 		if err != nil {
-			return 0, fmt.Errorf("asking which log the network follows: %w", err)
+			return catalog.Lineage{}, fmt.Errorf("asking which log the network follows: %w", err)
 		}
 		if roster.Log != 0 {
-			return roster.Log, nil
+			return catalog.LineageOf(roster), nil
 		}
 	}
 }

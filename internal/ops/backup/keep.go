@@ -62,12 +62,21 @@ func (b *Backup) lock() (io.Closer, error) {
 // copiesHistory is false for a bucket, which is safer than the backup's folder and may be far larger.
 func (b *Backup) copiesHistory() bool { return !strings.HasPrefix(b.Cluster.History.Store, "s3://") }
 
-// segments returns the store that Restore reads.
-func (b *Backup) segments() (objects.Store, error) {
+// openStore returns the store that Restore reads, with the objects of any log.
+func (b *Backup) openStore() (objects.Store, error) {
 	if b.copiesHistory() {
 		return objects.Folder(b.FS, b.FS.PathJoin(b.Dir, "history")), nil
 	}
 	return objects.Open(b.Cluster.HistoryStore())
+}
+
+// segments returns what that store has of a log's history.
+func (b *Backup) segments(id identity) (objects.Store, error) {
+	store, err := b.openStore()
+	if err != nil {
+		return nil, err
+	}
+	return id.lineage().In(store), nil
 }
 
 // A Schedule says what Keep does.
@@ -124,7 +133,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if err != nil {
 		return err
 	}
-	store, err := b.segments()
+	store, err := b.segments(id)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func TestALinkToNowhereIsNotTakenForAnAbsentFile(t *testing.T) {
 	// In real folders, since only those have links, each of these leads to a disk that is not mounted.
 	for _, pattern := range []string{
 		"machine/nodes/first", "machine/nodes/first/raft", "machine/nodes/first/relay",
-		"store/segments", "store/segments/*", "store/ends", "store/unsealed", "backup/history/segments", "host/state",
+		"store/segments", "store/segments/*", "store/network", "store/unsealed", "backup/history/segments", "host/state",
 	} {
 		t.Run(pattern, func(t *testing.T) {
 			root := t.TempDir()

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -65,7 +64,7 @@ func (b *Backup) openFolder(self cluster.Node, disk vfs.FS, dir string) (identit
 	if err != nil {
 		return id, nil, err
 	}
-	own, err := node.OpenFolder(node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}, id.Log)
+	own, err := node.OpenFolder(node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}, id.Log, id.Past.ForRoster())
 	return id, own, err
 }
 
@@ -93,22 +92,15 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 	if slices.ContainsFunc(logs, func(log uint64) bool { return log != id.Log }) {
 		return "", fmt.Errorf("history's store, %v, holds another log than the backup's: move it away first", store)
 	}
-	copied, _ := b.segments() // a folder always opens
-	ends, err := catalog.ReadEnds(ctx, copied)
-	if err == nil {
-		err = ends.AddTo(ctx, store)
-	}
-	if err == nil {
-		err = history.AddLabel(ctx, store, id.Log)
-	}
-	if err != nil {
+	if err := id.takeOver(ctx, store); err != nil {
 		return "", err
 	}
-	return result, b.copyObjects(ctx, copied, store, ends)
+	copied, _ := b.segments(id) // a folder always opens
+	return result, b.copyObjects(ctx, copied, store)
 }
 
 // copyObjects copies those of history's objects that a store lacks, or has with damage.
-func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, ends catalog.Ends) error {
+func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store) error {
 	offered, err := listRefs(ctx, from, segment.Segments, segment.Indexes)
 	if err != nil {
 		return err
@@ -122,7 +114,7 @@ func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, ends c
 		has[ref] = true
 	}
 	for _, ref := range offered {
-		if !ends.Keeps(ref) || has[ref] && verify(ctx, to, ref) == nil {
+		if has[ref] && verify(ctx, to, ref) == nil {
 			continue
 		}
 		if err := copyObject(ctx, from, to, ref); err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -48,10 +47,8 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
 	}
-	certain := catalog.Ends{r.newLog: 0}
-	maps.Copy(certain, p.base.Past)
 	for _, store := range earlier {
-		if err := p.all.add(ctx, store, certain); err != nil {
+		if err := p.all.add(ctx, store, base.lineage()); err != nil {
 			return nil, err
 		}
 	}
@@ -97,40 +94,13 @@ func (p *plan) groups() (groups []entry.Group) {
 	return groups
 }
 
-// gather learns where the logs before the base have ended, and lists the stores.
+// gather lists what the stores and the survivors have of the base.
 func (p *plan) gather(ctx context.Context) error {
-	past := catalog.Ends{}
-	maps.Copy(past, p.base.Past)
-	for _, store := range p.stores { // a backup that was begun after a recovery has not seen it
-		ends, err := catalog.ReadEnds(ctx, store)
-		if err != nil {
-			return fmt.Errorf("history's store, %v: %w", store, err)
-		}
-		for log, last := range ends {
-			if _, known := past[log]; !known && log != p.base.Log {
-				past[log] = last
-			}
-		}
-	}
-	p.base.Past = past
 	for _, store := range p.stores {
-		if err := p.all.add(ctx, store, past); err != nil {
+		if err := p.all.add(ctx, store, p.base.lineage()); err != nil {
 			return err
 		}
 	}
-	var refs []segment.Ref
-	for _, o := range p.all.inUse() {
-		refs = append(refs, o.ref)
-	}
-	implied := past.Implied(refs, p.base.Log)
-	maps.DeleteFunc(p.all.replicas, func(_ string, all []*replica) bool { return !implied.Keeps(all[0].ref) })
-	seen := catalog.Ends{}
-	for _, o := range p.all.inUse() {
-		if _, known := past[o.ref.Log]; !known && o.ref.Log != p.base.Log {
-			seen[o.ref.Log] = max(seen[o.ref.Log], o.ref.LastBlock)
-		}
-	}
-	maps.Copy(past, seen)
 	p.remnants = slices.DeleteFunc(slices.Clone(p.survivors), func(r *remnant) bool { return r.log != p.base.Log && r.log != 0 })
 	var err error
 	p.unsealed, err = p.readUnsealed(ctx, p.base.Log)
@@ -263,28 +233,25 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 	return 0, nil
 }
 
-// ends returns where each earlier log ends in the new log's past.
-func (p *plan) ends() catalog.Ends {
+// next returns the new log's lineage.
+func (p *plan) next() catalog.Lineage {
 	ends := catalog.Ends{p.base.Log: p.certain.LastBlock}
 	for log, last := range p.base.Past {
 		ends[log] = min(last, p.certain.LastBlock)
 	}
-	return ends
+	return catalog.Lineage{Log: p.newLog, Past: ends}
 }
 
 // fill gives the backup's store the objects that it lacks, and replaces its damaged ones. The old log can still go on afterwards:
-// what is added is either part of it, or has the new log's name, which counts for nothing until the store is relabelled.
+// what is added is either part of it, or has the new log's name, which is no part of the old one's lineage.
 func (p *plan) fill(ctx context.Context) error {
-	if err := (catalog.Ends{p.newLog: 0}).AddTo(ctx, p.own); err != nil {
-		return err
-	}
-	gaps, ends := gapsOf(p.sealed), p.ends()
+	gaps, next := gapsOf(p.sealed), p.next()
 	for _, o := range p.all.inUse() {
 		// The index of dropped blocks is their only record. Other indexes can be merged again.
 		needed := o.ref.Level == 0 || slices.ContainsFunc(gaps, func(gap catalog.Gap) bool { return o.ref.FirstBlock <= gap.Last && gap.First <= o.ref.LastBlock })
 		var err error
 		switch {
-		case needed && o.ref.Level > 0 && !ends.Keeps(o.ref):
+		case needed && o.ref.Level > 0 && !next.Has(o.ref):
 			err = p.cutIndex(ctx, o)
 		case needed && o.store != p.own:
 			err = copyObject(ctx, o.store, p.own, o.ref)

@@ -137,7 +137,7 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 	if err := errors.Join(r.work.remove(), r.work.make()); err != nil {
 		return err
 	}
-	if r.own, err = r.segments(); err != nil {
+	if r.own, err = r.openStore(); err != nil {
 		return err
 	}
 	if shared := r.sharedFolder(ctx, id); shared != nil {
@@ -229,7 +229,7 @@ func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former ide
 // one of them then ends with records that a deposed leader never committed, and the other's may have had receipts.
 func (p *plan) replaces(ctx context.Context, try identity) (bool, error) {
 	own := &union{replicas: map[string][]*replica{}}
-	if err := own.add(ctx, p.own, try.Past); err != nil {
+	if err := own.add(ctx, p.own, try.lineage()); err != nil {
 		return false, err
 	}
 	tried := catalog.New(own, p.Cluster)
@@ -327,7 +327,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if err := p.root().in(teamsFile).writeChecked(teams); err != nil {
 		return nil, err
 	}
-	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.ends(), Former: &former, Tries: tries}
+	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.next().Past, Former: &former, Tries: tries}
 	if err := p.saveIdentity(next); err != nil {
 		return nil, err
 	}
@@ -354,8 +354,10 @@ func (id identity) takeOver(ctx context.Context, store objects.Store) error {
 	if err := history.AddLabel(ctx, store, id.Log); err != nil {
 		return err
 	}
-	if err := id.Past.Replace(ctx, store); err != nil {
-		return err
+	for log := range id.Past {
+		if err := history.MarkEnded(ctx, store, log); err != nil {
+			return err
+		}
 	}
 	return history.RemoveOtherLabels(ctx, store, id.Log)
 }

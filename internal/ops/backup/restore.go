@@ -78,7 +78,7 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 
 // history returns the segments of the backup's log.
 func (b *Backup) history(ctx context.Context, id identity) (*catalog.Catalog, error) {
-	store, err := b.segments()
+	store, err := b.segments(id)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	}
 	end := sealed.End().LastBlock
 	if shared := b.sharedFolder(ctx, id); shared != nil && id.checkLabel(ctx, shared) == nil {
-		live := catalog.New(shared, b.Cluster)
+		live := catalog.New(id.lineage().In(shared), b.Cluster)
 		if err := live.Refresh(ctx, true); err != nil {
 			return "", err
 		}
@@ -43,7 +43,7 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if id.Former == nil || end+1 != id.FirstBlock {
 		return "", errHasRun
 	}
-	store, err := b.segments()
+	store, err := b.segments(id)
 	if err != nil {
 		return "", err
 	}

@@ -51,7 +51,9 @@ func afterPowerLoss(b *backup.Backup) *backup.Backup {
 func copyOfHistory(b *backup.Backup) objects.Store { return objects.Folder(b.FS, "/backup/history") }
 
 func catalogOf(t *testing.T, b *backup.Backup) *catalog.Catalog {
-	c := catalog.New(copyOfHistory(b), b.Cluster)
+	store, err := b.Segments()
+	mustSucceed(t, err)
+	c := catalog.New(store, b.Cluster)
 	mustSucceed(t, c.Refresh(t.Context(), true))
 	return c
 }

@@ -54,13 +54,11 @@ func listRefs(ctx context.Context, store objects.Store, directories ...string) (
 	return refs, nil
 }
 
-// add takes in those of a store's objects that are part of history.
-func (u *union) add(ctx context.Context, store objects.Store, ends catalog.Ends) error {
-	refs, err := listRefs(ctx, store, segment.Segments, segment.Indexes)
+// add takes in those of a store's objects that are part of a log's history.
+func (u *union) add(ctx context.Context, store objects.Store, lineage catalog.Lineage) error {
+	refs, err := listRefs(ctx, lineage.In(store), segment.Segments, segment.Indexes)
 	for _, ref := range refs {
-		if ends.Keeps(ref) {
-			u.replicas[ref.Name()] = append(u.replicas[ref.Name()], &replica{store: store, ref: ref})
-		}
+		u.replicas[ref.Name()] = append(u.replicas[ref.Name()], &replica{store: store, ref: ref})
 	}
 	return err
 }

@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -68,7 +67,7 @@ func mergeStore(into, from string) error {
 	if len(labels) > 0 && len(oldLabels) > 0 && !slices.Equal(labels, oldLabels) {
 		return errors.New("they hold the histories of different networks")
 	}
-	for _, directory := range []string{"network", catalog.EndsDirectory, segment.Segments, segment.Indexes} {
+	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Segments, segment.Indexes} {
 		listed, err := heir.List(ctx, directory, "")
 		offered, other := old.List(ctx, directory, "")
 		if err = errors.Join(err, other); err != nil {

@@ -60,7 +60,8 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	case found.Roster.Version > roster.Version:
 		return found.Roster, nil
 	}
-	roster.Log, roster.Quarantines, roster.OldestOperator = found.Roster.Log, found.Roster.Quarantines, found.Roster.OldestOperator
+	roster.Log, roster.Past = found.Roster.Log, found.Roster.Past
+	roster.Quarantines, roster.OldestOperator = found.Roster.Quarantines, found.Roster.OldestOperator
 	return roster, nil
 }
 
@@ -98,7 +99,7 @@ type Folder struct {
 
 // OpenFolder makes a node's folder if need be, and keeps the node from starting until Close.
 // It refuses a folder that belongs to another node or to another log. The config needs no certificates.
-func OpenFolder(c Config, log uint64) (*Folder, error) {
+func OpenFolder(c Config, log uint64, past []protocol.PastLog) (*Folder, error) {
 	if err := makeFolder(c.FS, c.Dir); err != nil {
 		return nil, err
 	}
@@ -115,7 +116,7 @@ func OpenFolder(c Config, log uint64) (*Folder, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	own := &Folder{Env: env, WasBound: roster.Log == log, lock: lock}
-	roster.Log = log
+	roster.Log, roster.Past = log, past
 	env.roster.current = roster
 	return own, nil
 }

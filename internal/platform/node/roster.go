@@ -62,7 +62,7 @@ func (e *Env) learn(r *protocol.Roster, firstHand bool) error {
 	defer k.mu.Unlock()
 	next := k.current
 	if next.Log == 0 {
-		next.Log = r.Log
+		next.Log, next.Past = r.Log, r.Past
 	} else if r.Log != 0 && r.Log != next.Log {
 		return ErrOtherLog
 	}

@@ -91,3 +91,21 @@ func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALogsPastGoesWhereverItsNameDoes(t *testing.T) {
+	c, past := nodetest.New(t, cluster.Shape{}), []protocol.PastLog{{Log: 1, LastBlock: 20}}
+	if err := c.Start("sequencer-0", idle).Learn(&protocol.Roster{Log: 3, Past: past}); err != nil {
+		t.Fatal(err)
+	}
+	for _, when := range []string{"from a sequencer", "from its label"} {
+		host := c.Start("host-0-0", idle)
+		if err := host.AwaitLog(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if roster, _ := host.Roster(); !slices.Equal(roster.Past, past) {
+			t.Errorf("%s, the host has the past %v", when, roster.Past)
+		}
+		c.Stop("host-0-0")
+		c.Stop("sequencer-0")
+	}
+}

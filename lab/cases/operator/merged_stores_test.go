@@ -1,0 +1,105 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// An early copy of a backup is recovered twice, as in a rehearsal, and then the backup itself is. All the stores are merged into the last network's.
+// Its nodes know their log's past from nothing but the log: their disks are new, and their store has kept only its label and its objects.
+func TestNoStoreThatIsMergedInChangesAReceipt(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 2 * time.Second})
+	backup, rehearsal, counter := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "copy"), n.deployCounter()
+	var others []string
+	run := func(count int) (receipts []gjson.Result) {
+		for range count {
+			receipts = append(receipts, n.count(counter))
+			time.Sleep(100 * time.Millisecond)
+		}
+		n.awaitSealed(receipts[count-1])
+		return receipts
+	}
+	storeOf := func(name string) string { return filepath.Join(launch.NodeFolder(n.Dir, name), history.OwnStore) }
+	backUp := func(to string) { n.Weft("backup", "--cluster", n.ClusterFile, "--to", to) }
+	recoverFrom := func(from string) {
+		n.Stop()
+		others = append(others, storeOf("history-0"))
+		out := t.TempDir()
+		n.Weft("recover", "--from", from, "--out", out)
+		n.restoreAndStart(from, out)
+	}
+
+	kept := run(5)
+	backUp(backup)
+	n.Must(exec.Command("cp", "-a", backup, rehearsal).Run())
+	kept = append(kept, run(5)...)
+	backUp(backup)
+	lost := run(20)
+	recoverFrom(rehearsal)
+	lost = append(lost, run(60)...)
+	backUp(rehearsal)
+	recoverFrom(rehearsal)
+	lost = append(lost, run(5)...)
+	recoverFrom(backup)
+	kept = append(kept, run(20)...)
+
+	check := func(when string) {
+		n.AwaitReady("role:history")
+		kept = append(kept, run(1)...)
+		n.awaitPruned(kept[len(kept)-1])
+		for _, receipt := range kept {
+			if now := n.differs(receipt); now != "" {
+				t.Fatalf("%s, the receipt at position %s is %s", when, receipt.Get("position"), now)
+			}
+		}
+		for _, receipt := range lost {
+			if now := n.differs(receipt); now != "null" {
+				t.Fatalf("%s, another log's transaction gets %q", when, now)
+			}
+		}
+	}
+	n.Do(launch.Wipe, "history-0")
+	n.Do(launch.Start, "history-0")
+	check("after a store was refilled")
+	n.Do(launch.Kill, "role:history")
+	n.Do(launch.Wipe, "history-1")
+	directories := func(store string, except ...string) []string {
+		all, err := filepath.Glob(store + "/*")
+		n.Must(err)
+		return slices.DeleteFunc(all, func(path string) bool { return slices.Contains(except, filepath.Base(path)) })
+	}
+	for _, directory := range directories(storeOf("history-0"), "network", "unfinished", segment.Segments, segment.Indexes) {
+		n.Must(os.RemoveAll(directory))
+	}
+	for _, other := range others {
+		for _, directory := range directories(other, "network") {
+			n.Must(exec.Command("cp", "-a", directory, storeOf("history-0")).Run())
+		}
+	}
+	n.Do(launch.Start, "role:history")
+	check("after the merge")
+
+	// A backup that has seen none of those recoveries has the past from the log too.
+	fresh, out := filepath.Join(t.TempDir(), "fresh"), t.TempDir()
+	backUp(fresh)
+	n.Stop()
+	n.Weft("recover", "--from", fresh, "--out", out, "--history", storeOf("history-0"))
+	n.restoreAndStart(fresh, out)
+	check("after a recovery with the merged store")
+	n.Weft("verify", "--cluster", n.ClusterFile)
+}
