@@ -194,11 +194,14 @@ func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, ta
 
 // Attempts returns a transaction's, oldest first, or the latest that fit in a reply.
 // Unless one of them has run, it fails if a block up to through is missing.
+//
+// It gives nothing of a later block, and neither does Locate. The caller has searched those in the log itself,
+// and only a block that relays have pruned is known to be the log's: a later one may be of a fork's wrong side.
 func (c *Catalog) Attempts(ctx context.Context, hash common.Hash, through uint64) (attempts []*entry.Entry, _ error) {
 	size, ran := 0, false
 	err := c.lookUp(ctx, segment.Transaction(hash), through, func(positions []uint64) (bool, error) {
 		err := c.Each(ctx, positions, func(r *segment.Record) bool {
-			if r.Entry.Hash == hash && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
+			if r.Entry.Hash == hash && r.Entry.Block <= through && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
 				attempts, size, ran = append(attempts, r.Entry), size+r.Entry.Msgsize(), r.Verdict != entry.Void
 			}
 			for ; size > limits.ListBytes && len(attempts) > 1; attempts = slices.Delete(attempts, 0, 1) {
@@ -215,6 +218,9 @@ func (c *Catalog) Attempts(ctx context.Context, hash common.Hash, through uint64
 func (c *Catalog) Locate(ctx context.Context, hash common.Hash, through uint64) (number uint64, _ error) {
 	err := c.lookUp(ctx, segment.InBlock(hash), through, func(numbers []uint64) (bool, error) {
 		for _, candidate := range numbers {
+			if candidate > through {
+				continue
+			}
 			if has, err := c.blockHas(ctx, candidate, hash); has || err != nil {
 				number = candidate
 				return has, err

@@ -98,7 +98,7 @@ type EntriesRequest struct {
 type FindRequest struct {
 	Seq  uint64
 	Hash common.Hash
-	// Through is for history nodes: the block that they must have searched up to, to say that there is none.
+	// Through is for history nodes: the last block to search. They must have searched all up to it, to say that there is none.
 	Through uint64
 }
 
