@@ -10,7 +10,7 @@ The gateway also took the answer to mean that this position was pruned, and so t
 
 ## Fix
 **History answers for a hash only from the blocks that the asker's relay has pruned** (`Attempts` and `Locate`, in `history/catalog/read.go`). The relay has searched the rest, in one view of its archive.
-Every other question goes to history only for a block or a position that has been pruned.
+A gateway's other questions go to history only for what relays or hosts have pruned.
 
 ## Tests
 `TestAForksWrongSideGivesNoReceipt`, through a gateway, and `TestASearchForAHashEndsWhereTheRelaysBegin` fail without the fix.

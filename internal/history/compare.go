@@ -93,7 +93,7 @@ func (c *comparer) compareLate(ctx context.Context, late []*entry.Settlement) er
 		case err == nil:
 			sealed := summarize(r)
 			if !sealed.agrees(given) {
-				c.catalog.Dispute(given.Position)
+				c.catalog.Dispute(r)
 			}
 			if !known {
 				own = sealed

@@ -52,7 +52,7 @@ type Catalog struct {
 	update   sync.Mutex
 	current  atomic.Pointer[contents]
 	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
-	disputed sync.Map                           // from entry.Position, likewise
+	disputed sync.Map                           // from dispute, likewise
 	wholeAt  *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
 	files   *lru.Cache[segment.Ref, *segment.File]

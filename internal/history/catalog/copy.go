@@ -37,7 +37,7 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 		if !c.listed.Load() {
 			return nil, rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
 		}
-		reply, refs := &protocol.SegmentsReply{}, c.Segments(request.AfterBlock)
+		reply, refs := &protocol.SegmentsReply{Disputes: c.Disputes()}, c.Segments(request.AfterBlock)
 		if request.Indexes {
 			refs = slices.DeleteFunc(slices.Clone(c.current.Load().indexes), func(r segment.Ref) bool { return r.LastBlock <= request.AfterBlock })
 		}
@@ -91,7 +91,7 @@ func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segmen
 // mend replaces a damaged segment by the node's copy of it. If the node has the same blocks in other
 // segments, as after two have written at once, it takes those, and deletes its own once it has read them back.
 func (c *Catalog) mend(ctx context.Context, from *rpc.Peer, bad segment.Ref) error {
-	offered, err := listObjects(ctx, from, bad.FirstBlock-1, false)
+	offered, err := c.listObjects(ctx, from, bad.FirstBlock-1, false)
 	if i := slices.IndexFunc(offered, func(r segment.Ref) bool { return r.Name() == bad.Name() }); i >= 0 {
 		return c.copySegment(ctx, from, offered[i])
 	}
@@ -132,7 +132,7 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 	}
 	mayPass := func(err error) bool { return errors.Is(err, ErrSource) && !errors.Is(err, context.DeadlineExceeded) }
 	for reached := gap.First - 1; reached < gap.Last; {
-		offered, err := listObjects(ctx, from, reached, indexes)
+		offered, err := c.listObjects(ctx, from, reached, indexes)
 		if offered = slices.DeleteFunc(offered, func(r segment.Ref) bool { return r.FirstBlock > gap.Last }); len(offered) == 0 {
 			return cmp.Or(err, passedOver)
 		}
@@ -166,12 +166,16 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 	return passedOver
 }
 
-func listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes bool) (refs []segment.Ref, _ error) {
+// listObjects returns some of a node's. It takes that node's disputes, so that those are in this store before the objects are.
+func (c *Catalog) listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes bool) (refs []segment.Ref, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	reply, err := protocol.ListSegments.Call(ctx, from, &protocol.SegmentsRequest{AfterBlock: afterBlock, Indexes: indexes})
 	if err != nil {
 		return nil, fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
+	}
+	if err := c.takeDisputes(ctx, reply.Disputes); err != nil {
+		return nil, err
 	}
 	for _, file := range reply.Segments {
 		if ref, ok := segment.ParseRef(file.Name, file.Bytes); ok && ref.LastBlock > afterBlock { // so each listing gets further

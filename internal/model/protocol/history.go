@@ -105,4 +105,6 @@ type SegmentsRequest struct {
 // A SegmentsReply names segments.
 type SegmentsReply struct {
 	Segments []SnapshotFile
+	// Disputes name the receipts in them, or in any other, that must be given to no client. A store that takes the segments needs these too.
+	Disputes []string `msg:",omitempty"`
 }

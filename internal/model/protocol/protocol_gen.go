@@ -11563,18 +11563,39 @@ func (z *SealedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Segments"
-	o = append(o, 0x81, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
-	for za0001 := range z.Segments {
-		// map header, size 2
-		// string "Name"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Segments[za0001].Name)
-		// string "Bytes"
-		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Disputes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Segments"
+		o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+		for za0001 := range z.Segments {
+			// map header, size 2
+			// string "Name"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Segments[za0001].Name)
+			// string "Bytes"
+			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Disputes"
+			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Disputes)))
+			for za0002 := range z.Disputes {
+				o = msgp.AppendString(o, z.Disputes[za0002])
+			}
+		}
 	}
 	return
 }
@@ -11645,6 +11666,25 @@ func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Disputes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes")
+				return
+			}
+			if cap(z.Disputes) >= int(zb0004) {
+				z.Disputes = (z.Disputes)[:zb0004]
+			} else {
+				z.Disputes = make([]string, zb0004)
+			}
+			for za0002 := range z.Disputes {
+				z.Disputes[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disputes", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11662,6 +11702,10 @@ func (z *SegmentsReply) Msgsize() (s int) {
 	s = 1 + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Segments[za0001].Name) + 6 + msgp.Int64Size
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Disputes {
+		s += msgp.StringPrefixSize + len(z.Disputes[za0002])
 	}
 	return
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -96,6 +97,9 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 		return "", err
 	}
 	copied, _ := b.segments(id) // a folder always opens
+	if err := catalog.CopyDisputes(ctx, copied, store); err != nil {
+		return "", err
+	}
 	return result, b.copyObjects(ctx, copied, store)
 }
 

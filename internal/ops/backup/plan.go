@@ -34,6 +34,8 @@ type plan struct {
 	ledger   *ledger.Ledger   // at the end of sealed
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
+	// disputes are those that the salvage has found.
+	disputes []string
 	// snapshots says of each that has been read whether it is whole.
 	snapshots map[folder]bool
 }
@@ -132,6 +134,7 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 		if err := p.salvage(ctx); err != nil {
 			return 0, err
 		}
+		p.disputes = append(p.disputes, p.sealed.Disputes()...)
 		for _, ref := range p.sealed.Segments(0) {
 			if ref.Log != p.newLog {
 				p.certain = ref
@@ -246,6 +249,14 @@ func (p *plan) next() catalog.Lineage {
 // what is added is either part of it, or has the new log's name, which is no part of the old one's lineage.
 func (p *plan) fill(ctx context.Context) error {
 	gaps, next := gapsOf(p.sealed), p.next()
+	if err := catalog.AddDisputes(ctx, p.own, p.disputes...); err != nil {
+		return err
+	}
+	for _, store := range p.stores[1:] {
+		if err := catalog.CopyDisputes(ctx, next.In(store), p.own); err != nil {
+			return fmt.Errorf("copying the notes of %v: %w", store, err)
+		}
+	}
 	for _, o := range p.all.inUse() {
 		// The index of dropped blocks is their only record. Other indexes can be merged again.
 		needed := o.ref.Level == 0 || slices.ContainsFunc(gaps, func(gap catalog.Gap) bool { return o.ref.FirstBlock <= gap.Last && gap.First <= o.ref.LastBlock })

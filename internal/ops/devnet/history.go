@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -66,6 +67,9 @@ func mergeStore(into, from string) error {
 	}
 	if len(labels) > 0 && len(oldLabels) > 0 && !slices.Equal(labels, oldLabels) {
 		return errors.New("they hold the histories of different networks")
+	}
+	if err := catalog.CopyDisputes(ctx, old, heir); err != nil {
+		return err
 	}
 	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Segments, segment.Indexes} {
 		listed, err := heir.List(ctx, directory, "")

@@ -1,0 +1,22 @@
+# Bug 225: a copy of history gave a receipt that was known to be disputed
+
+## How it showed
+A developer who reviewed [bug 108](bug-108-history-keeps-what-it-sealed.md) followed up what its page said would stay. A sealed receipt that differs from the one given is an error, because of a note in the store.
+A store that was refilled from that one, or restored from a backup, gave the receipt again. The guide told the operator to copy the note by hand.
+
+## Cause
+Only segments and indexes were copied. And a note named a position but no log, so it could not be passed on across a recovery, which may use that position again.
+
+## Fix
+A note names its record's block and log too, and counts only if the [lineage](bug-209-another-recoverys-segments.md) has that block. **Whatever copies segments to another store copies the notes first** (`history/catalog/disputes.go`):
+a history node, a backup, a recovery, a restore and `weft dev`.
+
+A backup that has copied a segment gets a later note at its next round. If the network is lost before that, only the survivors' stores have it.
+
+## Tests
+`TestADisputeGoesWithItsSegment`, `TestADisputeOfABlockThatARecoveryGaveUpDoesNotCount` and `TestADisputeOutlastsABackupAndARecovery`. The first and the last fail without the copying.
+
+## Cost
+The notes have other names, and `SegmentsReply` has a new field. To end a dispute, its note has to be deleted from every store at once.
+
+## Review
