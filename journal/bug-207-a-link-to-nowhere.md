@@ -12,7 +12,7 @@ Through such a link the system says "does not exist", which [bug 182](bug-182-a-
 So a recovery or a restore fails, and names the link. It still goes on without what it can make again, or does not need: the ledger, a survivor's label, and the teams if a survivor has them.
 A host's state behind such a link, and a shared store that is away as a whole, give a warning as before.
 
-An empty directory on which a disk should have been mounted is no link, and is not covered. A survivor's `raft` then looks like that of a sequencer with an empty disk.
+An empty directory on which a disk should have been mounted is no link: that is [bug 226](bug-226-an-empty-mount-point.md).
 
 ## Tests
 `TestALinkToNowhereIsNotTakenForAnAbsentFile` tries nine paths, and fails for each without the fix. The tester's case was run again with the real programs, for some twenty paths.

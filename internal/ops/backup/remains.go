@@ -44,13 +44,20 @@ func holdsLog(f folder) bool {
 // nodeFolders returns the folders of relays, sequencers and hosts: the given one, or else those of the machine that it is the folder of.
 func nodeFolders(f folder) (found []folder, _ error) {
 	isNodes := func(f folder) bool { return holdsLog(f) || f.in(host.StateFolder).exists() }
-	if isNodes(f) {
-		return []folder{f}, nil
+	candidates := []folder{f}
+	if !isNodes(f) {
+		names, _ := f.fs.List(f.in("nodes").path) // without any, the error below says what is wrong
+		slices.Sort(names)
+		candidates = nil
+		for _, name := range names {
+			candidates = append(candidates, f.in("nodes").in(name))
+		}
 	}
-	names, _ := f.fs.List(f.in("nodes").path) // without any, the error below says what is wrong
-	slices.Sort(names)
-	for _, name := range names {
-		if own := f.in("nodes").in(name); isNodes(own) {
+	for _, own := range candidates {
+		if err := checkMounted(own, own.in(archiveFolder), own.in(sequencer.RaftFolders[0])); err != nil {
+			return nil, err
+		}
+		if isNodes(own) {
 			found = append(found, own)
 		}
 	}
@@ -58,6 +65,16 @@ func nodeFolders(f folder) (found []folder, _ error) {
 		return nil, fmt.Errorf("%s is not the folder of a relay, a sequencer or a host, nor of a machine that has one", f.path)
 	}
 	return found, nil
+}
+
+// checkMounted refuses an empty directory in a place where a node that has run always has files. Only the operator knows whether its disk is lost.
+func checkMounted(places ...folder) error {
+	for _, f := range places {
+		if names, err := f.list(); err == nil && len(names) == 0 {
+			return fmt.Errorf("%s is empty: mount the disk that belongs there or, if that is lost, delete the directory", f.path)
+		}
+	}
+	return nil
 }
 
 // hearHost notes how far a host had followed the log. It has none of the log itself, so all that it can tell is how much is lost.

@@ -1,0 +1,34 @@
+package backup_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	survivor := outrunHistory(t, r, b)[0]
+	for _, point := range []string{"/machine/nodes/sequencer-0", "/machine/nodes/sequencer-0/raft", "/machine/nodes/sequencer-0/relay"} {
+		machine := vfs.NewMem()
+		_, err := vfs.Clone(survivor.FS, machine, nodetest.Dir, "/machine/nodes/sequencer-0")
+		mustSucceed(t, err)
+		mustSucceed(t, machine.MkdirAll("/machine/nodes/host-0-0/state", 0o755))
+		mustSucceed(t, machine.RemoveAll(point))
+		mustSucceed(t, machine.MkdirAll(point, 0o755))
+		options := backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}}
+		if recovery, err := afterPowerLoss(b).RecoverWith(t.Context(), options); err != nil {
+			mustFail(t, err, point+" is empty")
+		} else {
+			t.Errorf("without %s it recovers %d positions of %d, and says nothing", point, recovery.Position, r.Last())
+		}
+		mustSucceed(t, machine.RemoveAll(point))
+		_, err = afterPowerLoss(b).RecoverWith(t.Context(), options)
+		mustSucceed(t, err)
+	}
+}
