@@ -23,4 +23,4 @@ On real processes another tester ran `weft backup --every` with a file from befo
 `weft move` and `weft node remove` did the right thing with a wrong number of groups. That `weft node` then passes the damaged file on to the machines' folders, whose nodes refuse to start with it, was only read.
 
 `weft verify` had the same fault: [bug 205](bug-205-verify-with-damaged-settings.md). And nothing vouches for the list of nodes in the backup's own copy. With one host's group flipped there, the recovered network answered rightly,
-but had one replica of one group and three of the next. `weft restore` prints each host's group. The test was only read, and run with the fix.
+but had one replica of one group and three of the next: [bug 227](bug-227-a-flipped-group-in-a-backup.md). The test was only read, and run with the fix.

@@ -107,7 +107,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err != nil {
 		return nil, err
 	}
-	if err := b.checkStopped(ctx); err != nil {
+	if err := errors.Join(b.checkGroups(), b.checkStopped(ctx)); err != nil {
 		return nil, err
 	}
 	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}}
@@ -338,7 +338,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
 		file := *p.Cluster
 		file.Nodes = r.Nodes
-		err = p.root().in(cluster.FileName).writeJSON(&file)
+		err = p.saveCluster(&file)
 	}
 	for i := 0; i < len(p.takenOver) && err == nil; i++ {
 		err = next.takeOver(ctx, p.takenOver[i])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -15,7 +16,11 @@ import (
 // The list of nodes and the teams change through Raft's records but in no entry, so history does not have them.
 // The backup asks the leader instead.
 
-const teamsFile = "teams"
+const (
+	teamsFile = "teams"
+	// groupsFile has each host's group. So has the cluster file, but that has no checksum, and a recovery has no node to compare it with.
+	groupsFile = "groups"
+)
 
 // savedTeams is the content of teamsFile.
 type savedTeams struct {
@@ -44,7 +49,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := k.root().in(cluster.FileName).writeJSON(&file); err != nil {
+	if err := k.saveCluster(&file); err != nil {
 		return err
 	}
 	teams := savedTeams{Time: time.Now(), Log: k.id.Log}
@@ -52,6 +57,34 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 		return fmt.Errorf("asking for the teams: %w", err)
 	}
 	return errors.Join(k.root().in(teamsFile).writeChecked(teams), stale)
+}
+
+// saveCluster writes the backup's own cluster file, and what vouches for it.
+func (b *Backup) saveCluster(file *cluster.File) error {
+	groups := map[string]entry.Group{}
+	for _, n := range file.WithRole(cluster.Host) {
+		groups[n.Name] = n.Group
+	}
+	if err := b.root().in(groupsFile).writeChecked(groups); err != nil {
+		return err
+	}
+	return b.root().in(cluster.FileName).writeJSON(file)
+}
+
+// checkGroups refuses a cluster file that has a host in another group than the network had. No host ever changes its group.
+func (b *Backup) checkGroups() error {
+	var groups map[string]entry.Group
+	saved := b.root().in(groupsFile)
+	if err := saved.readChecked(&groups); err != nil {
+		b.Log.Warn("nothing vouches for the hosts' groups in the cluster file", "error", err)
+		return nil
+	}
+	for _, n := range b.Cluster.WithRole(cluster.Host) {
+		if g, known := groups[n.Name]; known && g != n.Group {
+			return fmt.Errorf("the backup's cluster file has %s in group %d, but it was in group %d: mend the file or, if that is meant, delete %s", n.Name, n.Group, g, saved.path)
+		}
+	}
+	return nil
 }
 
 // rereadSettings takes up the operator's edits of the cluster file, so that a recovery does not undo them.
