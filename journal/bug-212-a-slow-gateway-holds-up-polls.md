@@ -1,4 +1,4 @@
-# Bug 212: a gateway on a slow link holds up polls of filters at the others (still open)
+# Bug 212: a gateway on a slow link holds up polls of filters at the others (partly open)
 
 ## How it showed
 The check of the promises found it, with `go run ./lab/promises -strict -parallel 1 -scenario narrow -seed 5`. One gateway's links were held to 30 kB/s for 10 s.
@@ -6,27 +6,37 @@ A poll at a healthy gateway took 5.18 s, over the bound of 5 s, and four more to
 But a gateway stores nothing, so nothing should wait for one (L1, O4). The bound was passed in one run: that depends on how the polls interleave.
 
 ## Cause
-Two waits add up, in `internal/gateway/filters`. The test shows the first. The second is from the check's record and from reading the code.
+Three waits added up, in `internal/gateway/filters`.
 
-1. `Find` waits up to 2 s for each keeper, though its own gateway may have a copy. A keeper that takes longer is suspected, and nobody waits for it. But any answer ends the suspicion, however late.
-   So a silent keeper costs 2 s once, and a slow one again and again. `inquire` asks in the same way, up to twice each time.
-2. A poll at the slow gateway held the filter's lease for 2.8 s. Other polls of that filter must wait for a lease that is finishing, for the reason in [bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md).
+1. `Find` waited up to 2 s for each keeper, though it had a copy already. A keeper that takes longer is suspected, and nobody waits for it. But any answer ends the suspicion, however late.
+   So a silent keeper cost 2 s once, and a slow one again and again.
+2. `inquire` waited up to 2 s for a lease's holder, and as long for the keepers, though the log might have heard the holder meanwhile.
+3. A poll at the slow gateway held the filter's lease for 2.8 s. **This is what is left.**
 
-## What was tried
-To end a suspicion only on an answer that came within the 2 s. With those two lines the test below passes, but events can come twice, so they were left out.
+## Fix
+A keeper can know of a written reply that the log does not only while the log has that reply's lease as finishing. For a lease is finishing before the write, and what ends it carries the news.
+At any other time a keeper's cursor is further than the log's only across stretches without events, so the log's repeats nothing.
 
-A keeper may be the only node to have heard that a reply was written, and a suspected keeper's answer is not used. The trial had three gateways and a cursor at 10.
-One keeper answered late once, and was quick again. A lease's holder, with a reply up to 20, was dead, and only that keeper had the news.
-The next poll went on from 20 as the code is, and from 10 with the change, in three runs of three each. That would widen [bug 86](bug-86-a-reply-that-is-lost.md) to save a wait.
+So once `Find` has a copy, it waits only 50 ms for more. If a lease is finishing it waits as before, unless a copy has passed that lease or the log has ended it.
+Answers that come later still give a copy to a keeper that lacks one, and a cursor to the poll's own gateway. `inquire` likewise stops as soon as the log has ended the lease. Who is suspected has not changed.
 
-By reading, `Install`, `search` and the question to a lease's holder would also go without that gateway's word for longer.
+## What is left
+A poll waits for a slow gateway that is answering a poll of the same filter, until that one's word has crossed its links. Once its lease is finishing nothing else can do, for the reason in [bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md).
+Before that the lease could be broken sooner. But then two polls that overlap could take it from each other for ever, wherever the log is distant.
 
-Not tried: to let only `Find` go on without a slow keeper, once it has a copy. A poll could then start from an older cursor, so that needs its own proof that no event is repeated. It would leave the second wait.
+Installing a filter still waits up to 2 s for a slow keeper, since its client should not get it before its copies are made. So does uninstalling one, so that its room is free afterwards.
+
+## An attempt that failed
+To end a suspicion only on an answer that came within the 2 s. That removes the first wait, but events can come twice.
+A keeper may be the only node to have heard that a reply was written, and a suspected keeper's answer is not used. With such a keeper and a dead holder, the next poll repeated the reply in three runs of three.
+That could happen without the change too: [bug 219](bug-219-a-silent-keeper-knew-of-the-write.md).
 
 ## Tests
-`TestASlowKeeperHoldsUpOnlyOnePoll`, in `internal/gateway/filters`, is expected to fail. It counts the polls that wait for a keeper whose every answer is late: three of three.
+In `internal/gateway/filters`, `TestASlowKeeperHoldsUpOnlyOnePoll`, `TestAPollGoesOnOnceTheLogHasHeardASlowHolder` and `TestAnswersThatComeAfterTheirPollStillCount` fail without the fix.
+`TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter` is expected to fail.
 
 ## Cost
-None: only a test was added. The check of the promises does not excuse these waits.
+A poll that waits beside a finishing lease reads the log's cursor every 50 ms. One that went on without a keeper may search a stretch without events again.
+A keeper that lacks a copy and is over 50 ms away gets it just after a poll, and not before its reply. No format or message changed.
 
 ## Review

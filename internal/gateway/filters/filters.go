@@ -41,6 +41,8 @@ const (
 	Copies = 3
 	// keeperTimeout is how long a keeper may take before it is suspected.
 	keeperTimeout = 2 * time.Second
+	// stragglerTime is how often a poll looks whether it can do without the answers that are missing.
+	stragglerTime = 50 * time.Millisecond
 	// redialTime is how long the others may go on taking a gateway for dead once it has started.
 	// It would miss the filters that they install in that time, if it had made its copies already.
 	redialTime = 100 * time.Millisecond
@@ -189,10 +191,12 @@ func (r *Registry) Remove(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	r.ask(r.keepersOf(id), &protocol.KeepFilterRequest{ID: id, Remove: true})
+	request := &protocol.KeepFilterRequest{ID: id, Remove: true}
+	r.ask(r.keepersOf(id), request)
 	if !cursor.Found {
 		return ErrNotFound
 	}
+	r.tell(r.network.WithRole(cluster.Gateway), request) // any may have been a keeper before others were added
 	return nil
 }
 
@@ -205,8 +209,20 @@ func (r *Registry) Find(ctx context.Context, id string) (*protocol.InstalledFilt
 	} else if !cursor.Found {
 		return nil, ErrNotFound
 	}
+	// A keeper knows of a written reply that the log does not only while that reply's lease is finishing.
+	// At any other time the log's cursor repeats nothing, and one copy is enough.
 	keepers := r.keepersOf(id)
-	replies := r.ask(keepers, &protocol.KeepFilterRequest{ID: id})
+	replies, late := r.askUntil(keepers, &protocol.KeepFilterRequest{ID: id}, func(replies []*protocol.KeepFilterReply) bool {
+		f := furthest(replies)
+		if f == nil || !cursor.Finishing || f.Cursor >= cursor.LeaseTo {
+			return f != nil
+		}
+		now := r.after(ctx, id, cursor)
+		if now != nil {
+			cursor = now
+		}
+		return now != nil
+	})
 	f := furthest(replies)
 	if f == nil {
 		if f, err = r.search(ctx, id); err != nil {
@@ -220,11 +236,24 @@ func (r *Registry) Find(ctx context.Context, id string) (*protocol.InstalledFilt
 			lacking = append(lacking, keepers[i])
 		}
 	}
-	r.ask(lacking, &protocol.KeepFilterRequest{ID: id, Install: f, Granted: true})
+	install := &protocol.KeepFilterRequest{ID: id, Install: new(*f), Granted: true}
+	r.askUntil(lacking, install, func([]*protocol.KeepFilterReply) bool { return true })
+	go r.heed(late, keepers, install)
 	if cursor.Now >= cursor.UsedAt+touchBlocks {
 		_, err = r.change(ctx, protocol.CursorChange{ID: id, Given: f.Cursor})
 	}
 	return f, err
+}
+
+// heed uses the answers that Find did not wait for. A distant keeper gets its copy too, and the next poll here its cursor.
+func (r *Registry) heed(late <-chan keeperAnswer, keepers []*peers.Member, install *protocol.KeepFilterRequest) {
+	for a := range late {
+		if isFound(a.reply) && a.reply.Cursor > 0 {
+			r.own.apply(&protocol.KeepFilterRequest{ID: install.ID, AdvanceTo: a.reply.Cursor})
+		} else if a.reply != nil && !a.reply.Found {
+			r.tell(keepers[a.index:a.index+1], install)
+		}
+	}
 }
 
 // search asks every gateway, since a filter's keepers change when gateways are added.
@@ -271,17 +300,44 @@ func keepersAmong(gateways []*peers.Member, id string) []*peers.Member {
 
 // ask sends a request to all the keepers at once. It returns a reply for each, which is nil if none came.
 func (r *Registry) ask(keepers []*peers.Member, request *protocol.KeepFilterRequest) []*protocol.KeepFilterReply {
-	replies := make([]*protocol.KeepFilterReply, len(keepers))
+	replies, _ := r.askUntil(keepers, request, func([]*protocol.KeepFilterReply) bool { return false })
+	return replies
+}
+
+type keeperAnswer struct {
+	index int
+	reply *protocol.KeepFilterReply
+}
+
+// askUntil is ask, but stops waiting if the replies so far are enough. The rest then come on late, which is closed after the last.
+func (r *Registry) askUntil(keepers []*peers.Member, request *protocol.KeepFilterRequest, enough func([]*protocol.KeepFilterReply) bool) (replies []*protocol.KeepFilterReply, late <-chan keeperAnswer) {
+	replies = make([]*protocol.KeepFilterReply, len(keepers))
+	answers := make(chan keeperAnswer, len(keepers))
 	var asking sync.WaitGroup
 	for i, keeper := range keepers {
 		if keeper.Name == r.self {
 			replies[i] = r.answer(request)
 		} else {
-			asking.Go(func() { replies[i] = r.askOther(keeper, request) })
+			asking.Go(func() { answers <- keeperAnswer{i, r.askOther(keeper, request)} })
 		}
 	}
-	asking.Wait()
-	return replies
+	go func() {
+		asking.Wait()
+		close(answers)
+	}()
+	for {
+		select {
+		case a, more := <-answers:
+			if !more {
+				return replies, answers
+			}
+			replies[a.index] = a.reply
+		case <-time.After(stragglerTime):
+			if enough(replies) {
+				return replies, answers
+			}
+		}
+	}
 }
 
 func (r *Registry) askOther(keeper *peers.Member, request *protocol.KeepFilterRequest) *protocol.KeepFilterReply {

@@ -19,7 +19,7 @@ const (
 	checkTime = 3 * time.Second
 	// Check takes a grant's word for freshTime.
 	freshTime = 20 * time.Millisecond
-	// knockTime is how long a silent holder's port is given to refuse a connection.
+	// knockTime is how long a silent gateway's port is given to refuse a connection.
 	knockTime = 500 * time.Millisecond
 	renewTime = leaseTime / 5
 	// settleWait is how long the end of a lease holds up its connection. After that it goes on in the background.
@@ -115,29 +115,59 @@ func (r *Registry) inquire(ctx context.Context, held *protocol.FilterCursor, cla
 	if _, err := r.network.Latest(ctx); err != nil { // so that a new gateway is not taken for one that was removed
 		return false, err
 	}
+	// The log often hears the holder before a slow gateway's answer comes. The inquiry then decides nothing.
+	ended := false
+	hasEnded := func([]*protocol.KeepFilterReply) bool {
+		ended = r.after(ctx, claim.ID, held) != nil
+		return ended
+	}
 	word := new(protocol.KeepFilterReply)
 	if holder := r.network.Member(held.Holder); holder != nil {
-		word = r.ask([]*peers.Member{holder}, &protocol.KeepFilterRequest{ID: claim.ID, Lease: held.Lease})[0]
-		knock, cancel := context.WithTimeout(ctx, knockTime)
-		defer cancel()
-		if word == nil && holder.Peer.Refuses(knock) {
+		words, _ := r.askUntil([]*peers.Member{holder}, &protocol.KeepFilterRequest{ID: claim.ID, Lease: held.Lease}, hasEnded)
+		if word = words[0]; word == nil && !ended && isDead(ctx, holder) {
 			word = new(protocol.KeepFilterReply)
 		}
 	}
-	if isFound(word) {
+	if ended || isFound(word) {
 		return false, nil
 	}
-	// The holder may have reached only the keepers with the news of its write.
-	if f := furthest(r.ask(r.keepersOf(claim.ID), &protocol.KeepFilterRequest{ID: claim.ID})); f != nil {
-		claim.Given = max(claim.Given, f.Cursor)
+	if word == nil || word.Cursor < held.LeaseTo {
+		// The holder may have reached only one keeper with the news of its write. So a lease is taken for unwritten only if each has answered, or is dead.
+		keepers := r.keepersOf(claim.ID)
+		replies, _ := r.askUntil(keepers, &protocol.KeepFilterRequest{ID: claim.ID}, hasEnded)
+		if ended {
+			return false, nil
+		}
+		if f := furthest(replies); f != nil {
+			claim.Given = max(claim.Given, f.Cursor)
+		}
+		for i, keeper := range keepers {
+			if word != nil && claim.Given < held.LeaseTo && replies[i] == nil && keeper.Name != held.Holder && !isDead(ctx, keeper) {
+				word = nil
+			}
+		}
 	}
 	if word != nil {
 		claim.Given, claim.Release = max(claim.Given, word.Cursor), held.Lease
 	}
-	if over = word != nil || claim.Given >= held.LeaseTo; !over && held.Expired() {
+	if over = word != nil || claim.Given >= held.LeaseTo; !over && held.Expired() && !hasEnded(nil) {
 		return false, errSilent
 	}
 	return over, nil
+}
+
+// after returns the cursor if the log has ended the lease that it had, and otherwise nil.
+func (r *Registry) after(ctx context.Context, id string, held *protocol.FilterCursor) *protocol.FilterCursor {
+	if now, err := r.read(ctx, id); err == nil && now.Found && now.Lease != held.Lease {
+		return now
+	}
+	return nil
+}
+
+func isDead(ctx context.Context, gateway *peers.Member) bool {
+	knock, cancel := context.WithTimeout(ctx, knockTime)
+	defer cancel()
+	return gateway.Peer.Refuses(knock)
 }
 
 // BeginAt says that nothing lies between From and first. Polls that find nothing may pass that stretch, and the lease still holds.
