@@ -24,7 +24,7 @@ Then every receipt comes too late to count, so the rate is nothing, and stays so
 ### Resends that are put off
 
 `jsonrpc/resends.go` remembers a keyed hash of each lone send on a WebSocket that was answered "unknown": of its client, and its text without the id. When that text comes again it is served as before, within an allowance for each client:
-10,000 at once, 2,000 a second, and one for each receipt. Beyond that it is not parsed, and gets "unknown" when its time-out is over, or after 5 s. The pool says when an outcome has come that nobody waited for, and that send is then served at its next try.
+10,000 at once, 2,000 a second, and one for each receipt. Beyond that it is not parsed, and gets "unknown" when its time-out is over, or after 5 s. The pool says when an outcome has come that a call may have missed, and that send is then served at its next try.
 
 So what resends cost the pool goes with its receipts, and not with its backlog. This neither submits nor refuses anything, and "unknown" promises nothing, so no answer can become wrong.
 
@@ -97,4 +97,4 @@ The test in `lab/cases/pool` only gained a way to fail, its time limit. Its sear
 A second tester tried the resends that are put off, on real processes. One socket sent 12,000 transactions for a paused group again every 500 ms, with four kinds of id in two places of the text. Of 707,000 calls, 615,000 were put off.
 Each call got one answer, with its own id and hash, and every transaction had its receipt within a second of the group's return. The test fails if none is put off.
 The same client's transactions for a healthy group, which had timed out once, got their receipts at the next try. But the socket is not told of an outcome that another call has received, here one over HTTP.
-Those resends then had to fall within the allowance, and 11 of 30 had not after 12 s. That delays only a client that is beyond its allowance, and only a second copy of a receipt.
+Those resends then had to fall within the allowance, and 11 of 30 had not after 12 s. That delays only a client that is beyond its allowance, and only a second copy of a receipt. It has been fixed since: [bug 221](bug-221-a-resend-was-not-told.md).

@@ -37,7 +37,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	runner := dryrun.New(env.Network, env.Cluster.ChainID)
 	installed := filters.New(env.Self.Name, env.Network, env.Cluster.Limits.WithDefaults().Filters)
 	installed.Serve(env.Server)
-	api, err := ethapi.New(env.Cluster, env.Network, runner, submit.New(ctx, env, runner, meter), installed, env.Metrics)
+	pipeline := submit.New(ctx, env, runner, meter)
+	api, err := ethapi.New(env.Cluster, env.Network, runner, pipeline, installed, env.Metrics)
 	if err != nil {
 		return err
 	}
@@ -53,6 +54,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	go env.Network.Hail(ctx)
 	go readyOnceLed(ctx, env, meter, installed)
 	server := jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics)
+	pipeline.OnLate(server.Ended)
 	env.BeforeStop(func(ctx context.Context) { server.Drain(ctx, env.Cluster.DrainNotice()) })
 	return server.Serve(ctx, listener)
 }

@@ -129,3 +129,14 @@ func TestPrestateHasTrueNoncesAndBlocksTraceAsTheirTransactions(t *testing.T) {
 	u.equal("genesis", u.call("debug_traceBlockByNumber", "0x0").Raw, "[]")
 	u.fails(-32000, "header not found", "debug_traceBlockByHash", common.Hash{1})
 }
+
+// go-ethereum's own nodes list such an account as changed, with a code hash of zero.
+func TestADiffLeavesOutAnAccountThatDoesNotExist(t *testing.T) {
+	u := newUser(t)
+	absent := common.HexToAddress("0xab5e000000000000000000000000000000000001")
+	looker := u.deploy(program.New().Push(absent).Op(vm.BALANCE))
+	diff := u.call("debug_traceTransaction", u.send(looker, nil).Get("transactionHash").Str, object{"tracer": "prestateTracer", "tracerConfig": object{"diffMode": true}})
+	for _, side := range []string{"pre", "post"} {
+		u.equal(side, diff.Get(side+".@keys"), fmt.Sprintf(`["%s"]`, strings.ToLower(u.address.Hex())))
+	}
+}

@@ -35,7 +35,7 @@ const (
 // Clients with a fixed time-out call at a rate that goes with their backlog. If the gateway can't read as fast, each answer is
 // later than its time-out, so no receipt counts and the backlog stays for good. So a socket's send that was last answered "unknown"
 // is served again only within its client's allowance. Beyond that it is put off: it is not even parsed, and gets "unknown" at its time-out.
-// That answer promises nothing, so nothing here can make one wrong. A send whose outcome has come is forgotten, and so is served.
+// That answer promises nothing, so nothing here can make one wrong. A send whose outcome has come is served, whichever call got that: see Server.Ended.
 type resends struct {
 	room             *share.Pool // for those that are put off, so that they keep out no new send
 	seed             maphash.Seed
@@ -52,6 +52,7 @@ type resends struct {
 type resendGeneration struct {
 	sends      map[uint64]unknownSend // by sendText.key
 	allowances map[string]*allowance
+	ended      map[common.Hash]bool
 }
 
 type unknownSend struct {
@@ -113,18 +114,11 @@ func plainID(text []byte) int {
 // watched returns a send that takes note of how it ends.
 func (r *resends) watched(send Send, client string, key uint64) Send {
 	return func(ctx context.Context, params []gjson.Result, done func(Result, error)) {
-		hasOutcome := false // that may be known before the "unknown" has been given
-		ctx = share.WithMissed(ctx, func(*entry.Outcome) {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			hasOutcome = true
-			r.forget(key)
-		})
 		send(ctx, params, func(result Result, err error) {
 			r.mu.Lock()
 			r.age(time.Now())
 			r.forget(key)
-			if failure, ok := errors.AsType[*Error](err); ok && failure.Patience > 0 && !hasOutcome {
+			if failure, ok := errors.AsType[*Error](err); ok && failure.Patience > 0 {
 				r.young.sends[key] = unknownSend{failure.Hash, failure.Patience}
 			} else if a := r.young.allowances[client]; a != nil && err == nil {
 				a.left += resendsPerReceipt
@@ -135,17 +129,27 @@ func (r *resends) watched(send Send, client string, key uint64) Send {
 	}
 }
 
+// Ended says that a transaction has its outcome, which some call may have missed. Its resends are then served. It does not block.
+func (s *Server) Ended(hash common.Hash) { s.resends.end(hash) }
+
+func (r *resends) end(hash common.Hash) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.age(time.Now())
+	r.young.ended[hash] = true
+}
+
 func (r *resends) forget(key uint64) {
 	delete(r.young.sends, key)
 	delete(r.old.sends, key)
 }
 
 func (r *resends) age(now time.Time) {
-	if now.Sub(r.began) >= resendLife || len(r.young.sends)+len(r.young.allowances) >= r.most {
+	if now.Sub(r.began) >= resendLife || max(len(r.young.sends)+len(r.young.allowances), len(r.young.ended)) >= r.most {
 		if r.old = r.young; now.Sub(r.began) >= 2*resendLife {
 			r.old = resendGeneration{}
 		}
-		r.young, r.began = resendGeneration{map[uint64]unknownSend{}, map[string]*allowance{}}, now
+		r.young, r.began = resendGeneration{map[uint64]unknownSend{}, map[string]*allowance{}, map[common.Hash]bool{}}, now
 	}
 }
 
@@ -160,6 +164,10 @@ func (r *resends) isExcess(client string, key uint64, now time.Time) (unknownSen
 			return send, false
 		}
 		r.young.sends[key] = send
+	}
+	if r.young.ended[send.hash] || r.old.ended[send.hash] {
+		r.forget(key)
+		return send, false
 	}
 	a := r.young.allowances[client]
 	if a == nil {

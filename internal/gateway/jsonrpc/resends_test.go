@@ -12,9 +12,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/entry"
 )
 
 // A backlog answers each send "unknown", until its transaction has ended. Its client may have two resends served, and earns none with time.
@@ -27,17 +25,16 @@ type backlog struct {
 	mu     sync.Mutex
 	served int
 	ended  map[int64]bool
-	missed map[int64]func(*entry.Outcome)
 }
 
 func newBacklog(t *testing.T) *backlog {
-	b := &backlog{T: t, ended: map[int64]bool{}, missed: map[int64]func(*entry.Outcome){}}
+	b := &backlog{T: t, ended: map[int64]bool{}}
 	b.server = newServer(t, cluster.Limits{}, map[string]Send{"send": func(ctx context.Context, params []gjson.Result, done func(Result, error)) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.served++
 		tx := params[0].Int()
-		if b.missed[tx] = share.Missed(ctx); b.ended[tx] {
+		if b.ended[tx] {
 			done(raw("true"), nil)
 			return
 		}
@@ -53,9 +50,7 @@ func (b *backlog) end(tx int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.ended[tx] = true
-	if missed := b.missed[tx]; missed != nil {
-		missed(nil)
-	}
+	b.server.Ended(common.Hash{byte(tx)})
 }
 
 // send checks the answer, and whether the call got past the server.
@@ -120,8 +115,8 @@ func TestASendWhoseOutcomeCameBeforeItsUnknownIsServedAgain(t *testing.T) {
 	r := newResends(100)
 	r.burst, r.perSecond = 0, 0
 	r.watched(func(ctx context.Context, _ []gjson.Result, done func(Result, error)) {
-		share.Missed(ctx)(nil)
-		done(nil, &Error{Code: Unknown, Patience: time.Second})
+		r.end(common.Hash{1})
+		done(nil, &Error{Code: Unknown, Hash: common.Hash{1}, Patience: time.Second})
 	}, "a", 1)(t.Context(), nil, func(Result, error) {})
 	if _, isExcess := r.isExcess("a", 1, r.began); isExcess {
 		t.Error("it is put off")
@@ -135,6 +130,10 @@ func TestFewResendsAreRemembered(t *testing.T) {
 			done(nil, &Error{Code: Unknown, Patience: time.Second})
 		}, "a", key)(t.Context(), nil, func(Result, error) {})
 		r.isExcess(fmt.Sprint("client ", key), key, time.Now())
+		r.end(common.Hash{byte(key), byte(key >> 8)})
+	}
+	if n := len(r.young.ended) + len(r.old.ended); n > 200 {
+		t.Errorf("it holds %d hashes", n)
 	}
 	if n := len(r.young.sends) + len(r.young.allowances) + len(r.old.sends) + len(r.old.allowances); n > 202 {
 		t.Errorf("it holds %d", n)

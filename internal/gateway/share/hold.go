@@ -84,16 +84,10 @@ type missedKey struct{}
 
 // WithMissed returns the context for a send that has tell called if its outcome comes when no call waits for it, as to charge for that.
 func WithMissed(ctx context.Context, tell func(*entry.Outcome)) context.Context {
-	if first := Missed(ctx); first != nil {
-		return context.WithValue(ctx, missedKey{}, func(o *entry.Outcome) {
-			first(o)
-			tell(o)
-		})
-	}
 	return context.WithValue(ctx, missedKey{}, tell)
 }
 
-// Missed returns a function that calls all that WithMissed was given, or nil.
+// Missed returns what WithMissed was given, or nil.
 func Missed(ctx context.Context) func(*entry.Outcome) {
 	tell, _ := ctx.Value(missedKey{}).(func(*entry.Outcome))
 	return tell

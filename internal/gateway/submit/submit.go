@@ -45,17 +45,18 @@ type Pipeline struct {
 	intake intake
 
 	callers map[<-chan struct{}]*caller // only the loop may use it
+	late    func(common.Hash)           // likewise
 	answers answers
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
 	c := cache.New(rand.Uint64(), runner.Codes())
-	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}}
+	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}}
 	p.stats, p.intake.loop = newStats(p), p.world.Loop
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended,
+		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.Admit, meter.Extend, meter.MayLead, meter.Payer
@@ -79,6 +80,11 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	})
 	go env.Network.KeepWarm(ctx)
 	return p
+}
+
+// OnLate has tell called as txpool.Config.Late describes. It must not block.
+func (p *Pipeline) OnLate(tell func(common.Hash)) {
+	p.world.Post(func() { p.late = tell })
 }
 
 func (p *Pipeline) report(report *protocol.ReportRequest) {

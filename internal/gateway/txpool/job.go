@@ -315,6 +315,9 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	}
 	if j.mayMissClient {
 		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
+		if p.config.Late != nil {
+			p.config.Late(j.tx.Hash)
+		}
 	}
 	p.watchGroups(place.Groups)
 	p.noteAttempt(j)

@@ -81,6 +81,8 @@ type Config struct {
 	Payer func(client string, tx *evm.Tx) string
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
+	// Late, if set, is told of each transaction whose outcome some client may have missed, whoever took it there.
+	Late func(common.Hash)
 }
 
 // Counts are totals since the pool began.
