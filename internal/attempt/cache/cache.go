@@ -185,6 +185,15 @@ func (c *Cache) Learn(tag uint64, value common.Hash, asOf entry.Position) {
 	s.guesses.findOrAdd(tag).learn(value, asOf)
 }
 
+// LearnWriter takes the news that an entry has claimed to write a key, as an update would bring it.
+func (c *Cache) LearnWriter(tag uint64, position entry.Position) {
+	s := &c.shards[tag%shards]
+	s.Lock()
+	defer s.Unlock()
+	g := s.guesses.findOrAdd(tag)
+	g.writer = max(g.writer, position)
+}
+
 // Hear takes a page of the sequencers' updates.
 func (c *Cache) Hear(updates []byte) {
 	now := time.Duration(c.now.Load())

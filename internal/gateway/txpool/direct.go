@@ -156,6 +156,11 @@ func (p *Pool) learn(a *finish.Attempt, o *entry.Outcome) {
 	for i, value := range entry.Unpack(o.Outputs, len(a.Claims)) {
 		p.cache.Learn(p.cache.Tag(&a.Claims[i].Key), value, o.Position)
 	}
+	for i := range a.Claims { // no output tells of new code, and the client may use it before any update comes
+		if c := &a.Claims[i]; c.Write && c.Key.Kind == entry.Code {
+			p.cache.LearnWriter(p.cache.Tag(&c.Key), o.Position)
+		}
+	}
 }
 
 // noteVoid takes the position of a job's attempt that was void.
