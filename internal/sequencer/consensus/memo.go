@@ -23,6 +23,8 @@ type Memo struct {
 	End    protocol.LogEnd // of the log that is durable
 	// Instead has the first record of each write under way that replaces others. A disk that has one of these need not have End.
 	Instead []protocol.LogEnd
+	// Untried says that no life on this machine has ended its survey. Term and End are then only those of a disk that was put in.
+	Untried bool
 	// Vouchers, by id, are set once the disk has all that earlier lives promised. No life inherits any.
 	Vouchers map[uint64]Voucher
 }
@@ -47,13 +49,27 @@ type continuity struct {
 func (n *Node) recall(memo *Memo, stored Stored) {
 	c := &n.continuity
 	c.vouchers, c.End = map[uint64]Voucher{}, n.last()
-	if memo != nil {
+	if c.found.Untried = true; memo != nil {
 		c.found = *memo
 	}
-	c.Forgot = stored.Snapshot == nil || memo != nil && (memo.Forgot || !n.has(memo.End) && !slices.ContainsFunc(memo.Instead, n.has))
-	if memo != nil && !c.Forgot && slices.Contains(n.members.Voters, n.ID) && !n.changesVoters() {
+	borneOut := memo != nil && (n.has(memo.End) || slices.ContainsFunc(memo.Instead, n.has))
+	c.Forgot = stored.Snapshot == nil || memo != nil && (memo.Forgot || !borneOut && !n.mayHaveDropped(memo))
+	if borneOut && !c.Forgot && slices.Contains(n.members.Voters, n.ID) && !n.changesVoters() {
 		c.last, c.voters, c.commit = *memo, n.members.Voters, n.handed.Index
 	}
+}
+
+// mayHaveDropped reports whether a disk that lacks the memo's end can be a later one, on which a leader has replaced that record.
+// Such a disk is not known to be old, so the operator may vouch for it. It proves nothing by itself.
+//
+// Only a leader of a later term than the record's replaces it, and a disk's term never falls. If the memo's author has taken part,
+// the disk must also have a record from such a leader, and so all that was committed with the author's help.
+func (n *Node) mayHaveDropped(memo *Memo) bool {
+	term := n.last().Term
+	if memo.Untried {
+		term = max(term, n.raft.BasicStatus().GetTerm())
+	}
+	return term > memo.End.Term && term >= memo.Term
 }
 
 // isIntact reports whether the node has proved that it began this life with all that earlier ones promised.
@@ -132,10 +148,15 @@ func (n *Node) newMemo() *Memo {
 	}
 	c.Term = n.raft.BasicStatus().GetTerm()
 	m := c.Memo
-	if c.Forgot && !r.surveyed { // it has promised nothing yet, so the next disk is judged as this one was
-		m.Forgot, m.End, m.Instead = c.found.Forgot, c.found.End, c.found.Instead
+	switch {
+	case r.surveyed:
+	case c.Forgot: // it has promised nothing yet, so the next disk is judged as this one was
+		m = c.found
+		m.Vouchers = nil
+	default:
+		m.Untried, m.Term = c.found.Untried, max(m.Term, c.found.Term)
 	}
-	if k := c.kept; k != nil && k.Forgot == m.Forgot && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
+	if k := c.kept; k != nil && k.Forgot == m.Forgot && k.Untried == m.Untried && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
 		return nil
 	}
 	c.kept = new(m)

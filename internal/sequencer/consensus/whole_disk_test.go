@@ -2,9 +2,12 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
@@ -190,4 +193,91 @@ func TestALearnerIsNotVouchedFor(t *testing.T) {
 	w.stall(mover)
 	w.heal()
 	w.progress(w.machines...)
+}
+
+// strand leaves the leader with records that are never committed, and has another lead. It returns a copy of its disk.
+func (w *world) strand(leader *machine, others []*machine) Stored {
+	w.isolate(leader)
+	w.run(20)
+	w.progress(others...)
+	w.heal()
+	return leader.disk
+}
+
+// The machine's memo has the end of a disk whose last records were replaced afterwards.
+func TestADiskWhoseEndWasReplacedIsNotTakenForOld(t *testing.T) {
+	for _, how := range []string{"the old copy was tried after a loss of power", "and the right disk was still catching up", "it has been on another machine"} {
+		t.Run(how, func(t *testing.T) {
+			w, m, others := withMemos(t, 1, 3)
+			oldest := m.disk
+			stranded, memo := w.strand(m, others), m.memo
+			w.progress(w.machines...)
+			right, gone, left := m.disk, others[0], others[1]
+			gone.Node = nil
+			refused := func(disks ...Stored) {
+				t.Helper()
+				for _, m.disk = range disks {
+					w.start(m)
+					if w.stall(m); m.GiveUp([]uint64{gone.id}) == nil {
+						t.Fatal("a disk that has forgotten was taken")
+					}
+				}
+			}
+			if m.memo = memo; how != "it has been on another machine" {
+				m.disk, m.memo = stranded, nil
+				w.start(m)
+				w.stall(m)
+			}
+			refused(oldest, Stored{})
+			if how == "and the right disk was still catching up" { // so it has only the new leader's term, and none of its records
+				right.Entries = slices.DeleteFunc(slices.Clone(right.Entries), func(e *pb.Entry) bool { return e.GetTerm() > memo.End.Term })
+				right.State = &pb.HardState{Term: right.State.Term, Commit: stranded.State.Commit}
+			}
+			m.disk = right
+			w.start(m)
+			if w.stall(m); m.continuity.Forgot {
+				t.Fatal("the right disk is taken for old")
+			}
+			if how != "and the right disk was still catching up" {
+				refused(stranded, oldest)
+			}
+			m.disk = right
+			w.start(m)
+			w.stall(m)
+			if err := m.GiveUp([]uint64{gone.id}); err != nil {
+				t.Fatal(err)
+			}
+			w.progress(m, left)
+		})
+	}
+}
+
+// The old disk has heard of a later term elsewhere, and has none of the records that it lacked.
+func TestALaterTermAloneDoesNotExcuseAnOldDisk(t *testing.T) {
+	w, gone, left := withMemos(t, 1, 3)
+	m, old := left[0], left[0].disk
+	w.progress(w.machines...)
+	old.State = &pb.HardState{Term: new(m.Status().Term + 1), Commit: old.State.Commit}
+	gone.Node, m.disk = nil, old
+	for range 2 {
+		w.start(m)
+		if w.stall(m); m.GiveUp([]uint64{gone.id}) == nil {
+			t.Fatal("it was not refused")
+		}
+	}
+}
+
+// A disk's last record has a later term than the memo's. But that record was replaced, and the memo's committed, in a still later term.
+func TestALaterRecordThatWasReplacedDoesNotExcuseAnOldDisk(t *testing.T) {
+	w, m, others := withMemos(t, 1, 3)
+	stranded, end := w.strand(m, others), m.last()
+	w.progress(w.machines...)
+	others[0].Node = nil
+	m.disk, m.memo = stranded, &Memo{Term: end.Term + 1, End: protocol.LogEnd{Term: end.Term - 1, Index: end.Index}}
+	for range 2 {
+		w.start(m)
+		if w.stall(m); m.GiveUp([]uint64{others[0].id}) == nil {
+			t.Fatal("it was not refused")
+		}
+	}
 }

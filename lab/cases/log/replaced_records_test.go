@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/consensus"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -110,7 +109,6 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 
 // The old copy ends with a record that was never committed, and the machine has restarted, so that its memo takes that copy's end.
 func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
-	known.Bug(t, 184)
 	n := start(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
 	var saved savedCalls
 	saved.bump(n, 2)
@@ -133,13 +131,7 @@ func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
 	n.Must(os.Rename(dir+".right", dir))
 	n.Do(launch.Start, former)
 	n.waitsFor(former, others[0])
-	if _, err := n.TryOperate("node", "give-up", others[0]); err != nil {
-		t.Error(err)
-		n.powerOff(former) // the way out
-		n.Do(launch.Start, former)
-		n.waitsFor(former, others[0])
-		n.Operate("node", "give-up", others[0])
-	}
+	n.Operate("node", "give-up", others[0])
 	saved.bump(n, 1)
 	saved.check(n, 0)
 }
