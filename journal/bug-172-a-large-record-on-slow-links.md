@@ -24,7 +24,7 @@ A leader whose bytes stop is replaced as quickly as before.
 
 ## Cost
 Over such links a large record still costs an election or two, and all other records wait behind it. Bytes must come at least every 0.25 s.
-If the leaders of two terms in a row are slow, the second keeps the lead even where the third sequencer is quick.
+If the leaders of two terms in a row are slow, the second is borne, until it finds that [another is far quicker](bug-186-a-distant-leader-keeps-the-lead.md#fix).
 Protocol: the sign of life is an answer to a heartbeat with `Reject` set. An older leader takes it for a plain one.
 
 ## What was not built

@@ -1,39 +1,45 @@
-# Bug 186: a leader that has become distant keeps the lead, and some calls wait for seconds
-
-**Open. Fewer round trips for polls were tried, and did not help.** It costs only time.
+# Bug 186: a leader that had become distant kept the lead, and some calls waited for seconds
 
 ## How it showed
-A tester of the core put 150 ms between the leader and every other node, under the load of the check of the promises, and saw waits of up to 9 s. The network would have carried on within a second if that leader had died, so it breaks L1 and O4.
-
-It was shown again with real processes and 150 ms each way for 20 s. The leader stayed. 17 of 41,341 waits were over the check's bound of 5 s, the longest 8.5 s: 16 polls of filters, and one send. Every other promise that was checked held.
-The delay was a patch to the check's switchboard, which was not kept.
+A tester of the core put 150 ms between the leader and every other node, under the load of the check of the promises, and saw waits of up to 9 s. The network would have carried on within a second if that leader had died, so it broke L1 and O4.
 
 ## Cause
-Its heartbeats still arrive, so nobody stands against it. And it hands over only if its disk hangs or is full, or if more gateways reach another sequencer. It does not judge how long that takes.
-Each record then needs two long round trips, one from the gateway and one to a quorum. So does each read of the log's end: 0.6 s.
+Its heartbeats still arrived, so nobody stood against it. And it handed over only if its disk hung or was full, or if more gateways reached another sequencer.
+Each record then needed two long round trips, one from the gateway and one to a quorum. So did each read of the log's end, and a poll of a filter makes four such calls in a row.
 
-A poll of a filter makes four such calls in a row: for its cursor, the log's end, its lease, and that lease's last confirmation. That is 2.4 s, and the quickest tenth of the polls took about that.
-Polls of one filter take turns. One that finds the lease taken waits for the holder's confirmation and release, reads the cursor until it sees that, and claims again. Slow polls overlap more, so the median was 4 s.
-The long waits that were looked at ended with an empty answer, and not at a time-out.
+## Fix
+A leader gets the same slow answers whether its own links are slow, all are, or they are only busy with its records. Only in the first case does a change of leader help, so it compares (`sequencer/links.go`):
 
-## What was tried
-Two of those round trips were taken out: the cursor and the log's end were asked for at once, and a waiting poll repeated its claim in place of reading the cursor.
-Each build ran once under the check of the promises, with the leader 150 ms away for 25 s, on a busy machine:
+1. Four times a second it sends an `Echo` over the connections that carry the records. The callee pings it back before it answers, since acknowledgements use another connection than records.
+2. If four in a row get no quorum within 0.1 s, it asks the followers that could take over to time a probe: an echo of 32 kB to a quorum, over new connections, the better of two. One that needs over 0.25 s declines.
+3. It sends the same probe itself. If that takes over 0.1 s, and four times as long as the first follower's to answer, it hands over to that one. Otherwise it rests for 2 s.
 
-| | Polls | Median | Longest | Polls over 5 s | All waits over the check's bound |
-|---|---|---|---|---|---|
-| As it is | 67 | 4.0 s | 8.8 s | 14 | 198 |
-| With both changes | 69 | 3.9 s | 7.9 s | 26 | 36 |
+Like is compared with like, so neither a backlog nor links that are all slow look like a slow leader. The probe's size makes a narrow link show too, which is [bug 215](bug-215-records-that-nearly-depose-a-leader.md).
+A hand-over may wait behind minutes of records on such a link. So if the sequencer still leads after 0.1 s, a copy goes over a new connection.
 
-The polls were no quicker, so the change was dropped. The calls that are left keep a filter from giving an event twice.
-In the first run most of the waits were not polls. It had 330 void attempts against 56 in the second, which neither change touches. So even quick polls would not keep L1: the lead has to move.
-
-## Why it was left
-A leader sees the same slow answers whether it is far from the others, all are far from each other, or all are busy. Only in the first case does a change of leader help. In the others the lead would go round and round, and each change costs the clients a pause.
-To tell them apart, followers would have to measure their distance from each other and report it, and the leader hand over only to one that is much nearer to a quorum. That is possible, in `sequencer/fitness.go`.
-It was found too late to be built and tried under overload, where a wrong judgement would do the most harm.
+**The invariant:** all this only chooses when Raft's own hand-over is sent, and to whom. A wrong comparison costs one change of leader.
+Two rules keep the lead from going round. The heir must be reached by as many gateways as any other, or it would hand straight back. And one that has handed over declines for 30 s.
 
 ## Tests
-`TestALeaderThatHasBecomeDistantHandsOver` shows that the leader stays, and is expected to fail.
+- `TestALeaderThatHasBecomeDistantHandsOver` failed before. `TestALeaderYieldsOnlyToOneThatIsFarQuicker` has the comparison alone.
+- The first case, under the check of the promises with a patch to its switchboard that was not kept. Three times the leader was put 150 ms from all other nodes, for 20 s:
+
+  | | Waits over the check's bound | The longest | Hand-overs |
+  |---|---|---|---|
+  | Without the fix | 347 of 119,855 | 10.0 s | none |
+  | With it | none of 124,095 | 3.0 s | three, each after about 2.5 s |
+
+- With all three sequencers that far away, and then with each on a line of 400 kB a second, which the load overfills, no leader handed over because of its links.
+
+## Cost
+Two new methods, `Echo` and `TimeLinks`. A release without them is never compared with. A leader makes four small calls a second to each voter, and each of those one back.
+While a leader's answers are slow, each follower sends up to 64 kB to each other voter every three seconds or so.
+
+A leader stays if its probe takes under 0.1 s, or under four times another's. It also stays if only its links to the gateways are slow.
+
+## Attempts that failed
+Two of a poll's four round trips were taken out. With the leader 150 ms away, the median poll took 3.9 s against 4.0 s, so that was dropped: the lead had to move.
+
+Plain pings between the followers were considered in place of the probe. But their links carry no records, so they would always seem the quicker ones, and where all links are narrow a large record would be begun again by one leader after another.
 
 ## Review

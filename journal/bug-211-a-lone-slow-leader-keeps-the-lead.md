@@ -20,7 +20,7 @@ The invariant is that of bug 172: this only times elections.
 Only repeated runs show the second part: before, 8 of 16 such transactions took 10 s or more, and now 15 of 15 took 5 or 6 s.
 
 ## Cost
-[Bug 215](bug-215-records-that-nearly-depose-a-leader.md) is what is left of it. No format or message changed.
+[Bug 215](bug-215-records-that-nearly-depose-a-leader.md), since fixed, was what it left. No format or message changed.
 
 ## Review
 The tester who found it wrote this fix. A second tester found [bug 215](bug-215-records-that-nearly-depose-a-leader.md), the same case with records of a quarter of a second. The rest held, on real processes and busy cores:
@@ -30,4 +30,4 @@ The tester who found it wrote this fix. A second tester found [bug 215](bug-215-
 - At 25 kB a second, four large transactions took 5 or 6 s, and one took 12 s.
 
 The test in `consensus` has a fake clock, and fails without the fix. The other was not run without it, and passed 14 times of 14 on busy cores.
-By reading, it can still fail by chance, if a stall stretches its first records to 0.25 s.
+By reading, it could still fail by chance, if a stall stretched its first records to 0.25 s. The fix of bug 215 mended that.

@@ -1,18 +1,28 @@
-# Bug 215: records that nearly depose one leader excuse the next (still open)
+# Bug 215: records that nearly deposed one leader excused the next
 
 ## How it showed
 A tester of the fix of [bug 211](bug-211-a-lone-slow-leader-keeps-the-lead.md) ran its case on real processes, with links of 480 kB a second. They carried a transaction of 120 kB each second, which deposed nobody, and the leader was restarted once.
 Then the new leader's links fell to 60 kB a second. It kept the lead, and a small transaction got no receipt in 8 s. Without the restart, or on links of 700 kB a second, another took the lead and receipts took 10 ms.
 
-On overloaded cores those two controls stalled too. Elections had come unasked there, so that may be the cost that [bug 172](bug-172-a-large-record-on-slow-links.md) names.
-
 ## Cause
-`countSlowLeader` counts a term once the heartbeats have been held up for 0.25 s, but a follower stands only after 0.3 to 0.41 s. A record in between counts, and keeps the count alive, though no election has failed.
+`countSlowLeader` counts a term once the heartbeats have been held up for 0.25 s, but a follower stands only after 0.3 to 0.41 s. A record in between counted, though no election had failed.
 
-## Test
-`TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne`, in `consensus`, is expected to fail. No fix was tried.
+And once records had really deposed a leader, the next was borne however much slower it became.
+
+## Fix
+- A follower takes a term's count back if the record arrives while that leader still leads, unless it was bearing that leader already (`acquitLeader`, in `consensus/slowlinks.go`).
+- A leader that is borne hands over by itself if its links are far narrower than another's. That is the fix of [bug 186](bug-186-a-distant-leader-keeps-the-lead.md#fix).
+
+Both only time elections.
+
+## Tests
+`TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne`, in `consensus`, fails without the first part. `TestASlowLeaderThatIsBorneHandsOverPastItsBacklog`, with real processes, fails without the second.
+In the tester's case, small transactions now get their receipts.
+
+`TestALeaderWhoseLinksAloneBecomeSlowIsReplaced` could fail by chance in two ways. A stall that stretched its first records made the next leader be borne, which this fix mends.
+And a stall at its end could give the slow one the lead back. It now goes on in that case, and still fails if that one leads after each of three transactions in a row.
 
 ## Cost
-None: only a test was added.
+See bug 186. A leader that is borne is replaced after two to four seconds, and not at once.
 
 ## Review

@@ -40,6 +40,8 @@ type fitness struct {
 	peers    map[uint64]heardFitness
 	handedAt time.Time
 	bestAt   time.Time // when no possible heir was last reached by more gateways
+	heirs    []uint64  // if this node leads, those that could take over and would not hand straight back
+	slowAt   time.Time // when it last handed over because its links were slow
 }
 
 type heardFitness struct {
@@ -105,7 +107,7 @@ func (s *sequencer) judgeFitness() {
 	f.own = protocol.Fitness{Hangs: s.hangs() != "", Full: s.ownLack() != "", Gateways: f.gateways()}
 	var full *string
 	defer func() { f.full.Store(full) }()
-	if s.lead == nil {
+	if f.heirs = f.heirs[:0]; s.lead == nil {
 		f.bestAt = time.Now()
 		return
 	}
@@ -146,6 +148,11 @@ func (s *sequencer) judgeFitness() {
 	}
 	if best <= f.own.Gateways {
 		f.bestAt = time.Now()
+	}
+	for _, heir := range s.raft.Followers() {
+		if best >= f.own.Gateways && fit(heir) && reach(heir) == best {
+			f.heirs = append(f.heirs, heir.ID)
+		}
 	}
 	var why string
 	switch {

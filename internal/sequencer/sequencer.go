@@ -122,9 +122,10 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.servePeers()
 	s.serveProofs()
 	s.serveHails()
+	s.serveLinks()
 	s.serveOperator()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })

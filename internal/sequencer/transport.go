@@ -82,6 +82,9 @@ func (s *sequencer) send(m consensus.Message) {
 				s.raft.SnapshotSent(to, err == nil)
 			})
 		})
+	case kind == pb.MsgTimeoutNow:
+		s.overtake(peer, s.encode(m))
+		fallthrough
 	default:
 		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
 			if err != nil {

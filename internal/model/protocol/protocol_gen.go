@@ -2185,6 +2185,58 @@ func (z DigestRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *EchoRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Padding"
+	o = append(o, 0x81, 0xa7, 0x50, 0x61, 0x64, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBytes(o, z.Padding)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EchoRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Padding":
+			z.Padding, bts, err = msgp.ReadBytesBytes(bts, z.Padding)
+			if err != nil {
+				err = msgp.WrapError(err, "Padding")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EchoRequest) Msgsize() (s int) {
+	s = 1 + 8 + msgp.BytesPrefixSize + len(z.Padding)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -15584,6 +15636,58 @@ func (z *Testimony) Msgsize() (s int) {
 		s += z.Roster.Msgsize()
 	}
 	s += 8 + msgp.StringPrefixSize + len(z.Witness)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TimeLinksReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Micros"
+	o = append(o, 0x81, 0xa6, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.Micros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TimeLinksReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Micros":
+			z.Micros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Micros")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TimeLinksReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Int64Size
 	return
 }
 

@@ -18,6 +18,22 @@ var GiveUp = rpc.Define[GiveUpRequest, None](12, "GiveUp", operator)
 // Hail tells a sequencer that a gateway reaches it. The lead goes to one that most gateways reach.
 var Hail = rpc.Define[HailRequest, None](13, "Hail", gateway)
 
+// Echo is answered once the callee has pinged the caller. So it crosses both connections, as a record and its acknowledgement do.
+var Echo = rpc.Define[EchoRequest, None](22, "Echo", sequencer).Batched()
+
+// TimeLinks has a follower time a probe to a quorum. It fails if that is slow. The lead goes to one that is far quicker than the leader.
+var TimeLinks = rpc.Define[None, TimeLinksReply](23, "TimeLinks", sequencer)
+
+// An EchoRequest has bytes that only take time.
+type EchoRequest struct {
+	Padding []byte
+}
+
+// A TimeLinksReply says how long the probe took.
+type TimeLinksReply struct {
+	Micros int64
+}
+
 // A HailRequest says whether the link works both ways.
 type HailRequest struct {
 	Answered bool // the sequencer has answered a Hail lately

@@ -64,6 +64,7 @@ func (n *Node) noteContact(m *pb.Message) {
 		n.slowLinks.hear(m.GetFrom(), n.ticks)
 		if s := n.raft.BasicStatus(); m.GetTerm() == s.GetTerm() {
 			n.hearLeader(m.GetFrom(), s.GetTerm())
+			n.acquitLeader(s.GetTerm())
 		}
 	case pb.MsgVoteResp: // a split vote is not a slow one
 		if s := n.raft.BasicStatus(); m.GetReject() && m.GetTerm() == s.GetTerm() && s.RaftState == raft.StateCandidate {

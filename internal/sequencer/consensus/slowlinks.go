@@ -12,8 +12,9 @@ const slowMemoryTicks = 300
 //
 // If only the leader's links are slow, an election is the cure, so at first a follower stands as usual. Once as many
 // leaders in a row as make a quorum have been slow, no minority is to blame. It then takes the leader's bytes for
-// heartbeats, and tells the leader that they arrive. Only a message that holds up heartbeats for loyalTicks counts as slow:
-// a quicker one deposes nobody, and so does not show that an election is no cure.
+// heartbeats, and tells the leader that they arrive. A term counts only if it ended while a message had held up
+// the heartbeats for loyalTicks, or if its leader was borne. A message that deposes nobody does not show that an election is no cure.
+// A leader that is borne, and far slower than the others, hands over by itself: see links.go in package sequencer.
 //
 // This only puts off elections and resignations. It acknowledges no record, and confirms no read.
 type slowLinks struct {
@@ -40,17 +41,29 @@ func (n *Node) Arriving(peer uint64) {
 	}
 	slow.underWay = n.ticks
 	n.countSlowLeader()
-	earlier := slow.leaders
-	if slow.term == s.GetTerm() {
-		earlier--
-	}
-	if earlier < len(n.members.Voters)/2 {
+	if !n.bears(s.GetTerm()) {
 		return
 	}
 	n.hearLeader(peer, s.GetTerm())
 	if n.ticks-slow.toldAt >= heartbeatTicks {
 		slow.toldAt = n.ticks
 		n.send(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Reject: new(true), From: &n.ID, To: &peer, Term: new(s.GetTerm())})
+	}
+}
+
+// bears reports whether enough leaders before this term's have been slow.
+func (n *Node) bears(term uint64) bool {
+	earlier := n.slowLinks.leaders
+	if n.slowLinks.term == term {
+		earlier--
+	}
+	return earlier >= len(n.members.Voters)/2
+}
+
+// acquitLeader takes a term's count back once the message has come whole, if the leader has outlasted it without being borne.
+func (n *Node) acquitLeader(term uint64) {
+	if slow := &n.slowLinks; slow.term == term && !n.bears(term) {
+		slow.term, slow.leaders = 0, slow.leaders-1
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"weft.dev/weft/lab/known"
 )
 
 // trickle has all that the leader sends wait behind a record that is arriving, for some ticks or until another leads.
@@ -151,7 +149,6 @@ func TestFalseReportsOfArrivalsBreakNothing(t *testing.T) {
 
 // Each record holds up the heartbeats for longer than a follower is loyal, but not until it stands.
 func TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne(t *testing.T) {
-	known.Bug(t, 215)
 	w := newWorld(t, 0, 3)
 	lag := func() *machine {
 		leader, _ := w.roles()

@@ -4,6 +4,7 @@ package log_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,10 +46,35 @@ func TestALeaderWhoseLinksAloneBecomeSlowIsReplaced(t *testing.T) {
 	n.mustSend(large())
 	leader, followers := n.roles()
 	n.Links.Narrow([]string{leader}, followers, 60_000)
-	for range 3 {
+	for sent, kept := 0, 0; sent < 3 || kept > 0; sent++ { // a stall of the machine may give it the lead back, and then it must lose it again
+		n.mustSend(large())
+		if now, _ := n.roles(); now != leader {
+			kept = 0
+		} else if kept++; kept == 3 {
+			t.Fatalf("%s has kept the lead", leader)
+		}
+	}
+}
+
+// Large transactions have deposed one leader, so the next is borne. Then its links alone become far slower, and minutes of records wait on them.
+func TestASlowLeaderThatIsBorneHandsOverPastItsBacklog(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}}, testnet.WithLinks)
+	large := func() *types.Transaction { return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000)) }
+	all := n.Role(cluster.Sequencer)
+	n.Links.Narrow(all, all, 200_000)
+	for range 4 {
 		n.mustSend(large())
 	}
-	if now, _ := n.roles(); now == leader {
-		t.Errorf("%s has kept the lead", leader)
+	leader, followers := n.roles()
+	n.Links.Narrow([]string{leader}, followers, 25_000)
+	n.Links.Narrow(followers, all, 0)
+	var senders sync.WaitGroup
+	for range 30 { // 144 s on the leader's links
+		senders.Go(func() {
+			if _, err := n.sendUntil(0, time.Minute, large()); err != nil {
+				t.Error(err)
+			}
+		})
 	}
+	senders.Wait()
 }
