@@ -10,7 +10,7 @@ The host gave that reason whenever its store stood still while entries waited.
 ## Fix
 If the first entry that is not stored lacks an input, the store has nothing to take. The host then says that instead (`Graph.AwaitsInput`). It is not ready in just the same cases as before.
 
-The wait is as long as it was: about two round trips for each link that the relays have spared. No bound on it is promised. To ask history for a link's outcome, rather than follow the chain to its start, would shorten it, and was not tried.
+The wait itself is [bug 228](bug-228-a-long-chain-that-history-has.md). It is now that long only while history is away: about two round trips for each link that the relays have spared.
 
 ## Tests
 `TestAHostThatWaitsForAnInputDoesNotBlameItsDisk`, in `internal/host`. `TestAHostThatStandsStillSaysSo` now demands the other reason too.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/host/schedule"
@@ -30,6 +31,8 @@ type fetcher struct {
 	old  chan struct{} // has an element for each look-up of a pruned entry
 	// retries has the positions that are about to be tried again. One try may fail several times over, and must lead to only one more.
 	retries sync.Map
+	// historyFailedAt is when askHistory last did.
+	historyFailedAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	wanted  map[entry.Position]*want

@@ -139,9 +139,39 @@ func (e *engine) rescue(need schedule.Need, en *fetched) {
 			e.change(func() { e.graph.Learn(outcome) })
 		}
 	}
+	if e.lacking(need) && e.mayEndLongChain(en) {
+		e.askHistory(need.Position)
+	}
 	if e.lacking(need) {
 		e.recompute(en)
 	}
+}
+
+// mayEndLongChain reports whether an entry takes inputs from others that the log does not state, and is so old that the relays have only spared it.
+// To follow such a chain to its start takes two round trips for each link. The clock only decides which way is tried first.
+func (e *engine) mayEndLongChain(en *fetched) bool {
+	stated := en.Exact() || en.note != nil && len(en.note.Inputs) > 0
+	return !stated && time.Since(time.Unix(int64(en.Time), 0)) > e.env.Cluster.Retention()
+}
+
+// askHistory learns an outcome from history, if that gives it soon. After a failure it does nothing for a while, so that a chain does not wait at every link.
+func (e *engine) askHistory(p entry.Position) {
+	f := &e.fetcher
+	if failed := f.historyFailedAt.Load(); failed != nil && time.Since(*failed) < askAgainAfter {
+		return
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, maxWait)
+	defer cancel()
+	if !send(ctx, f.old, struct{}{}) {
+		return
+	}
+	defer func() { <-f.old }()
+	outcome, err := peers.AskHistory(ctx, e.env.Network, protocol.Await, &protocol.AwaitRequest{Position: p, Part: protocol.StatePart})
+	if err != nil {
+		f.historyFailedAt.Store(new(time.Now()))
+		return
+	}
+	e.change(func() { e.graph.Learn(outcome) })
 }
 
 func (e *engine) recompute(en *fetched) {

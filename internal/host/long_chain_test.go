@@ -1,0 +1,27 @@
+package host
+
+import (
+	"testing"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// The relay has spared a whole chain, of which group 0 needs only the end.
+func TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd(t *testing.T) {
+	const links = 50
+	for name, sealed := range map[string]bool{"history has it": true, "history has lost it": false} {
+		t.Run(name, func(t *testing.T) {
+			log := []*entry.Entry{link(1, 0, 1)}
+			for p := entry.Position(2); p < links; p++ {
+				log = append(log, link(p, p-1, 1))
+			}
+			s := new(stage)
+			s.sealed.Store(sealed)
+			s.start(t, append(log, link(links, links-1, 0))...)
+			s.expectRight(links, false)
+			if _, followed := s.askedFor.Load(entry.Position(1)); followed == sealed {
+				t.Errorf("the host has asked for %d links", s.asked.Load())
+			}
+		})
+	}
+}

@@ -1,0 +1,20 @@
+# Bug 228: a group that returned recomputed a long chain whose end history had
+
+## How it showed
+It is the wait that [bug 206](bug-206-a-long-chain-is-blamed-on-the-disk.md) left, which a tester of the fix of bug 31 had found. Groups were stopped for longer than the retention, each just after it had taken a value from a long chain of creations.
+On their return they stayed down for 18 to 92 s, at a retention of 8 s and a round trip of 20 ms. That grows with the chain, which one client can make as long as it likes.
+
+## Cause
+A host asked history for an input only once the relays had pruned its entry. But they spare such a chain whole, so the host followed it to its start, at two round trips a link.
+
+## Fix
+Before a host recomputes an entry that is older than the retention, and whose inputs the log does not state, it asks history for the outcome (`rescue`, in `host/inputs.go`). That is the answer which it already trusts for a pruned entry.
+It waits for a second at most, and after a failure goes without history for ten. Entries within the retention are treated as before, so a group that has just stopped makes nobody wait for history.
+
+## Tests
+`TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd` fails without the fix. In the tester's case, on real processes, the three groups that were killed came back in 0.4 s each, and the one that was paused in 2.9 s, with the right values.
+
+## Cost
+While history hangs, such a recomputation takes up to a tenth longer. While it is down or has dropped those blocks, the wait is as it was.
+
+## Review
