@@ -40,6 +40,8 @@ type seal struct {
 	until    time.Time       // when the claims expire
 	holders  []*peers.Member // the nodes that have made them
 	copies   int             // how many of those must have a block; 0 if the network keeps no history
+	// known says that enough nodes have answered at some time since the relay started. Until then, block 0 does not mean that nothing is sealed.
+	known bool
 }
 
 // live returns the seal, or zero if it has expired or been withdrawn.
@@ -85,7 +87,7 @@ func (r *Relay) watchHistory(ctx context.Context) {
 // Of a shared store any one node's word will do, but no further than a gap or damage that another knows of.
 func (s seal) renew(nodes []*peers.Member, claims map[string]*protocol.SealedReply, shared bool, asked time.Time) seal {
 	if len(nodes) == 0 {
-		return seal{block: math.MaxUint64, position: entry.Forever}
+		return seal{block: math.MaxUint64, position: entry.Forever, known: true}
 	}
 	copies := min(len(nodes), 2)
 	if shared {
@@ -96,7 +98,7 @@ func (s seal) renew(nodes []*peers.Member, claims map[string]*protocol.SealedRep
 		if s.copies == 0 {
 			s = seal{}
 		}
-		return seal{block: s.block, position: s.position, copies: copies} // these still say how far history is behind
+		return seal{block: s.block, position: s.position, copies: copies, known: s.known} // these still say how far history is behind
 	}
 	slices.SortStableFunc(holders, func(a, b *peers.Member) int { return cmp.Compare(claims[b.Name].Block, claims[a.Name].Block) })
 	bound := claims[holders[copies-1].Name]
@@ -105,7 +107,7 @@ func (s seal) renew(nodes []*peers.Member, claims map[string]*protocol.SealedRep
 			bound = claim
 		}
 	}
-	return seal{bound.Block, bound.Position, asked.Add(sealLife), holders, copies}
+	return seal{bound.Block, bound.Position, asked.Add(sealLife), holders, copies, true}
 }
 
 // mayPrune reports whether the oldest era is due, and history has just read its blocks through and found them whole and the same.
@@ -143,9 +145,15 @@ func (r *Relay) Full() string {
 }
 
 // unsealed is how much of the log, as far as the archive has it, waits for history.
+// A relay that has not heard from history counts what has come since its pruning was held up, which is about when history went away.
 func (r *Relay) unsealed() (blocks, bytes uint64) {
 	_ = r.withArchive(func(a *logstore.Archive) error { // without one, nothing waits
 		head, sealed := a.Head(), r.recent.seal()
+		if !sealed.known {
+			if block, position, err := a.WithinRetention(); err == nil { // otherwise all of the archive counts
+				sealed.block, sealed.position = block, position
+			}
+		}
 		prunedBlock, prunedPosition := a.Pruned()
 		blocks = head.Block - min(max(sealed.block, prunedBlock), head.Block)
 		entries := head.Position - min(max(sealed.position, prunedPosition), head.Position)

@@ -19,7 +19,27 @@ func (a *Archive) retention() uint64 {
 func (a *Archive) Due(sealed uint64) bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block-1 <= sealed && a.layout.Eras[1].Block+a.retention()+entry.BlocksPerSecond/2 < a.head.Block
+	return len(a.layout.Eras) > 1 && a.layout.Eras[1].Block-1 <= sealed && a.dueAfter(a.layout.Eras[1]) < a.head.Block
+}
+
+// dueAfter returns the last block during which the era before this one is within the retention.
+func (a *Archive) dueAfter(next era) uint64 {
+	return next.Block + a.retention() + entry.BlocksPerSecond/2
+}
+
+// WithinRetention returns how far the archive would reach if its oldest era were just about to be due. Whatever follows is there only because pruning is held up.
+func (a *Archive) WithinRetention() (block uint64, position entry.Position, err error) {
+	err = a.Read(func(v *View) error {
+		if block, position = v.Head.Block, v.Head.Position; len(v.Eras) < 2 || a.dueAfter(v.Eras[1]) >= block {
+			return nil
+		}
+		last, err := v.Block(a.dueAfter(v.Eras[1]), false, false)
+		if err == nil {
+			block, position = last.Number, last.Last
+		}
+		return err
+	})
+	return block, position, err
 }
 
 // OldestEra returns the blocks that Prune would drop. It must be Due.
