@@ -25,3 +25,11 @@ The rest of that row of the inventory is fixed: what survivors have is kept (bug
 ## Review
 A tester gave `weft recover` a host's folder alone, on separate processes. One that had been stopped gently told the position of the last receipt. One that was killed before it had synced told nothing, as this page says.
 With each file of its store deleted, cut in half or overwritten in turn (33 cases), the recovery went on, and gave the right position or a warning. Nothing in the folder changed but the store's lock file. The test fails without the change.
+
+A second developer looked for a fix, and found none.
+- *History's writer could put each batch on its disk at once,* rather than when the log falls silent. That would help only if its machine fails within the same two seconds as every sequencer and relay, and keeps its disk while they all lose theirs.
+  It would still lack the last 50 ms, unless receipts waited for it. It would then be one more sequencer.
+- *The new log could skip the lost blocks' numbers.* Nothing bounds those but a survivor, and blocks are numbered without gaps, so they would come back as empty blocks: other contents all the same.
+- *It could refuse the lost transactions, so that none runs again.* Their hashes and nonces are lost with them.
+
+The same review closed one more way in which a recovery passed over a disk that was there: [bug 226](bug-226-an-empty-mount-point.md).

@@ -10,11 +10,12 @@
 History can't tell which receipt is right, but it need not give either. A writer that finds such a difference leaves a note in the store (`history/catalog/disputes.go`).
 From then on that receipt, the events at its position and the list of its block are errors, as they would be had the settlement come in time. Replays and restores still use the entry.
 
+The note goes wherever its segment does: [bug 225](bug-225-a-dispute-was-left-behind.md). And no receipt is found by its hash on a fork's wrong side: [bug 224](bug-224-a-wrong-sides-receipts.md).
+
 Relays used to prune the right side's blocks on the word of the wrong segment. That is [bug 161](bug-161-pruned-for-another-block.md).
 
 ## What stays, and why
 Until the settlement comes nobody can know of the difference. To wait for every settlement would let one group that is down stop all sealing and pruning, and at last [all transactions](bug-110-the-log-fills-without-history.md).
-Nodes with stores of their own each make the note when they try to write. It is not copied, so a store that is filled after the operator has given the block up lacks it.
 
 A fork's segment is not replaced without an operator. A log that has [gone back](bug-06-a-log-that-has-gone-back-is-continued.md) looks the same to history, and then the segment is the last copy of saved transactions, and the only proof of their loss.
 Nothing is lost meanwhile, and the guide to upgrades says to take out only that segment.
@@ -27,6 +28,8 @@ A new kind of note in the store's directory `damaged`.
 
 ## Review
 A tester only read the change, since it takes a node that computes wrongly. The test fails without the fix, and was made stricter.
-By the code, a note names a position but no log. One in a shared store outlasts a recovery that gives that position up, and the new log's receipt there is then an error until the note is deleted. A backup does not copy the notes.
-Another tester read that through, and gave it no number. A note can only turn an answer into an error, never into a wrong one, and only after a node has computed wrongly.
-A recovery keeps every segment of a shared store, so the note goes on naming the same receipt, unless `--until-gap` gives it up. The guide now says to delete the note then. That notes are not copied is in "What stays" above.
+Two testers read that a note named no log, and was not copied.
+
+A second developer looked for wrong answers that had a fix left, and found bugs 224 and 225. What stays is a stop, and the time until a late settlement comes.
+- *To give no receipt that is sealed but unsettled* would close that time, but history would then answer nothing for the entries of a group that is down, though no node is at fault.
+- *To set the wrong segment aside by itself, once the leader has ruled it a fork,* would end the stop. But the ruling says only that two binaries differ, and not which is right. If the leader's is wrong, the segment is the last copy of the true blocks, and a majority that has just been upgraded is the likely case.

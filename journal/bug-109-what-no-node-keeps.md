@@ -28,3 +28,7 @@ An index is made from its blocks, so it must not be lost while they are there. T
 ## Review
 A tester flipped one bit in each of eight segments of the only store, at 30% to 99% of their length, and deleted the merged indexes, on separate processes. The three with damage nearest the end were made again, byte for byte.
 Of 194 receipts, 156 were right and 38 were errors; none was wrong or null. With good copies put back, a check of the whole run passed. Both tests fail without the changes.
+
+A second developer looked for a fix, and found none.
+- *Old state could be worked out from history on demand.* No index leads from a key to its writers, so one read would replay a group from the genesis or search all its entries. To keep the result is what an archive host does.
+- *The sequencers' nonces could stand in for a lost index.* They tell whether a sender's nonce was used, and so serve a transaction that is sent again. A hash alone names no sender.

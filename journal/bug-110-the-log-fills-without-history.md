@@ -15,3 +15,8 @@ The gaps that can be filled are: from the relays, from another node's store, and
 
 ## Test
 `TestTransactionsAreTakenHoweverLongHistoryIsDown`, which is expected to fail.
+
+## Review
+A second developer agrees that finite disks leave only the choice between refusing new transactions and dropping the only copies of saved ones.
+To have the relays seal segments themselves would need the store that is away, or else their own disks, which would only move the limit.
+What could be wrong is a refusal that comes too early. A tester found one, which is [bug 233](bug-233-a-restarted-relay-counts-all-as-unsealed.md).

@@ -30,3 +30,7 @@ A reviewer seeded a second time from a fresh copy of the backup, with no survivo
 It answered nothing, and the sequencers stopped and said why. `weft restore` was also killed at random times and repeated, on real processes. All of that held.
 
 The second seed itself can't be refused in that case. Its inputs are byte for byte those of the first, and no node that knows better can be heard.
+
+A second developer followed that up, since the guide lets each machine restore from a copy, and the original then has no record of any seed. It is no new bug.
+A sequencer that is seeded again is one with an old disk: it catches up before it votes, also beside a laggard while the only other holder of a record is down (`TestASequencerThatIsSeededAgainFromACopyCatchesUp`, on real processes).
+If most are, a survivor's proof stops the log, and with none in reach it is [bug 96](bug-96-a-log-goes-on-unheard.md). To have the seeded log draw a new name when it starts would be worse: the survivors would then be of another log, and could not stop it.

@@ -49,3 +49,5 @@ It came back, and `weft verify` found no mismatch.
 `TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap` was checked by another reader, and is stricter than before: the relay must have pruned the groups' first entries before the archive hosts are built, so they can't take them from the log. Its demands are the same.
 
 Another reviewer read `replayNext`, and found no hole: a page counts only if it leads further, and a node that fails or hangs is passed over. No new case was run.
+
+A third developer went through the argument above, and agrees. One more way is to let the old disk's host go on from where it stands, and give up what is lost. That would be a wrong answer: other groups have the rest of those transactions, and clients their receipts.
