@@ -11,7 +11,7 @@ A connection's terms have only the server's group. So all of the host's own call
 A host that does not know its log yet lists itself when it asks for the list of nodes. A node that has it in another group refuses (`checkGroups`, in `platform/node/roster.go`).
 So it never learns the log's name, its role does not start, and `/readyz` blames its cluster file. Once a host has a label, that vouches for its group.
 
-This does not help if the relay that it asks was started on the same damaged file, and has heard of no newer list: [bug 204](bug-204-a-relay-shares-a-hosts-damaged-file.md).
+This does not help if the relay that it asks was started on the same damaged file, and has heard of no newer list. The host's certificate does: [bug 204](bug-204-a-relay-shares-a-hosts-damaged-file.md).
 
 ## Test
 `TestAHostThatMistakesItsOwnGroupSaysSo`, in `internal/platform/node`. On real processes the host said so too, and copied its own group once the file was mended.

@@ -1,7 +1,7 @@
 // Package certs makes and loads the certificates by which nodes know each other.
 //
 // One authority signs them all. A certificate's DNS name is its node's name, and
-// its organizational unit is the role. They live in the folder "certs" beside the
+// its organizational unit is the role. A host's also has its group. They live in the folder "certs" beside the
 // cluster file, as NAME.crt and NAME.key. A node needs its own two and ca.crt;
 // ca.key is needed only to make more.
 //
@@ -69,9 +69,25 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 				return err
 			}
 		}
-		if err := issue(dir, n.Name, leaf(n.Name, n.Role), &ca); err != nil {
+		certificate := leaf(n.Name, n.Role)
+		if n.Role == cluster.Host {
+			certificate.Subject.Organization = []string{groupOf(n)}
+		}
+		if err := issue(dir, n.Name, certificate, &ca); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func groupOf(host cluster.Node) string { return fmt.Sprint("group ", host.Group) }
+
+// CheckGroup fails if a host's own configuration, from Load, was made for another group. A host's group never changes, and
+// its certificate is made once and signed, so this holds however many nodes have the same damaged cluster file.
+func CheckGroup(own *tls.Config, self cluster.Node) error {
+	if made := own.Certificates[0].Leaf.Subject.Organization; len(made) > 0 && made[0] != groupOf(self) {
+		return fmt.Errorf("it has %s in %s, but its certificate is for %s. If the file is right, delete that certificate and run \"weft certs\"",
+			self.Name, groupOf(self), made[0])
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ type Env struct {
 	memoPath   string
 	clockError func() time.Duration
 	roster     rosterKeeper
+	wrongGroup error                 // the cluster file and the certificate disagree on a host's group; overrides trouble and state
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state
 	state      atomic.Pointer[string]
@@ -115,6 +116,9 @@ func (e *Env) ReadyUnless(why func() string) {
 func (e *Env) NotReady() string {
 	if e.draining.Load() {
 		return "stopping, once it has finished what it has taken"
+	}
+	if e.wrongGroup != nil {
+		return e.wrongGroup.Error()
 	}
 	if err := e.trouble.Load(); err != nil {
 		return (*err).Error()

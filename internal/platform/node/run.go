@@ -121,6 +121,10 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		Metrics: promauto.With(registry), registry: registry,
 	}
 	defer env.Network.Close()
+	if err := certs.CheckGroup(identity, c.Self); err != nil {
+		env.wrongGroup = fmt.Errorf("this node's cluster file may be damaged: %w", err)
+		c.Log.Error(env.wrongGroup.Error())
+	}
 	env.Server.Terms = env.Network.Terms(c.Self)
 	registerMetrics(env, registry)
 	started := time.Now()
@@ -192,7 +196,9 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	}
 	e.useRoster(roster)
 	e.roster.mu.Unlock()
-	if e.Self.Role != cluster.Sequencer {
+	// A host that never learns the log's name writes no label and copies no state, so its folder is still of use once the file is mended.
+	learns := e.wrongGroup == nil || roster.Log != 0
+	if learns && e.Self.Role != cluster.Sequencer {
 		e.Network.FollowRoster(func(r *protocol.Roster) error { return e.learnOrStop(r, true) })
 		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r, false) }) })
 	}
@@ -200,8 +206,10 @@ func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) 
 	e.keepProof(member, &servers)
 	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })
-	servers.Go(func() { e.watchRoster(member) })
-	servers.Go(func() { e.crossCheckRoster(member) })
+	if learns {
+		servers.Go(func() { e.watchRoster(member) })
+		servers.Go(func() { e.crossCheckRoster(member) })
+	}
 	if member.Err() == nil {
 		err = role(member, e)
 	}

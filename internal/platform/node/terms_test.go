@@ -1,8 +1,11 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -62,7 +66,34 @@ func TestAHostThatMistakesItsOwnGroupSaysSo(t *testing.T) {
 	changed.Nodes = slices.Clone(changed.Nodes)
 	changed.Nodes[slices.IndexFunc(changed.Nodes, func(n cluster.Node) bool { return n.Name == "host-0-0" })].Group = 1
 	c.File = &changed
+	// Its certificate is made from the damaged file too, so that only the sequencer knows better.
+	if err := cmp.Or(os.Remove(filepath.Join(certs.Beside(c.Path), "host-0-0.crt")), certs.Make(certs.Beside(c.Path), changed.Nodes)); err != nil {
+		t.Fatal(err)
+	}
 	awaitRefusal(t, c.Start("host-0-0", idle))
+}
+
+func TestAHostInTheWrongGroupSaysSoThoughEveryNodeAgrees(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Groups: 2, Replicas: 2})
+	whole, changed := c.File, *c.File
+	changed.Nodes = slices.Clone(changed.Nodes)
+	host := &changed.Nodes[slices.IndexFunc(changed.Nodes, func(n cluster.Node) bool { return n.Name == "host-0-0" })]
+	host.Group, c.File = 1, &changed
+	learn(t, c.Start("sequencer-0", idle), 1)
+	wrong := c.Start(host.Name, idle)
+	if err := c.Start("host-0-1", idle).AwaitLog(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	awaitRefusal(t, wrong)
+
+	c.Stop(host.Name)
+	c.Stop("host-0-1")
+	c.Stop("sequencer-0")
+	c.File = whole
+	c.Start("sequencer-0", idle)
+	if err := c.Start(host.Name, idle).AwaitLog(t.Context()); err != nil { // on the same folder
+		t.Fatal(err)
+	}
 }
 
 func TestANodeWithAnotherChainIDSaysSo(t *testing.T) {

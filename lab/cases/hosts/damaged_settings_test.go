@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -137,7 +136,6 @@ func TestNoHostIsRestoredWithAnotherGroupsState(t *testing.T) {
 
 // The nodes of one machine share a cluster file.
 func TestAHostInTheWrongGroupIsNotReadyThoughItsRelayAgrees(t *testing.T) {
-	known.Bug(t, 204)
 	const name, relay = "host-0-0", "relay-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 2, Sequencers: 1, Relays: 1}})
 	n.deploy(counterCode)
@@ -148,6 +146,9 @@ func TestAHostInTheWrongGroupIsNotReadyThoughItsRelayAgrees(t *testing.T) {
 	if !testnet.Within(time.Minute, func() bool { why := n.NotReady(name); return why == "" || strings.Contains(why, "cluster file") }) || n.NotReady(name) == "" {
 		t.Errorf("%s should blame its cluster file, and says %q", name, n.NotReady(name))
 	}
+	n.Do(launch.Kill, name) // its folder has nothing of the other group
+	n.Do(launch.Start, name)
+	n.AwaitReady(name)
 }
 
 func TestVerifyBlamesItsOwnClusterFileAndNoHost(t *testing.T) {
