@@ -18,7 +18,7 @@ If that fails, and the gateway runs and has copies, the removal is refused. `--f
 ## Cost
 A removal takes a moment longer, and can be refused while gateways can't reach each other. The protocol has one more method.
 
-Commands that remove three gateways at the same time, or with `--force`, can still lose a filter. So does a new address for a network's only gateway, which is a restart.
+Commands that removed three gateways at the same time, or with `--force`, could still lose a filter: [bug 222](bug-222-forced-or-simultaneous-removals-lose-filters.md). So does a new address for a network's only gateway, which is a restart.
 
 ## Review
 A tester kept 280 filters on real processes, and polled eight of them from two loops each, at any gateway, while events came. The rest were polled only at the end.

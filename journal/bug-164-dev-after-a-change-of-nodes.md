@@ -19,3 +19,4 @@ From then on, only `weft node` changes the numbers of a dev network's nodes.
 ## Review
 A tester added and removed a gateway, and added a host and a group, and stopped or killed `weft dev` after each. It was ready each time: with the first flags, with other numbers and another port, and with none. The test fails without the fix.
 `weft dev` knows of a change only from its cluster file. With a file from before the first change put back by hand, the same flags worked. But with more gateways it waited for ones that the log does not list, and so did the next start.
+That was [bug 223](bug-223-weft-dev-on-an-old-cluster-file.md), since fixed.

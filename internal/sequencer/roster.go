@@ -134,6 +134,9 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	if err != nil {
 		return nil, err
 	}
+	if err := checkKnown(request.Known, &now.roster); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v. Either the command's cluster file is damaged, or that of %s: mend it, and in the second case restart that node", err, s.env.Self.Name)
+	}
 	var c *change
 	if request.RevokeOperators {
 		c = planRevocation(now.roster, rpc.OperatorSerial(ctx))
@@ -144,6 +147,9 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		return &now.roster, nil
 	}
 	if err == nil && c.leaving != nil {
+		if c.leaving.Role == cluster.Gateway && !request.Force && request.Known != nil && request.Known.Version < now.roster.Version {
+			return nil, rpc.Errorf(rpc.Outdated, "the list of nodes has changed since the filters of %s were handed over", c.leaving.Name)
+		}
 		err = s.checkLeaving(*c.leaving, now.head, before.Members.Voters, request)
 	}
 	if err != nil {
@@ -169,6 +175,28 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// checkKnown compares the caller's list, if any, with the leader's. That is its own file's until the log has a newer,
+// and every node would take a change that was built on it. A name never changes its role or group, and a version stands for one list.
+func checkKnown(theirs, ours *protocol.Roster) error {
+	if theirs == nil {
+		return nil
+	}
+	same := theirs.Version == ours.Version
+	for _, n := range theirs.Nodes {
+		i := slices.IndexFunc(ours.Nodes, func(m cluster.Node) bool { return m.Name == n.Name })
+		switch {
+		case i < 0 && same:
+			return fmt.Errorf("the leader's list has the same version, but no %s", n.Name)
+		case i < 0:
+		case ours.Nodes[i].Role != n.Role || n.Role == cluster.Host && ours.Nodes[i].Group != n.Group:
+			return fmt.Errorf("the leader has %s as a %s of group %d, not as a %s of group %d", n.Name, ours.Nodes[i].Role, ours.Nodes[i].Group, n.Role, n.Group)
+		case same && ours.Nodes[i].Addr != n.Addr:
+			return fmt.Errorf("the leader's list has the same version, but %s at %s, not at %s", n.Name, ours.Nodes[i].Addr, n.Addr)
+		}
+	}
+	return nil
 }
 
 // A change is a new roster, and what it means to Raft.

@@ -1206,9 +1206,9 @@ func (z Bucket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Remove"
-	o = append(o, 0x85, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
+	o = append(o, 0x86, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendString(o, z.Remove)
 	// string "Add"
 	o = append(o, 0xa3, 0x41, 0x64, 0x64)
@@ -1226,6 +1226,17 @@ func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Keeper"
 	o = append(o, 0xa6, 0x4b, 0x65, 0x65, 0x70, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Keeper)
+	// string "Known"
+	o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
+	if z.Known == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Known.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known")
+			return
+		}
+	}
 	// string "RevokeOperators"
 	o = append(o, 0xaf, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72, 0x73)
 	o = msgp.AppendBool(o, z.RevokeOperators)
@@ -1287,6 +1298,23 @@ func (z *ChangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Keeper")
 				return
 			}
+		case "Known":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Known = nil
+			} else {
+				if z.Known == nil {
+					z.Known = new(Roster)
+				}
+				bts, err = z.Known.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Known")
+					return
+				}
+			}
 		case "RevokeOperators":
 			z.RevokeOperators, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1311,7 +1339,13 @@ func (z *ChangeRequest) Msgsize() (s int) {
 	for za0001 := range z.Add {
 		s += z.Add[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Keeper) + 16 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Keeper) + 6
+	if z.Known == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Known.Msgsize()
+	}
+	s += 16 + msgp.BoolSize
 	return
 }
 

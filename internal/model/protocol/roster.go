@@ -55,6 +55,9 @@ type ChangeRequest struct {
 	// Keeper names the history node that has read its copy through for the one that is removed. No other then counts.
 	// For an archive host it names the node that has the old state, or can build it.
 	Keeper string
+	// Known, if set, has the version and the nodes of the caller's list. The request is refused if that contradicts the leader's,
+	// as either may come from a damaged file. A gateway's removal is rpc.Outdated, unless forced, if the leader's is newer.
+	Known *Roster
 	// RevokeOperators comes alone. It revokes every operator's certificate that is older than the caller's own,
 	// so whoever has stolen one can't shut out the holder of the authority's key.
 	RevokeOperators bool

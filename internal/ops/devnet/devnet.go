@@ -15,15 +15,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
@@ -129,6 +132,7 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 	case err != nil:
 		return nil, err
 	default:
+		catchUp(config.Dir, file)
 		before := *file
 		if err := reshape(file, config.Shape); err != nil {
 			return nil, fmt.Errorf("the network in %s %w: delete that folder, or choose another --dir", config.Dir, err)
@@ -153,6 +157,29 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		}
 	}
 	return file, certs.Make(certs.Beside(path), file.Nodes)
+}
+
+// catchUp gives a file the newest list of nodes that its sequencers know. The file is behind
+// if "weft node" was interrupted or was given a copy, or if an old one has been put back.
+func catchUp(dir string, file *cluster.File) {
+	newest := &protocol.Roster{Version: file.Version}
+	var log uint64
+	for _, n := range file.Nodes {
+		known := node.RosterOfFolder(node.Config{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(dir, n.Name), Log: slog.Default()})
+		if known == nil || known.Log == 0 {
+			continue
+		}
+		if log = cmp.Or(log, known.Log); log != known.Log {
+			return // some folder is another network's, and its list must not spread. Its node will say so
+		}
+		if n.Role == cluster.Sequencer && known.Version > newest.Version {
+			newest = known
+		}
+	}
+	if newest.Version > file.Version {
+		file.Version, file.Nodes = newest.Version, newest.Nodes
+		catchUp(dir, file) // that list may have other sequencers
+	}
 }
 
 // isUnused reports whether a network has never run, whoever wrote its cluster file. No node runs without a certificate.

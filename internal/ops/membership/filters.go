@@ -19,10 +19,23 @@ func (e *Editor) handOverFilters(ctx context.Context, change *protocol.ChangeReq
 	if n, _ := e.File.Node(change.Remove); n.Role != cluster.Gateway {
 		return nil
 	}
-	gateways := e.network.WithRole(cluster.Gateway)
-	if len(gateways) == 1 { // the leader refuses, unless it only gets another address. That is a restart
+	if len(e.network.WithRole(cluster.Gateway)) == 1 { // the leader refuses, unless it only gets another address. That is a restart
 		return nil
 	}
+	answered, why := e.copyFilters(ctx, change.Remove)
+	if why == nil || !slices.Contains(answered, change.Remove) {
+		return nil
+	}
+	leaving := health.AskAll([]*peers.Member{e.network.Member(change.Remove)}, protocol.CopyFilters, &protocol.CopyFiltersRequest{})[change.Remove]
+	if leaving != nil && leaving.Kept == 0 {
+		return nil
+	}
+	return fmt.Errorf("refused: %s may hold the last copy of clients' filters, which --force drops: %w", change.Remove, why)
+}
+
+// copyFilters has each gateway that is ready take the copies that it keeps without the leaving one, from all that answer. It returns those.
+func (e *Editor) copyFilters(ctx context.Context, leaving string) (answered []string, _ error) {
+	gateways := e.network.WithRole(cluster.Gateway)
 	var request protocol.CopyFiltersRequest
 	var heirs []*peers.Member
 	states := health.AskAll(gateways, protocol.Health, &protocol.None{})
@@ -31,7 +44,7 @@ func (e *Editor) handOverFilters(ctx context.Context, change *protocol.ChangeReq
 		if state != nil {
 			request.From = append(request.From, m.Name)
 		}
-		if state != nil && state.NotReady == "" && m.Name != change.Remove {
+		if state != nil && state.NotReady == "" && m.Name != leaving {
 			heirs, request.Among = append(heirs, m), append(request.Among, m.Name)
 		}
 	}
@@ -47,16 +60,8 @@ func (e *Editor) handOverFilters(ctx context.Context, change *protocol.ChangeReq
 		})
 	}
 	calls.Wait()
-	why := errors.Join(failures...)
 	if len(heirs) == 0 {
-		why = errors.New("no other gateway is ready")
+		return request.From, errors.New("no other gateway is ready")
 	}
-	if why == nil || !slices.Contains(request.From, change.Remove) {
-		return nil
-	}
-	leaving := health.AskAll([]*peers.Member{e.network.Member(change.Remove)}, protocol.CopyFilters, &protocol.CopyFiltersRequest{})[change.Remove]
-	if leaving != nil && leaving.Kept == 0 {
-		return nil
-	}
-	return fmt.Errorf("refused: %s may hold the last copy of clients' filters, which --force drops: %w", change.Remove, why)
+	return request.From, errors.Join(failures...)
 }

@@ -6,6 +6,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -51,10 +54,11 @@ func Open(ctx context.Context, path string, out io.Writer) (*Editor, error) {
 	if err != nil {
 		return nil, err
 	}
-	n, err := node.Dial(path)
+	identity, err := certs.Load(certs.Beside(path), certs.Operator, cluster.Operator)
 	if err != nil {
 		return nil, err
 	}
+	n := peers.NewStrict(file, certs.Operator, identity) // the file's settings are written out for every machine
 	e := &Editor{File: file, path: path, out: out, network: n}
 	e.dev, _ = launch.Attach(filepath.Dir(path)) // most networks have no launcher
 	if err := e.change(ctx, &protocol.ChangeRequest{}); err != nil {
@@ -78,7 +82,8 @@ func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, 
 
 // Remove takes a node off the list, unless the network needs it.
 func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
-	if _, err := e.File.Node(name); err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
+	leaving, err := e.File.Node(name)
+	if err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
 		return err
 	}
 	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
@@ -87,6 +92,11 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 	fmt.Fprintf(e.out, "Removed %s. Its folder is no longer needed.\n", name)
 	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.Version >= e.File.Version }); len(late) > 0 {
 		fmt.Fprintf(e.out, "These nodes did not confirm that, and may accept its certificate until they hear from the others: %s.\n", strings.Join(late, ", "))
+	}
+	if force && leaving.Role == cluster.Gateway { // afterwards, so that it does not delay shutting out a stolen key
+		if _, err := e.copyFilters(ctx, name); err != nil {
+			fmt.Fprintf(e.out, "Some of the clients' filters may have a copy fewer until they are polled: %v\n", err)
+		}
 	}
 	return nil
 }
@@ -208,11 +218,14 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 			return err
 		}
 		if err := e.handOverFilters(ctx, request); err != nil {
-			return err
+			return e.repeatIfOvertaken(ctx, request, err)
 		}
 	}
+	request.Known = &protocol.Roster{Version: e.File.Version, Nodes: e.File.Nodes}
 	roster, err := ask(ctx, e, protocol.ChangeNodes, request)
-	if err != nil {
+	if rpc.CodeOf(err) == rpc.Outdated {
+		return e.repeatIfOvertaken(ctx, request, err)
+	} else if err != nil {
 		return err
 	}
 	// A change that is in effect already may have been interrupted after it saved the cluster file, and before it made the others.
@@ -220,8 +233,29 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 	if e.retired = roster.Retired; roster.Version < e.File.Version || roster.Version == e.File.Version && asksNothing {
 		return nil
 	}
-	if e.dev != nil {
-		for _, n := range e.File.Nodes { // while the launcher still knows them
+	return e.updateFiles(ctx, roster)
+}
+
+// repeatIfOvertaken begins a change again if another command has changed the list meanwhile. Otherwise it returns the failure.
+func (e *Editor) repeatIfOvertaken(ctx context.Context, request *protocol.ChangeRequest, failure error) error {
+	before := e.File.Version
+	if err := e.change(ctx, &protocol.ChangeRequest{}); err != nil || e.File.Version == before {
+		return errors.Join(failure, err)
+	}
+	return e.change(ctx, request)
+}
+
+// updateFiles takes the log's list. Commands in one folder do so in turn, and none puts an older list over a newer.
+func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error {
+	lock := flock.New(filepath.Dir(e.path), flock.SetFlag(os.O_RDONLY))
+	_ = lock.Lock() // some file systems can't lock a folder, and one command at a time needs no lock
+	defer lock.Close()
+	saved, err := cluster.Load(e.path)
+	if err != nil {
+		return err
+	}
+	if e.dev != nil && saved.Version < roster.Version {
+		for _, n := range saved.Nodes { // while the launcher still knows them
 			if !slices.ContainsFunc(roster.Nodes, func(m cluster.Node) bool { return m.Name == n.Name && m.Addr == n.Addr }) {
 				if _, err := e.dev.Do(ctx, launch.Kill, n.Name); err != nil {
 					return err
@@ -231,8 +265,10 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 	}
 	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
 	e.network.SetNodes(roster.Nodes)
-	if err := e.File.Save(e.path); err != nil {
-		return err
+	if saved.Version <= roster.Version {
+		if err := e.File.Save(e.path); err != nil {
+			return err
+		}
 	}
 	if e.dev != nil {
 		return certs.Make(certs.Beside(e.path), e.File.Nodes)
@@ -252,7 +288,7 @@ func ask[Request, Reply any](ctx context.Context, e *Editor, method *rpc.Method[
 		switch rpc.CodeOf(err) {
 		case 0:
 			return reply, nil
-		case rpc.Invalid, rpc.Denied:
+		case rpc.Invalid, rpc.Denied, rpc.Outdated:
 			return nil, fmt.Errorf("refused: %w", err)
 		}
 		time.Sleep(pollInterval)

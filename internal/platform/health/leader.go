@@ -39,7 +39,7 @@ func AwaitLeader(ctx context.Context, n *peers.Network, out io.Writer) error {
 func sequencerStates(n *peers.Network) string {
 	var text strings.Builder
 	sequencers := n.WithRole(cluster.Sequencer)
-	replies := AskAll(sequencers, protocol.Health, &protocol.None{})
+	replies, failures := askAll(sequencers, protocol.Health, &protocol.None{})
 	for _, s := range sequencers {
 		state := "does not answer"
 		if reply := replies[s.Name]; reply != nil {
@@ -47,6 +47,8 @@ func sequencerStates(n *peers.Network) string {
 			if reply.NotReady != "" {
 				state = "says: " + reply.NotReady
 			}
+		} else if err := failures[s.Name]; rpc.CodeOf(err) == rpc.OtherTerms {
+			state = "runs, but refuses this command: " + err.Error()
 		}
 		fmt.Fprintf(&text, "  %s %s\n", s.Name, state)
 	}

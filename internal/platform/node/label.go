@@ -230,3 +230,12 @@ func LogOfFolder(c Config) (uint64, error) {
 	}
 	return found.Roster.Log, nil
 }
+
+// RosterOfFolder returns the list of nodes that a stopped node last knew, or nil if its folder has no label of this network that can be read.
+func RosterOfFolder(c Config) *protocol.Roster {
+	found, err := (&Env{FS: c.FS, Dir: c.Dir, Log: c.Log}).readLabel()
+	if found == nil || err != nil || found.Genesis != c.Cluster.GenesisHash() {
+		return nil
+	}
+	return &found.Roster
+}

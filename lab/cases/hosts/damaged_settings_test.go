@@ -42,12 +42,17 @@ func (n *network) damagedCopy(marks ...string) string {
 // startWithFlippedBit starts a node that is down on a cluster file with such a bit. The others go on with the file that they have read.
 func (n *network) startWithFlippedBit(name string, marks ...string) {
 	n.T.Helper()
+	n.startOnDamagedFile(name, func(whole []byte) []byte { return flipBit(whole, marks...) })
+}
+
+func (n *network) startOnDamagedFile(name string, damage func(whole []byte) []byte) {
+	n.T.Helper()
 	path := filepath.Join(n.Dir, cluster.FileName)
 	whole, err := os.ReadFile(path)
 	if err != nil {
 		n.T.Fatal(err)
 	}
-	if err := os.WriteFile(path, flipBit(whole, marks...), 0o644); err != nil {
+	if err := os.WriteFile(path, damage(whole), 0o644); err != nil {
 		n.T.Fatal(err)
 	}
 	n.Do(launch.Start, name)

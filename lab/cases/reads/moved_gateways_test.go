@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -58,4 +59,38 @@ func TestAGatewayWithTheLastCopyOfAFilterIsRemovedOnlyByForce(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	n.Must(editor.Remove(t.Context(), "gateway-0", true))
+}
+
+func TestFiltersOutlastRemovalsThatAreForcedOrAtOnce(t *testing.T) {
+	for name, forced := range map[string]bool{"forced": true, "at once": false} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 8}})
+			c := n.client(7)
+			filters := make([]string, 300)
+			for i := range filters {
+				filters[i] = c.Call("eth_newFilter", object{"address": emitter}).Str
+			}
+			c.emit(testnet.NewAccount(), 7)
+			var commands sync.WaitGroup
+			for i, editor := range []*membership.Editor{n.editor(), n.editor(), n.editor(), n.editor(), n.editor(), n.editor()} {
+				commands.Go(func() {
+					if err := editor.Remove(t.Context(), fmt.Sprint("gateway-", i), forced); err != nil {
+						t.Error(err)
+					}
+				})
+				if forced {
+					commands.Wait()
+				}
+			}
+			commands.Wait()
+			if file, err := cluster.Load(n.ClusterFile); err != nil || len(file.WithRole(cluster.Gateway)) != 2 {
+				t.Errorf("the cluster file does not have every removal: %v", err)
+			}
+			for _, filter := range filters {
+				if events, err := c.Try("eth_getFilterChanges", filter); !slices.Equal(numbersOf(events), []int{7}) {
+					t.Fatalf("a filter gave %s and %v", events, err)
+				}
+			}
+		})
+	}
 }
