@@ -16,7 +16,7 @@ And each command updated the files, and stopped a dev network's processes, from 
 `--force` still drops a filter whose only copies are at the gateways that go, as when three forced commands run at once. That is what it is for.
 
 ## Tests
-`TestFiltersOutlastRemovalsThatAreForcedOrAtOnce`, in `lab/cases/reads`, has real processes. Each of its cases fails without its own part of the fix.
+`TestFiltersOutlastRemovalsThatAreForcedOrAtOnce`, in `lab/cases/reads`, has real processes. Both cases fail without the fix. With only the leader's refusal taken out, the simultaneous one failed in one run of two, so `TestTheLeaderRefusesARemovalWhoseHandoverWasOvertaken` shows that part alone.
 
 ## Cost
 Protocol: the field of [bug 218](bug-218-a-change-of-nodes-spreads-a-damaged-file.md). A forced removal takes effect as soon as before, but the command returns up to 30 s later if gateways hang.

@@ -19,6 +19,8 @@ A sponsor whose quota runs out stops the contract's wallets, so sponsoring is a 
 | A team that shows a signature by the deployer | The team must find the deployment and sign a message, and the gateway needs old history to check it |
 | The team whose key sent the deployment, or else the operator | Chosen. It is one call, and works for factories and CREATE2 |
 
+A sponsorship of what a factory made has since become tentative, and does fall back: [bug 146](bug-146-the-first-deployer-sponsors.md).
+
 The created addresses come from the outcome and not from the prediction, in which a factory may have given out another address.
 
 ## A share for each IP address

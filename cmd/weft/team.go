@@ -159,7 +159,8 @@ func teamSponsorCommand() *cobra.Command {
 		Use:   "sponsor NAME CONTRACT...",
 		Short: "Have a team pay for transactions to these contracts from clients without a key",
 		Long: "Have a team pay for transactions to these contracts from clients without a key, such as wallets.\n" +
-			"A team can do that itself, with weft_sponsor, for contracts that it has just deployed.",
+			"A team can do that itself, with weft_sponsor, for contracts that it has just deployed.\n" +
+			"If a factory made them, that is tentative until this command confirms it: see docs/teams.md.",
 		Args: cobra.MinimumNArgs(2),
 	}
 	stop := cmd.Flags().Bool("stop", false, "end the sponsorships instead")
@@ -187,6 +188,7 @@ func teamListCommand() *cobra.Command {
 		CallsPerSecond int64            `json:"callsPerSecond"`
 		Keys           []string         `json:"keys"`
 		Sponsored      []common.Address `json:"sponsored"`
+		Tentative      []common.Address `json:"tentative,omitempty"`
 	}
 	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, names []string) error {
 		all, err := teamadmin.List(ctx, n)
@@ -200,7 +202,7 @@ func teamListCommand() *cobra.Command {
 		}
 		var teams []listing
 		for i, team := range health.TeamsOf(all) {
-			l := listing{team, all.Teams[i].CallsPerSecond, []string{}, append([]common.Address{}, all.Teams[i].Sponsored...)}
+			l := listing{team, all.Teams[i].CallsPerSecond, []string{}, append([]common.Address{}, all.Teams[i].Sponsored...), all.Teams[i].Tentative}
 			for _, digest := range all.Teams[i].Keys {
 				l.Keys = append(l.Keys, teamadmin.KeyID(digest))
 			}

@@ -19,6 +19,7 @@ type charges struct {
 	clearable map[common.Address]int64
 	byIP      map[string]protocol.IPUsage
 	created   []common.Address
+	indirect  []common.Address
 
 	gasPerSecond int64
 }
@@ -75,7 +76,9 @@ func (c *charges) take(room int) (used protocol.TeamUsage, left int) {
 	}
 	n := min(room, len(c.created))
 	used.Created, c.created = c.created[:n:n], c.created[n:]
-	return used, room - n
+	k := min(room-n, len(c.indirect))
+	used.Indirect, c.indirect = c.indirect[:k:k], c.indirect[k:]
+	return used, room - n - k
 }
 
 // takeUnsent returns the charges for one report. Any that do not fit wait for the next, behind those of other teams.

@@ -71,7 +71,7 @@ func (m *Meter) configure(settings protocol.Team) *team {
 	} else {
 		t.calls.SetLimit(rate.Inf)
 	}
-	m.setSponsored(t, settings.Sponsored)
+	m.setSponsored(t, settings.Sponsored, settings.Tentative)
 	t.Team = settings
 	t.gas.reset(t.gas.debt, t.Quota, t.gas.drainedAt)
 	return t

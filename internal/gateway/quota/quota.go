@@ -8,6 +8,7 @@
 //
 // A client with a key pays from its team's quota. One without pays from that of the
 // team that sponsors the contract which it calls, or else from the anonymous team's.
+// That also takes what a tentative sponsor refuses.
 // Such clients share a quota by the rule of package share: an IP address may take
 // more only while it holds less than is free. The rule for gas is in gas.go, and for state in state.go.
 //
@@ -48,12 +49,16 @@ type Meter struct {
 	keys     map[common.Hash]key
 	sponsors map[common.Address]*team // by contract
 	unsent   []*team                  // those with charges to report
+	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
+	fellBack map[*evm.Tx]bool
 }
 
 type team struct {
 	protocol.Team
 	calls   *rate.Limiter
 	changes *rate.Limiter // of what it sponsors; nil until the first
+
+	tentative map[common.Address]bool // indexes Team.Tentative
 
 	// These count the unsent charges too.
 	total     protocol.Usage
@@ -81,7 +86,7 @@ type payer struct {
 func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
 		now: time.Now, loaded: make(chan struct{}), gateways: 1,
-		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
+		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{}, fellBack: map[*evm.Tx]bool{},
 	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
 	return m
@@ -102,11 +107,12 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	deposit, now := expected.deposit(), m.now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.payerOf(client, to)
-	m.list(p.team)
-	p.gas.drain(p.Quota, now)
-	if refusal := p.check(expected); refusal != nil {
-		p.count(protocol.Usage{Refused: 1})
+	first := m.payerOf(client, to)
+	p, refusal := m.choose(first, to, func(p payer) *protocol.Refusal {
+		p.gas.drain(p.Quota, now)
+		return p.check(expected)
+	})
+	if refusal != nil {
 		return nil, refusal
 	}
 	staked, ok := p.putAtStake(expected.signedGas, m.gateways, now)
@@ -114,9 +120,12 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		return nil, protocol.Postponed
 	}
 	p.add(deposit)
+	if delete(m.fellBack, expected.tx); p != first {
+		m.fellBack[expected.tx] = true
+	}
 	return func(o *entry.Outcome) {
 		if o != nil && o.Verdict == 0 {
-			m.settle(p, staked, use{}, use{})
+			m.settle(p, staked, use{tx: expected.tx}, use{})
 		} else {
 			m.settle(p, staked, deposit, actualUse(o))
 		}
@@ -131,10 +140,12 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.payerOf(client, tx.To)
-	m.list(p.team)
-	if refusal := p.checkAddition(more.StateBytes, more.Deploys); refusal != nil {
-		p.count(protocol.Usage{Refused: 1})
+	first := m.payerOf(client, tx.To)
+	if m.fellBack[tx] {
+		first.team = m.teams[cluster.Anonymous]
+	}
+	p, refusal := m.choose(first, tx.To, func(p payer) *protocol.Refusal { return p.checkAddition(more.StateBytes, more.Deploys) })
+	if refusal != nil {
 		return spare, nil, refusal
 	}
 	spare = protocol.Addition{StateBytes: more.StateBytes, Deploys: p.Quota.Deploy}
@@ -160,9 +171,32 @@ func (m *Meter) settle(p payer, staked wager, deposit, actual use) {
 	if actual.gas > 0 {
 		p.count(protocol.Usage{Transactions: 1})
 	}
-	if p.ip == "" {
-		p.unsent.created = append(p.unsent.created, actual.growth.Created...)
+	delete(m.fellBack, deposit.tx)
+	if p.ip != "" {
+		return
 	}
+	for _, contract := range actual.growth.Created {
+		if deposit.isIndirect(contract) {
+			p.unsent.indirect = append(p.unsent.indirect, contract)
+		} else {
+			p.unsent.created = append(p.unsent.created, contract)
+		}
+	}
+}
+
+// choose returns the payer that passes a check, or counts a refusal. A wallet that would pass without a sponsor also passes with a tentative one.
+func (m *Meter) choose(p payer, to *common.Address, check func(payer) *protocol.Refusal) (payer, *protocol.Refusal) {
+	refusal := check(p)
+	if refusal != nil && p.ip != "" && to != nil && p.tentative[*to] {
+		anonymous := payer{m.teams[cluster.Anonymous], p.ip}
+		if second := check(anonymous); second == nil || second.Retry && !refusal.Retry {
+			p, refusal = anonymous, second
+		}
+	}
+	if m.list(p.team); refusal != nil {
+		p.count(protocol.Usage{Refused: 1})
+	}
+	return p, refusal
 }
 
 func (m *Meter) payerOf(client string, to *common.Address) payer {

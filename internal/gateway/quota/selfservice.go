@@ -109,7 +109,11 @@ func (m *Meter) allowChange(client string) error {
 }
 
 // setSponsored puts a team's new list of contracts in force.
-func (m *Meter) setSponsored(t *team, contracts []common.Address) {
+func (m *Meter) setSponsored(t *team, contracts, tentative []common.Address) {
+	t.tentative = make(map[common.Address]bool, len(tentative))
+	for _, contract := range tentative {
+		t.tentative[contract] = true
+	}
 	for _, contract := range t.Sponsored {
 		if m.sponsors[contract] == t { // its next sponsor may have come earlier in the same reply
 			delete(m.sponsors, contract)

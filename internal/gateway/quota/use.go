@@ -3,6 +3,9 @@ package quota
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -17,10 +20,17 @@ type use struct {
 	// Only a prediction has these, which hold whatever the state:
 	signedGas int64
 	mayDeploy bool
+	tx        *evm.Tx
 }
 
 func predictedUse(tx *evm.Tx, r *evm.Result) use {
-	return use{gas: int64(r.GasUsed), growth: r.Growth(), signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data)}
+	return use{gas: int64(r.GasUsed), growth: r.Growth(), signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data), tx: tx}
+}
+
+// isIndirect reports whether somebody who lacks the sender's key might have created a contract that the predicted transaction has.
+// Even a creation's init code may call a public factory.
+func (u use) isIndirect(created common.Address) bool {
+	return u.tx != nil && (u.tx.To != nil || created != crypto.CreateAddress(u.tx.From, u.tx.Nonce) || evm.IsUnprotected(u.tx.Raw))
 }
 
 // actualUse measures what really ran. A void attempt takes nothing.

@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0045, za0046 := range z.StateByIP {
-		o = msgp.AppendString(o, za0045)
-		o = msgp.AppendInt64(o, za0046)
+	for za0047, za0048 := range z.StateByIP {
+		o = msgp.AppendString(o, za0047)
+		o = msgp.AppendInt64(o, za0048)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0046 int64
+		var za0048 int64
 		zb0002--
-		var za0045 string
-		za0045, bts, err = msgp.ReadStringBytes(bts)
+		var za0047 string
+		za0047, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0046, bts, err = msgp.ReadInt64Bytes(bts)
+		za0048, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0045)
+			err = msgp.WrapError(err, "StateByIP", za0047)
 			return
 		}
-		z.StateByIP[za0045] = za0046
+		z.StateByIP[za0047] = za0048
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0045, za0046 := range z.StateByIP {
-			_ = za0046
-			s += msgp.StringPrefixSize + len(za0045) + msgp.Int64Size
+		for za0047, za0048 := range z.StateByIP {
+			_ = za0048
+			s += msgp.StringPrefixSize + len(za0047) + msgp.Int64Size
 		}
 	}
 	return
@@ -14726,9 +14726,9 @@ func (z Tally) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Team) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Quota"
 	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
@@ -14751,6 +14751,12 @@ func (z *Team) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sponsored)))
 	for za0003 := range z.Sponsored {
 		o = msgp.AppendBytes(o, (z.Sponsored[za0003])[:])
+	}
+	// string "Tentative"
+	o = append(o, 0xa9, 0x54, 0x65, 0x6e, 0x74, 0x61, 0x74, 0x69, 0x76, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tentative)))
+	for za0005 := range z.Tentative {
+		o = msgp.AppendBytes(o, (z.Tentative[za0005])[:])
 	}
 	return
 }
@@ -14829,6 +14835,25 @@ func (z *Team) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Tentative":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tentative")
+				return
+			}
+			if cap(z.Tentative) >= int(zb0004) {
+				z.Tentative = (z.Tentative)[:zb0004]
+			} else {
+				z.Tentative = make([]common.Address, zb0004)
+			}
+			for za0005 := range z.Tentative {
+				bts, err = msgp.ReadExactBytes(bts, (z.Tentative[za0005])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Tentative", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14843,7 +14868,7 @@ func (z *Team) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Team) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + z.Quota.Msgsize() + 15 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Sponsored) * (20 * (msgp.ByteSize)))
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + z.Quota.Msgsize() + 15 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Sponsored) * (20 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Tentative) * (20 * (msgp.ByteSize)))
 	return
 }
 
@@ -15182,8 +15207,8 @@ func (z TeamChanged) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Team)
 	o, err = z.Usage.MarshalMsg(o)
 	if err != nil {
@@ -15211,6 +15236,10 @@ func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
 	}
 	o = msgp.AppendInt64(o, z.GasPerSecond)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Indirect)))
+	for za0005 := range z.Indirect {
+		o = msgp.AppendBytes(o, (z.Indirect[za0005])[:])
+	}
 	return
 }
 
@@ -15222,78 +15251,122 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Team, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Team")
-		return
-	}
-	bts, err = z.Usage.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Usage")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clearable")
-		return
-	}
-	if cap(z.Clearable) >= int(zb0002) {
-		z.Clearable = (z.Clearable)[:zb0002]
-	} else {
-		z.Clearable = make([]entry.ContractBytes, zb0002)
-	}
-	for za0001 := range z.Clearable {
-		bts, err = z.Clearable[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Team, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Clearable", za0001)
+			err = msgp.WrapError(err, "Team")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ByIP")
-		return
-	}
-	if cap(z.ByIP) >= int(zb0003) {
-		z.ByIP = (z.ByIP)[:zb0003]
-	} else {
-		z.ByIP = make([]IPUsage, zb0003)
-	}
-	for za0002 := range z.ByIP {
-		bts, err = z.ByIP[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Usage.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0002)
+			err = msgp.WrapError(err, "Usage")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Created")
-		return
-	}
-	if cap(z.Created) >= int(zb0004) {
-		z.Created = (z.Created)[:zb0004]
-	} else {
-		z.Created = make([]common.Address, zb0004)
-	}
-	for za0003 := range z.Created {
-		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Created", za0003)
+			err = msgp.WrapError(err, "Clearable")
 			return
 		}
-	}
-	z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GasPerSecond")
-		return
+		if cap(z.Clearable) >= int(zb0002) {
+			z.Clearable = (z.Clearable)[:zb0002]
+		} else {
+			z.Clearable = make([]entry.ContractBytes, zb0002)
+		}
+		for za0001 := range z.Clearable {
+			bts, err = z.Clearable[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clearable", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP")
+			return
+		}
+		if cap(z.ByIP) >= int(zb0003) {
+			z.ByIP = (z.ByIP)[:zb0003]
+		} else {
+			z.ByIP = make([]IPUsage, zb0003)
+		}
+		for za0002 := range z.ByIP {
+			bts, err = z.ByIP[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ByIP", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		if cap(z.Created) >= int(zb0004) {
+			z.Created = (z.Created)[:zb0004]
+		} else {
+			z.Created = make([]common.Address, zb0004)
+		}
+		for za0003 := range z.Created {
+			bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Created", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasPerSecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indirect")
+			return
+		}
+		if cap(z.Indirect) >= int(zb0005) {
+			z.Indirect = (z.Indirect)[:zb0005]
+		} else {
+			z.Indirect = make([]common.Address, zb0005)
+		}
+		for za0005 := range z.Indirect {
+			bts, err = msgp.ReadExactBytes(bts, (z.Indirect[za0005])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Indirect", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -15309,7 +15382,7 @@ func (z *TeamUsage) Msgsize() (s int) {
 	for za0002 := range z.ByIP {
 		s += z.ByIP[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize)))
 	return
 }
 

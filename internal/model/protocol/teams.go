@@ -11,7 +11,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple TeamChanged Usage TeamUsage IPUsage Account
+//msgp:tuple TeamChanged Usage IPUsage Account
+//msgp:vartuple TeamUsage
 
 // Only the leader answers these.
 var (
@@ -35,6 +36,9 @@ type Team struct {
 	Keys           []common.Hash // the SHA-256 of each API key
 	// Sponsored are the contracts whose transactions it pays for, if their clients show no key.
 	Sponsored []common.Address
+	// Tentative are those of Sponsored that it took on itself, having created them only indirectly: see TeamUsage.
+	// They may be somebody else's, so what its quota refuses of their transactions falls to the anonymous team.
+	Tentative []common.Address
 }
 
 // KeyDigest is all that the network keeps of an API key.
@@ -112,10 +116,12 @@ type TeamUsage struct {
 	Usage     Usage
 	Clearable []entry.ContractBytes
 	ByIP      []IPUsage
-	// Created are the contracts that transactions with the team's own keys created.
+	// Created are the contracts that transactions with the team's own keys created, but for those in Indirect.
 	Created []common.Address
 	// GasPerSecond is the highest quota under which any of the gas was taken, or 0 if there is no gas. See OwedAt.
 	GasPerSecond int64
+	// Indirect are those that came from a factory, or from a transaction that is valid on any chain. Anybody might have got there first.
+	Indirect []common.Address
 }
 
 // An IPUsage is what the clients at one IP address took, without a key, of a quota that they share with others.

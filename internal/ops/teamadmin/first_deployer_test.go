@@ -3,17 +3,16 @@ package teamadmin_test
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // Anybody can call the factory, and the address of its contract is known beforehand.
 func TestTheFirstToCallAFactoryCannotStopItsContractsWallets(t *testing.T) {
-	known.Bug(t, 146)
 	n := start(t)
 	dapp, rival := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "dapp"})), n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "rival"}))
 	code := program.New().Create2(setter, 0).Op(vm.STOP).Bytes()
@@ -22,8 +21,12 @@ func TestTheFirstToCallAFactoryCannotStopItsContractsWallets(t *testing.T) {
 
 	n.runs(rival, sign(newSender(), 0, &factory, nil))
 	if err := rival.Call(nil, "weft_sponsor", contract); err != nil {
-		t.Log(err)
+		t.Fatal(err)
 	}
 	n.change(protocol.TeamChange{Name: "rival", GasPerSecond: new(int64(0))}) // as if it had used its quota up
-	n.runs(n.dial("http", 0, ""), sign(newSender(), 0, &contract, nil))
+	wallet := n.dial("http", 0, "")
+	n.runs(wallet, sign(newSender(), 0, &contract, nil))
+
+	n.change(protocol.TeamChange{Name: "rival", Sponsor: []common.Address{contract}}) // the operator says that it is this team's after all
+	n.refuses(wallet, sign(newSender(), 0, &contract, nil), "this contract's sponsor")
 }

@@ -21,10 +21,14 @@ const (
 //
 // A sponsor whose quota runs out stops a contract's keyless users. So a contract has one sponsor,
 // and a team can't become that of somebody else's contract unless the operator says so.
+// Where it can't be told whose a contract is, the sponsorship is tentative and stops nobody, until the operator confirms it.
 func (r *Registry) editSponsored(t *record, c *protocol.TeamChange) error {
 	name := t.Team.Name
 	sponsored := slices.Clone(t.Team.Sponsored)
 	sponsored = slices.DeleteFunc(sponsored, func(address common.Address) bool { return slices.Contains(c.Unsponsor, address) })
+	tentative := slices.DeleteFunc(slices.Clone(t.Team.Tentative), func(address common.Address) bool {
+		return slices.Contains(c.Unsponsor, address) || !c.ByTeam && slices.Contains(c.Sponsor, address)
+	})
 	for _, address := range c.Sponsor {
 		sponsor, taken := r.sponsors[address]
 		takenByAnother := taken && sponsor != name
@@ -33,7 +37,7 @@ func (r *Registry) editSponsored(t *record, c *protocol.TeamChange) error {
 			continue
 		case name == cluster.Anonymous:
 			return errors.New("the anonymous team pays for every contract that has no sponsor already")
-		case c.ByTeam && !slices.Contains(t.Created, address):
+		case c.ByTeam && !slices.Contains(t.Created, address) && !slices.Contains(t.Indirect, address):
 			return fmt.Errorf("%s is not among the last %d contracts that were deployed with team %s's keys: ask the operator to add it", address, rememberedCreations, name)
 		case c.ByTeam && takenByAnother:
 			return fmt.Errorf("another team sponsors %s: ask the operator", address)
@@ -44,9 +48,11 @@ func (r *Registry) editSponsored(t *record, c *protocol.TeamChange) error {
 		case len(r.sponsors)-len(t.Team.Sponsored)+len(sponsored) >= maxSponsored:
 			return fmt.Errorf("a network has at most %d sponsored contracts", maxSponsored)
 		}
-		sponsored = append(sponsored, address)
+		if sponsored = append(sponsored, address); c.ByTeam && !slices.Contains(t.Created, address) {
+			tentative = append(tentative, address)
+		}
 	}
-	t.Team.Sponsored = sponsored
+	t.Team.Sponsored, t.Team.Tentative = sponsored, tentative
 	return nil
 }
 
@@ -60,9 +66,11 @@ func (r *Registry) indexSponsored(before []common.Address, team *protocol.Team) 
 	}
 }
 
-func (t *record) noteCreated(created []common.Address) {
-	if len(created) > 0 {
-		all := slices.Concat(t.Created, created)
-		t.Created = slices.Clone(all[max(len(all)-rememberedCreations, 0):])
+// withLatest returns the last rememberedCreations of two lists, and edits neither.
+func withLatest(earlier, created []common.Address) []common.Address {
+	if len(created) == 0 {
+		return earlier
 	}
+	all := slices.Concat(earlier, created)
+	return slices.Clone(all[max(len(all)-rememberedCreations, 0):])
 }

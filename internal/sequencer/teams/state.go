@@ -7,7 +7,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple record lastReport contract holder
+//msgp:tuple lastReport contract holder
+//msgp:vartuple record
 //msgp:replace common.Address with:[20]byte
 
 // A State is a registry as a snapshot stores it.
@@ -31,6 +32,8 @@ type record struct {
 	AtMs              int64 // the fields below are as of this time
 	GasDebt           protocol.GasDebt
 	Current, Previous protocol.Usage // by period; they leave out clearable state
+
+	Indirect []common.Address // like Created; see protocol.TeamUsage
 }
 
 type lastReport struct{ Life, Number uint64 }

@@ -17,30 +17,30 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Teams"
 	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
-	for za0003 := range z.Teams {
-		o, err = z.Teams[za0003].MarshalMsg(o)
+	for za0004 := range z.Teams {
+		o, err = z.Teams[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Teams", za0003)
+			err = msgp.WrapError(err, "Teams", za0004)
 			return
 		}
 	}
 	// string "Reports"
 	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Reports)))
-	for za0004, za0005 := range z.Reports {
-		o = msgp.AppendString(o, za0004)
+	for za0005, za0006 := range z.Reports {
+		o = msgp.AppendString(o, za0005)
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, za0005.Life)
-		o = msgp.AppendUint64(o, za0005.Number)
+		o = msgp.AppendUint64(o, za0006.Life)
+		o = msgp.AppendUint64(o, za0006.Number)
 	}
 	// string "Contracts"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
-	for za0006 := range z.Contracts {
-		o, err = z.Contracts[za0006].MarshalMsg(o)
+	for za0007 := range z.Contracts {
+		o, err = z.Contracts[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Contracts", za0006)
+			err = msgp.WrapError(err, "Contracts", za0007)
 			return
 		}
 	}
@@ -86,10 +86,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Teams = make([]record, zb0002)
 			}
-			for za0003 := range z.Teams {
-				bts, err = z.Teams[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Teams {
+				bts, err = z.Teams[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Teams", za0003)
+					err = msgp.WrapError(err, "Teams", za0004)
 					return
 				}
 			}
@@ -106,10 +106,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				clear(z.Reports)
 			}
 			for zb0003 > 0 {
-				var za0005 lastReport
+				var za0006 lastReport
 				zb0003--
-				var za0004 string
-				za0004, bts, err = msgp.ReadStringBytes(bts)
+				var za0005 string
+				za0005, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reports")
 					return
@@ -117,24 +117,24 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0004 uint32
 				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0004)
+					err = msgp.WrapError(err, "Reports", za0005)
 					return
 				}
 				if zb0004 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 					return
 				}
-				za0005.Life, bts, err = msgp.ReadUint64Bytes(bts)
+				za0006.Life, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0004, "Life")
+					err = msgp.WrapError(err, "Reports", za0005, "Life")
 					return
 				}
-				za0005.Number, bts, err = msgp.ReadUint64Bytes(bts)
+				za0006.Number, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0004, "Number")
+					err = msgp.WrapError(err, "Reports", za0005, "Number")
 					return
 				}
-				z.Reports[za0004] = za0005
+				z.Reports[za0005] = za0006
 			}
 		case "Contracts":
 			var zb0005 uint32
@@ -148,10 +148,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Contracts = make([]contract, zb0005)
 			}
-			for za0006 := range z.Contracts {
-				bts, err = z.Contracts[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Contracts {
+				bts, err = z.Contracts[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Contracts", za0006)
+					err = msgp.WrapError(err, "Contracts", za0007)
 					return
 				}
 			}
@@ -176,19 +176,19 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
 	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Teams {
-		s += z.Teams[za0003].Msgsize()
+	for za0004 := range z.Teams {
+		s += z.Teams[za0004].Msgsize()
 	}
 	s += 8 + msgp.MapHeaderSize
 	if z.Reports != nil {
-		for za0004, za0005 := range z.Reports {
-			_ = za0005
-			s += msgp.StringPrefixSize + len(za0004) + 1 + msgp.Uint64Size + msgp.Uint64Size
+		for za0005, za0006 := range z.Reports {
+			_ = za0006
+			s += msgp.StringPrefixSize + len(za0005) + 1 + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0006 := range z.Contracts {
-		s += z.Contracts[za0006].Msgsize()
+	for za0007 := range z.Contracts {
+		s += z.Contracts[za0007].Msgsize()
 	}
 	s += 9 + msgp.IntSize
 	return
@@ -357,8 +357,8 @@ func (z lastReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Team.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Team")
@@ -397,6 +397,10 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Previous")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Indirect)))
+	for za0005 := range z.Indirect {
+		o = msgp.AppendBytes(o, (z.Indirect[za0005])[:])
+	}
 	return
 }
 
@@ -408,101 +412,160 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = z.Team.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Team")
-		return
-	}
-	z.Changed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Changed")
-		return
-	}
-	z.Charged, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Charged")
-		return
-	}
-	bts, err = z.Total.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Total")
-		return
-	}
-	z.Holdings, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holdings")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StateByIP")
-		return
-	}
-	if z.StateByIP == nil {
-		z.StateByIP = make(map[string]int64, zb0002)
-	} else if len(z.StateByIP) > 0 {
-		clear(z.StateByIP)
-	}
-	var field []byte
-	_ = field
-	for zb0002 > 0 {
-		var za0002 int64
-		zb0002--
-		var za0001 string
-		za0001, bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Team.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Team")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Changed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Charged, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Total.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Total")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Holdings, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holdings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if z.StateByIP == nil {
+			z.StateByIP = make(map[string]int64, zb0002)
+		} else if len(z.StateByIP) > 0 {
+			clear(z.StateByIP)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 int64
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StateByIP")
+				return
+			}
+			za0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StateByIP", za0001)
+				return
+			}
+			z.StateByIP[za0001] = za0002
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0001)
+			err = msgp.WrapError(err, "Created")
 			return
 		}
-		z.StateByIP[za0001] = za0002
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Created")
-		return
-	}
-	if cap(z.Created) >= int(zb0003) {
-		z.Created = (z.Created)[:zb0003]
-	} else {
-		z.Created = make([]common.Address, zb0003)
-	}
-	for za0003 := range z.Created {
-		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+		if cap(z.Created) >= int(zb0003) {
+			z.Created = (z.Created)[:zb0003]
+		} else {
+			z.Created = make([]common.Address, zb0003)
+		}
+		for za0003 := range z.Created {
+			bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Created", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Created", za0003)
+			err = msgp.WrapError(err, "AtMs")
 			return
 		}
-	}
-	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AtMs")
-		return
-	}
-	bts, err = z.GasDebt.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GasDebt")
-		return
-	}
-	bts, err = z.Current.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Current")
-		return
-	}
-	bts, err = z.Previous.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Previous")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.GasDebt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasDebt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Current.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Current")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Previous.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indirect")
+			return
+		}
+		if cap(z.Indirect) >= int(zb0004) {
+			z.Indirect = (z.Indirect)[:zb0004]
+		} else {
+			z.Indirect = make([]common.Address, zb0004)
+		}
+		for za0005 := range z.Indirect {
+			bts, err = msgp.ReadExactBytes(bts, (z.Indirect[za0005])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Indirect", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -517,6 +580,6 @@ func (z *record) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
 		}
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + z.GasDebt.Msgsize() + z.Current.Msgsize() + z.Previous.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + z.GasDebt.Msgsize() + z.Current.Msgsize() + z.Previous.Msgsize() + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize)))
 	return
 }

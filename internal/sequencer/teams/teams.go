@@ -191,7 +191,7 @@ func (t *record) charge(used *protocol.TeamUsage, clockMs int64) {
 	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
 	t.Total.Add(sum)
 	t.Current.Add(sum)
-	t.noteCreated(used.Created)
+	t.Created, t.Indirect = withLatest(t.Created, used.Created), withLatest(t.Indirect, used.Indirect)
 }
 
 // advance brings the parts that depend on time up to date. Afterwards GasDebt shares no memory, and may be changed.

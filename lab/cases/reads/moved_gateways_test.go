@@ -10,9 +10,12 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -92,5 +95,14 @@ func TestFiltersOutlastRemovalsThatAreForcedOrAtOnce(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheLeaderRefusesARemovalWhoseHandoverWasOvertaken(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 3}})
+	request := &protocol.ChangeRequest{Remove: "gateway-1", Known: &protocol.Roster{Nodes: n.File.Nodes}}
+	n.Must(n.editor().Remove(t.Context(), "gateway-0", false))
+	if _, _, err := peers.AskLeader(t.Context(), n.Operator, protocol.ChangeNodes, request); rpc.CodeOf(err) != rpc.Outdated {
+		t.Errorf("got %v", err)
 	}
 }
