@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 const recoverHelp = `Begin to bring back a whole network, after most of its sequencers have lost their disks.
@@ -93,7 +94,7 @@ const unfinishedFile = "unfinished-recovery"
 
 // writeRecovered writes what "weft init" would, but for the right to found a log: the sequencers are restored instead.
 func writeRecovered(path, unfinished string, file *cluster.File) error {
-	if err := os.WriteFile(unfinished, nil, 0o600); err != nil {
+	if err := durable.WriteFile(unfinished, nil, 0o600); err != nil {
 		return err
 	}
 	if err := file.Save(path); err != nil {
@@ -102,7 +103,7 @@ func writeRecovered(path, unfinished string, file *cluster.File) error {
 	if err := deploy.Refresh(path); err != nil {
 		return err
 	}
-	return os.Remove(unfinished)
+	return durable.Remove(unfinished)
 }
 
 // placeAgain lays out as many nodes of each role on other machines.

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
 )
 
@@ -55,7 +56,7 @@ func (b *notebook) open(env *node.Env, empty bool) error {
 			return err
 		}
 	}
-	if err := os.Remove(token); err != nil {
+	if err := durable.Remove(token); err != nil {
 		return fmt.Errorf("the token that lets this sequencer found a log must be used up, so its folder must be writable: %w", err)
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // FileName is the cluster file's usual name.
@@ -52,15 +53,7 @@ func (f *File) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	draft, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(append(data, '\n'))
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
+	return durable.WriteFile(path, append(data, '\n'), 0o666)
 }
 
 // Node returns the named node.

@@ -1,8 +1,9 @@
 package cluster
 
 import (
-	"os"
 	"path/filepath"
+
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // FoundingFolder lies beside a new network's cluster file. It has a file for each sequencer, which that uses up at its first start.
@@ -20,10 +21,10 @@ func AllowFounding(dir string, nodes []Node) error {
 		if n.Role != Sequencer {
 			continue
 		}
-		if err := os.MkdirAll(filepath.Join(dir, FoundingFolder), 0o700); err != nil {
+		if err := durable.MkdirAll(filepath.Join(dir, FoundingFolder), 0o700); err != nil {
 			return err
 		}
-		if err := os.WriteFile(FoundingToken(dir, n.Name), nil, 0o600); err != nil {
+		if err := durable.WriteFile(FoundingToken(dir, n.Name), nil, 0o600); err != nil {
 			return err
 		}
 	}

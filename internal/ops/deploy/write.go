@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 //go:embed weft@.service
@@ -63,7 +64,7 @@ func Prepare(dir string, file *cluster.File) error {
 	if _, err := os.Stat(path); err == nil {
 		return fmt.Errorf("%s exists, and may be a live network's: choose another folder", path)
 	}
-	return errors.Join(file.Validate(), os.MkdirAll(dir, 0o700))
+	return errors.Join(file.Validate(), durable.MkdirAll(dir, 0o700))
 }
 
 // Refresh brings the files beside a cluster file up to date with it.
@@ -109,10 +110,10 @@ func writeMachine(from, to string, nodes []cluster.Node) error {
 	}
 	target += "\n[Install]\nWantedBy=multi-user.target\n"
 	err := errors.Join(
-		os.MkdirAll(filepath.Join(to, "certs"), 0o700),
-		os.MkdirAll(filepath.Join(to, "systemd"), 0o755),
-		os.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
-		os.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
+		durable.MkdirAll(filepath.Join(to, "certs"), 0o700),
+		durable.MkdirAll(filepath.Join(to, "systemd"), 0o755),
+		durable.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
+		durable.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
 	)
 	for _, name := range copies {
 		if err != nil {
@@ -120,7 +121,7 @@ func writeMachine(from, to string, nodes []cluster.Node) error {
 		}
 		var data []byte
 		if data, err = os.ReadFile(filepath.Join(from, name)); err == nil {
-			err = os.WriteFile(filepath.Join(to, name), data, 0o600)
+			err = durable.WriteFile(filepath.Join(to, name), data, 0o600)
 		}
 	}
 	return err
@@ -142,5 +143,5 @@ func writeTargets(path string, nodes []cluster.Node) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o644)
+	return durable.WriteFile(path, data, 0o644)
 }

@@ -27,16 +27,21 @@ const giveUpCallTime = 2 * time.Second
 
 // GiveUp has the sequencers that wait to hear from the named ones go on without them. It needs no leader, and returns once there is one.
 func GiveUp(ctx context.Context, path string, names []string, out io.Writer) error {
+	file, err := cluster.Load(path)
+	if err != nil {
+		return err
+	}
 	network, err := node.Dial(path)
 	if err != nil {
 		return err
 	}
 	defer network.Close()
+	useNewestList(network, file.Version)
 	sequencers := network.WithRole(cluster.Sequencer)
 	answers := health.AskAll(sequencers, protocol.Health, &protocol.None{})
 	for _, name := range names {
 		if m := network.Member(name); m == nil || m.Role != cluster.Sequencer {
-			return fmt.Errorf("%s has no sequencer %q", path, name)
+			return fmt.Errorf("the network of %s has no sequencer %q", path, name)
 		} else if answers[name] != nil {
 			return fmt.Errorf("%s is running, so it is not gone: nothing was changed", name)
 		}
@@ -79,4 +84,18 @@ func GiveUp(ctx context.Context, path string, names []string, out io.Writer) err
 	}
 	fmt.Fprintf(out, "The log goes on. Now use \"weft node replace\" or \"weft node remove\" on %s.\n", strings.Join(names, " and "))
 	return nil
+}
+
+// useNewestList takes the newest list of nodes that any sequencer has. The file's may be behind, and no leader can say.
+func useNewestList(network *peers.Network, version uint64) {
+	newest := &protocol.Roster{Version: version}
+	for _, roster := range health.AskAll(network.WithRole(cluster.Sequencer), protocol.WatchRoster, &protocol.Roster{Version: version}) {
+		if roster.Version > newest.Version {
+			newest = roster
+		}
+	}
+	if newest.Version > version {
+		network.SetNodes(newest.Nodes)
+		useNewestList(network, newest.Version) // it may have other sequencers
+	}
 }

@@ -160,11 +160,11 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, machi
 // locate fills in the addresses that a node lacks.
 func (e *Editor) locate(n *cluster.Node, machine string, request *protocol.ChangeRequest) (err error) {
 	listed, _ := e.File.Node(n.Name)
-	if request.Remove == n.Name {
-		listed = cluster.Node{}
-	}
 	if machine == "" {
 		machine = n.Machine()
+	}
+	if request.Remove == n.Name && machine != listed.Machine() { // one that is there already keeps the addresses that are not given
+		listed = cluster.Node{}
 	}
 	addrs := []*string{&n.Addr, &n.Ops}
 	if n.Role == cluster.Gateway {

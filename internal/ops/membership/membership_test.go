@@ -339,3 +339,19 @@ func TestAnAddedNodesPortsStayReservedWhileItIsDown(t *testing.T) {
 		t.Errorf("another network was given %s", relay.Addr)
 	}
 }
+
+// The command waits for the node, and so is easily interrupted. By then the node may serve at its new addresses.
+func TestARepeatedMoveKeepsTheAddressesThatItChose(t *testing.T) {
+	e := &Editor{File: &cluster.File{Nodes: []cluster.Node{
+		{Name: "sequencer-0", Role: cluster.Sequencer, Addr: "a:7100", Ops: "a:7101"},
+		{Name: "gateway-0", Role: cluster.Gateway, Addr: "a:7102", Ops: "a:7103", RPC: "a:8545"},
+	}}}
+	want := cluster.Node{Name: "gateway-0", Role: cluster.Gateway, Addr: "b:7100", Ops: "b:7101", RPC: "b:8545"}
+	for range 2 {
+		request := &protocol.ChangeRequest{Remove: want.Name, Add: []cluster.Node{{Name: want.Name, Role: want.Role}}}
+		if err := e.locate(&request.Add[0], "b", request); err != nil || request.Add[0] != want {
+			t.Fatalf("got %+v and %v", request.Add[0], err)
+		}
+		e.File.Nodes[1] = want
+	}
+}

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 const (
@@ -44,7 +45,7 @@ func Files(name string) []string { return []string{authority + ".crt", name + ".
 // Make fills dir with whatever it lacks of the authority's, the operator's and
 // the nodes' certificates. It replaces none.
 func Make(dir string, nodes []cluster.Node) (err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	if !exists(dir, authority) {
@@ -181,16 +182,12 @@ func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate)
 	if err != nil {
 		return err
 	}
-	// The certificate comes last: it is what says that the pair exists.
 	base := filepath.Join(dir, name)
-	if err := os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
+	if err := durable.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
 		return err
 	}
 	// The certificate comes last, and whole: once it is there, Make leaves the pair alone.
-	if err := os.WriteFile(base+".crt.new", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(base+".crt.new", base+".crt")
+	return durable.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644)
 }
 
 func loadPair(dir, name string) (tls.Certificate, error) {
@@ -198,7 +195,11 @@ func loadPair(dir, name string) (tls.Certificate, error) {
 	return tls.LoadX509KeyPair(base+".crt", base+".key")
 }
 
+// exists takes an empty certificate for none, unless it is the authority's: a new one would be of no use to a network that runs.
 func exists(dir, name string) bool {
-	_, err := os.Stat(filepath.Join(dir, name+".crt"))
-	return !errors.Is(err, fs.ErrNotExist)
+	info, err := os.Stat(filepath.Join(dir, name+".crt"))
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return info.Size() > 0 || name == authority
 }

@@ -210,3 +210,22 @@ func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
 	saved.bump(n, 1)
 	saved.check(n, 0)
 }
+
+// The command that added it was killed before it had saved the cluster file.
+func TestGivingUpASequencerThatTheClusterFileLacks(t *testing.T) {
+	n := start(t, devnet.Config{Shape: tiny})
+	var saved savedCalls
+	saved.bump(n, 2)
+	n.addAbsent("sequencer-3")
+	n.Must(n.File.Save(n.ClusterFile))
+	saved.bump(n, 1)
+	n.powerOff("role:sequencer")
+	n.Do(launch.Start, "role:sequencer")
+	for _, name := range n.Role(cluster.Sequencer) {
+		n.waitsFor(name, "sequencer-3")
+	}
+	n.refuses("no sequencer", "node", "give-up", "sequencer-4")
+	n.Operate("node", "give-up", "sequencer-3")
+	saved.bump(n, 1)
+	saved.check(n, 0)
+}

@@ -1,0 +1,59 @@
+// Package durable changes the files that lie outside a node's folder: the cluster file, the certificates and what goes with them.
+// Once one of its functions has returned, a loss of power does not undo it.
+package durable
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces a file, all or nothing.
+func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
+		return errors.Join(sync(path), sync(filepath.Dir(path))) // which costs next to nothing unless it is needed
+	}
+	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), path); err != nil {
+		return err
+	}
+	return sync(filepath.Dir(path))
+}
+
+// MkdirAll makes a folder, and any above it that are missing.
+func MkdirAll(dir string, mode fs.FileMode) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := errors.Join(MkdirAll(parent, mode), os.MkdirAll(dir, mode)); err != nil {
+		return err
+	}
+	return sync(parent)
+}
+
+// Remove deletes a file.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return sync(filepath.Dir(path))
+}
+
+func sync(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
