@@ -25,3 +25,5 @@ Only an identity that costs something tells them apart, and that is what a key i
 None: nothing changed.
 
 ## Review
+A second developer attacked the argument, and it holds: any rule sees the same in its two runs. Two more ways were considered. A proof of work for each address would make identities cost something, but wallets can't give one.
+To favour addresses that have been seen for long only has the attacker begin earlier, and the newcomer, whom the shares are for, comes last.

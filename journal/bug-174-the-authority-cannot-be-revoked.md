@@ -13,3 +13,7 @@ The new authority has to reach each machine by the way that the first did. [Reco
 `TestAStolenAuthorityCanBeShutOut` shows it, and is expected to fail.
 
 ## Review
+A second developer attacked the argument, and it holds for a network with one secret. Considered, and not built:
+
+- **A second key, kept apart, that alone can replace the authority.** It helps only if it is kept better than `ca.key`, which no node needs and so can be kept as well already. And every node would need a new certificate while it runs.
+- **The log lists each certificate that it accepts,** so that a newly signed one is of no use. Then an operator who has lost the certificate could not get back in, and a thief who took the folder has that certificate too, and may use it first.

@@ -37,3 +37,7 @@ For receipts it is the round trip through the hosts, and then a paused group wou
 `TestAHostThatHasComputedWronglyGivesNoWitness`, in `internal/host`, which is expected to fail. That such a node is caught is shown by `TestAnOutvotedHostRebuilds`, `TestPlantedWrongRun` and `TestASequencerThatDerivesAnotherLogStops`.
 
 ## Review
+A second developer attacked the argument, and it holds. The test's host has a wrong value under a right checksum, and its replicas are away: nothing that it can read differs from a right host's. Considered, and not built:
+
+- **Run each entry twice on one host.** That catches a passing fault of the processor, at twice the work. A wrong program gives the same twice, and a bit that flips between the run and the checksum is missed.
+- **Wait for a replica's agreement only while one is up.** It narrows the case, and leaves the test's. Each replica that is slow or paused would then hold up its group until it is given up on.

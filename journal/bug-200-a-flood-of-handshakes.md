@@ -26,3 +26,4 @@ One address can open 500 TLS connections a second at a gateway, or about 60 with
 
 A tester who had not written the fix tried it with real processes. 2,000 honest handshakes at once from one address all succeeded, in 4 s, and another address's took 4 ms meanwhile.
 Handshakes that were abandoned still wait their turn and are charged: after 4,000 of those, that address's next took 7.6 s, and another's 19 ms. Trusted proxies were only read, and the test was not run without the fix.
+The abandoned ones became [bug 234](bug-234-abandoned-handshakes.md).

@@ -55,3 +55,6 @@ A developer who had not written the argument under "What remains" attacked it, a
 
 - **Exact attempts only for calls whose code can create.** The retry may call a contract that the first run never looked at, since the state can name it. So every contract that calls another would count.
 - **A mark on the attempt that makes its creation fail.** The log would still decide the outcome. But plain go-ethereum would replay it to another, and P2 is judged by that.
+
+A second developer tried two more, and the argument still holds. **To drop a void attempt's retry if it would deploy** makes a saved transaction vanish, or leaves its nonce open for good.
+**To refuse beforehand every call that reaches code with `CREATE`** misses a contract that the state names later, as above, and refuses every swap through a router that can also make a pool.

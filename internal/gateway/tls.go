@@ -5,6 +5,7 @@ import (
 	"crypto/rsa"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -70,7 +71,16 @@ func (c *certificate) pace(ctx context.Context, proxies []netip.Prefix) func(*tl
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		ctx, cancel := context.WithTimeout(ctx, handshakePatience)
 		defer cancel()
-		return nil, work.Pay(ctx, identity.Peer(hello.Conn.RemoteAddr(), proxies), c.cost())
+		end, err := work.Begin(ctx, identity.Peer(hello.Conn.RemoteAddr(), proxies), nil)
+		if err != nil {
+			return nil, err
+		}
+		if hasLeft(hello.Conn) { // or clients that give up and try again could keep the queue longer than their patience, for good
+			end(0)
+			return nil, io.EOF
+		}
+		end(c.cost())
+		return nil, nil
 	}
 }
 

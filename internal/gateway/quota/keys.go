@@ -46,6 +46,22 @@ func (m *Meter) Loaded() bool {
 	}
 }
 
+// revokeAhead answers protocol.RevokeKeys. A gateway that is cut off from the log may still hear the operator.
+func (m *Meter) revokeAhead(r *protocol.Revocation) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if r.Version <= m.version {
+		return
+	}
+	for _, digest := range r.Keys {
+		m.revokedAt[digest] = max(m.revokedAt[digest], r.Version)
+		if k, known := m.keys[digest]; known {
+			k.revoke()
+			delete(m.keys, digest)
+		}
+	}
+}
+
 // configure puts a team's settings in force, for connections that are open too.
 func (m *Meter) configure(settings protocol.Team) *team {
 	t := m.teams[settings.Name]
@@ -60,7 +76,7 @@ func (m *Meter) configure(settings protocol.Team) *team {
 		}
 	}
 	for _, digest := range settings.Keys {
-		if _, known := m.keys[digest]; !known {
+		if _, known := m.keys[digest]; !known && m.revokedAt[digest] == 0 {
 			valid, revoke := context.WithCancel(context.Background())
 			m.keys[digest] = key{&identity.Grant{Team: settings.Name, Calls: t.calls, Valid: valid}, revoke}
 		}

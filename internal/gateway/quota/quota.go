@@ -49,6 +49,8 @@ type Meter struct {
 	keys     map[common.Hash]key
 	sponsors map[common.Address]*team // by contract
 	unsent   []*team                  // those with charges to report
+	// revokedAt has the keys that the operator says were revoked at a version that the meter has yet to reach. None of them is in keys.
+	revokedAt map[common.Hash]uint64
 	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
 	fellBack map[*evm.Tx]bool
 }
@@ -86,7 +88,8 @@ type payer struct {
 func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
 		now: time.Now, loaded: make(chan struct{}), gateways: 1,
-		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{}, fellBack: map[*evm.Tx]bool{},
+		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
+		revokedAt: map[common.Hash]uint64{}, fellBack: map[*evm.Tx]bool{},
 	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
 	return m

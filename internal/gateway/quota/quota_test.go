@@ -273,3 +273,23 @@ func BenchmarkAdmit(b *testing.B) {
 		})
 	}
 }
+
+func TestAnOlderReplyBringsBackNoKeyThatTheOperatorHasRevoked(t *testing.T) {
+	n, keys := newNetwork(1, cluster.NoQuota), []common.Hash{protocol.KeyDigest("key")}
+	m := n.meters[0]
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, NewKeys: keys})
+	grant, _ := m.Grant(t.Context(), "key")
+	works := func() bool { _, err := m.Grant(t.Context(), "key"); return err == nil }
+	older := n.registry.Read(&protocol.TeamsRequest{}, n.ms)
+	revocation := &protocol.Revocation{Version: n.registry.Change(&protocol.TeamChange{Name: "a", RevokedKeys: keys}, n.ms).Version, Keys: keys}
+	if m.revokeAhead(revocation); works() || grant.Valid.Err() == nil {
+		t.Error("the key still works")
+	}
+	if m.update(older); works() {
+		t.Error("a reply that was on its way has brought the key back")
+	}
+	n.change(t, protocol.TeamChange{Name: "a", NewKeys: keys})
+	if m.revokeAhead(revocation); !works() {
+		t.Error("the key was given again, and a late call has revoked it")
+	}
+}

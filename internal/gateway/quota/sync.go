@@ -2,8 +2,11 @@ package quota
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -22,24 +25,18 @@ const (
 // that is killed takes the charges since its last report with it.
 func (m *Meter) Run(ctx context.Context, env *node.Env) {
 	env.OnHealth(func(health *protocol.HealthReply) { health.TeamsVersion = m.knownVersion() })
-	report := &protocol.UsageReport{Gateway: env.Self.Name, Life: rand.Uint64()}
-	// send repeats a report that may not have arrived, under the same number.
-	send := func(ctx context.Context) error {
-		if report.Teams == nil {
-			report.Teams, report.Number = m.takeUnsent(), report.Number+1
-		}
-		if report.Teams == nil {
-			return nil
-		}
+	protocol.RevokeKeys.Handle(env.Server, func(_ context.Context, r *protocol.Revocation) (*protocol.None, error) {
+		m.revokeAhead(r)
+		return new(protocol.None), nil
+	})
+	r := reporter{meter: m, report: protocol.UsageReport{Gateway: env.Self.Name, Life: rand.Uint64()}}
+	r.deliver = func(ctx context.Context, report *protocol.UsageReport) error {
 		_, _, err := peers.AskLeader(ctx, env.Network, protocol.ReportUsage, report)
-		if err == nil {
-			report.Teams = nil
-		}
 		return err
 	}
 	for ticks := time.Tick(syncInterval); ctx.Err() == nil; {
 		m.countGateways(len(env.Network.WithRole(cluster.Gateway)))
-		err := send(ctx)
+		err := r.send(ctx)
 		if err == nil {
 			var reply *protocol.TeamsReply
 			if reply, _, err = peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion()}); err == nil {
@@ -56,7 +53,39 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 	}
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportWait)
 	defer cancel()
-	_ = send(last) // the teams get the rest for free
+	r.finish(last)
+}
+
+// A reporter numbers a meter's reports, so that the log applies each once.
+type reporter struct {
+	meter   *Meter
+	deliver func(context.Context, *protocol.UsageReport) error
+	report  protocol.UsageReport // has Teams until it is known to have arrived
+}
+
+// send makes one report, or repeats one that may not have arrived, under the same number.
+func (r *reporter) send(ctx context.Context) error {
+	if !r.hasMore() {
+		return nil
+	}
+	err := r.deliver(ctx, new(r.report))
+	if err == nil {
+		r.report.Teams = nil
+	}
+	return err
+}
+
+func (r *reporter) hasMore() bool {
+	if r.report.Teams == nil {
+		r.report.Teams, r.report.Number = r.meter.takeUnsent(), r.report.Number+1
+	}
+	return r.report.Teams != nil
+}
+
+// finish reports until no charge is left. If that fails, the teams get the rest for free.
+func (r *reporter) finish(ctx context.Context) {
+	for r.hasMore() && r.send(ctx) == nil {
+	}
 }
 
 func (m *Meter) countGateways(n int) {
@@ -75,6 +104,7 @@ func (m *Meter) knownVersion() uint64 {
 func (m *Meter) update(reply *protocol.TeamsReply) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	maps.DeleteFunc(m.revokedAt, func(_ common.Hash, version uint64) bool { return version <= reply.Version })
 	for _, settings := range reply.Teams {
 		m.configure(settings)
 	}

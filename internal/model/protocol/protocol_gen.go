@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0047, za0048 := range z.StateByIP {
-		o = msgp.AppendString(o, za0047)
-		o = msgp.AppendInt64(o, za0048)
+	for za0048, za0049 := range z.StateByIP {
+		o = msgp.AppendString(o, za0048)
+		o = msgp.AppendInt64(o, za0049)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0048 int64
+		var za0049 int64
 		zb0002--
-		var za0047 string
-		za0047, bts, err = msgp.ReadStringBytes(bts)
+		var za0048 string
+		za0048, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0048, bts, err = msgp.ReadInt64Bytes(bts)
+		za0049, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0047)
+			err = msgp.WrapError(err, "StateByIP", za0048)
 			return
 		}
-		z.StateByIP[za0047] = za0048
+		z.StateByIP[za0048] = za0049
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0047, za0048 := range z.StateByIP {
-			_ = za0048
-			s += msgp.StringPrefixSize + len(za0047) + msgp.Int64Size
+		for za0048, za0049 := range z.StateByIP {
+			_ = za0049
+			s += msgp.StringPrefixSize + len(za0048) + msgp.Int64Size
 		}
 	}
 	return
@@ -10708,6 +10708,83 @@ func (z *Returned) Msgsize() (s int) {
 		s += z.Code[za0001].Msgsize()
 	}
 	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Version"
+	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendBytes(o, (z.Keys[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Keys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0002) {
+				z.Keys = (z.Keys)[:zb0002]
+			} else {
+				z.Keys = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.Keys {
+				bts, err = msgp.ReadExactBytes(bts, (z.Keys[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Revocation) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize)))
 	return
 }
 

@@ -28,6 +28,15 @@ var (
 	ChangeSponsorship = rpc.Define[Sponsorship, TeamChanged](28, "ChangeSponsorship", gateway)
 )
 
+// RevokeKeys has a gateway refuse keys that the log has revoked, until it has read that far itself. It can give nobody a right.
+var RevokeKeys = rpc.Define[Revocation, None](24, "RevokeKeys", operator)
+
+// A Revocation has the digests of keys that a TeamChange has revoked, and the version of its TeamChanged.
+type Revocation struct {
+	Version uint64
+	Keys    []common.Hash
+}
+
 // A Team is a client that the operator knows by name.
 type Team struct {
 	Name           string

@@ -51,6 +51,7 @@ func Keys(ctx context.Context, n *peers.Network, team, id string) ([]common.Hash
 // Change puts a change in the log, and waits until it is in force at every gateway.
 // It returns the gateways that did not confirm that in time: each takes the change
 // up as soon as it reaches the leader, and one that starts accepts no key before then.
+// Even those refuse revoked keys at once, if this can reach them.
 func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) (unconfirmed []string, err error) {
 	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeTeam, change)
 	if err != nil {
@@ -60,10 +61,15 @@ func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) 
 	defer cancel()
 	_ = n.UpdateNodes(ctx) // failing that, the cluster file's gateways are asked
 	gateways := n.WithRole(cluster.Gateway)
+	revoked := &protocol.Revocation{Version: changed.Version, Keys: change.RevokedKeys}
 	late := make(chan string, len(gateways))
 	for _, gateway := range gateways {
 		go func() {
-			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			for told := len(revoked.Keys) == 0; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				if !told {
+					_, err := protocol.RevokeKeys.Call(ctx, gateway.Peer, revoked)
+					told = err == nil
+				}
 				if health, err := protocol.Health.Call(ctx, gateway.Peer, &protocol.None{}); err == nil && health.TeamsVersion >= changed.Version {
 					late <- ""
 					return

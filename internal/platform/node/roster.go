@@ -260,7 +260,7 @@ func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
 		known, _ := e.Roster()
 		call, cancel := context.WithTimeout(ctx, 2*seekEvery)
 		r, err := protocol.WatchRoster.Call(call, others[turn%len(others)].Peer, &protocol.Roster{Version: known.Version}) // without a Log, so that the answer comes at once
-		if cancel(); err == nil && r.Version > known.Version {
+		if cancel(); err == nil && (r.Version > known.Version || r.OldestOperator > known.OldestOperator) {
 			r.Log = 0
 			learn(r)
 		}

@@ -31,3 +31,19 @@ func TestASourceThatIsBehindHidesNoChange(t *testing.T) {
 		t.Fatal("the host never heard of the change")
 	}
 }
+
+func TestANodeThatHearsOnlyAHostLearnsOfANewOperator(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	host, gateway := c.Start("host-0-0", idle), c.Start("gateway-0", idle)
+	learn(t, gateway, 1)
+	gateway.SetNotReady("it can't reach the leader")
+	_, changed := gateway.Roster()
+	if err := host.Learn(&protocol.Roster{Log: 1, OldestOperator: 7}); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-changed:
+	case <-time.After(time.Minute):
+		t.Fatal("the gateway still admits the old certificate")
+	}
+}
