@@ -16,8 +16,11 @@ Why the lane took over a second in that run was not found. The cores were probab
 In `gateway/txpool/room.go`, a job needs no room to stay for a second after the lane has said that it has another with that nonce. A copy is offered again every 320 ms, so that lasts while the original is there.
 The lane does not say whether the other has the same bytes, so a rival is spared too, and gets "nonce too low" if it loses.
 
-The fix only puts off a refusal. A job that comes to wait for something else is shed at most two seconds after the lane's last word.
-It is also shed as before if it has not reached the lane within its first second, and so are its sender's later nonces if they wait behind it at that gateway.
+That left a copy which has not reached the lane within its first second, and its sender's later nonces. Their cause is wider: once a client's room was full of what waits for a group, any other transaction of its was refused if it was slow for a second.
+So those get *spare* room, a quarter of `limits.waiting`, if they lack room only because of the first kind (`maySpare`). That is asked again each second, so a job that comes to wait for a group itself gives it back.
+A job that waits for a nonce which this gateway does not have counts as of the first kind, since that nonce may be waiting for a group elsewhere.
+
+A job for which there is no spare room either is shed at most two seconds after the lane's last word.
 
 ## Tests
 In `gateway/txpool`, on the scripted network. All three fail without the fix, with the words above.
@@ -26,12 +29,16 @@ In `gateway/txpool`, on the scripted network. All three fail without the fix, wi
 - `TestARivalOfWhatIsAtTheLaneLearnsThatItHasLost`
 - `TestACopyThatComesToWaitForSomethingElseIsShed`
 
+The three of `spare_room_test.go` fail without the spare room.
+
 The scenario that showed it passed in one run with the fix. That says little, since it had also passed twice on earlier code.
 
 ## Cost
-No format or protocol changes. Such jobs stay in memory for longer, outside `limits.waiting`. They still count toward the bound on all of a client's bytes, and the rivals for one nonce are bounded as before.
+No format or protocol changes. Such jobs stay in memory for longer, outside `limits.waiting`, and `weft status` does not count them as backlog. They still count toward the bound on all of a client's bytes, and the rivals for one nonce are bounded as before.
 
 ## Review
+The spare room came after this review.
+
 A tester ran `overload` with `-strict` at `f5023b3`, once for each seed that had shown the bug, on four cores each and at a load average of up to about 90. Neither run failed by such a refusal, but **only one passed.**
 
 - Seed 31 passed.

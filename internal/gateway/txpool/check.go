@@ -98,7 +98,8 @@ func (p *Pool) checkTotals() error {
 	}
 
 	r := &p.room
-	kept := totals{inState: p.inState, footprint: footprint{r.all.total, r.staying.total, r.active.total}, backlog: r.backlog, offers: len(p.lane.offers)}
+	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers)}
+	kept.footprint = footprint{r.all.total, r.staying.total, r.spare.total, r.active.total, counted.footprint.stranded} // only clients count the last
 	for _, c := range r.clients {
 		kept.clientsFootprint.add(c.footprint)
 		if c.isPaused && c.footprint.active == 0 {
@@ -125,4 +126,5 @@ func (p *Pool) checkTotals() error {
 
 func (w *footprint) add(other footprint) {
 	w.all, w.staying, w.active = w.all+other.all, w.staying+other.staying, w.active+other.active
+	w.spare, w.stranded = w.spare+other.spare, w.stranded+other.stranded
 }

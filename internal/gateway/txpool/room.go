@@ -17,6 +17,9 @@ const (
 	backlogAge = time.Second
 	// youngBytes is the room for younger jobs, on top of the operator's room for the backlog.
 	youngBytes = 256 << 20
+	// Jobs that wait for a group may fill the backlog for as long as that is down. That must not have their
+	// client's other jobs refused as soon as those are slow (P5). So they get one part in spareShare on top, out of youngBytes.
+	spareShare = 4
 	// activeBytes is the room for jobs that are under way. A client that has its share of that gets no core.
 	activeBytes = 16 << 20
 	// A slow run counts as bytes too, so that a client has only about activeWork waiting at the hosts.
@@ -37,8 +40,8 @@ var errFull = errors.New("the gateway is full")
 
 type room struct {
 	clients map[string]*client
-	// all counts every job, staying those of the backlog, and active those that have a run or an offer.
-	all, staying, active tally
+	// all counts every job, staying those of the backlog, spare those beside it, and active those that have a run or an offer.
+	all, staying, spare, active tally
 
 	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
@@ -57,7 +60,10 @@ type arrival struct {
 }
 
 // A footprint is the bytes that a job, or all of a client's, take of each kind of room.
-type footprint struct{ all, staying, active int }
+type footprint struct {
+	all, staying, spare, active int
+	stranded                    int // as much of staying as was given to jobs that may wait for a whole outage. See isStranded
+}
 
 // A client is a team, or else an IP address. It is forgotten with its last job.
 type client struct {
@@ -79,6 +85,7 @@ type client struct {
 func (r *room) init(waiting int) {
 	r.clients, r.troubledAt = map[string]*client{}, -time.Hour
 	r.staying.size, r.active.size = waiting*(jobBytes+512), activeBytes
+	r.spare.size = waiting / spareShare * (jobBytes + 512)
 	r.all.size = r.staying.size + youngBytes
 }
 
@@ -103,9 +110,16 @@ func (p *Pool) freeRoom(j *job) {
 	c.void -= j.voidBytes
 	if j.footprint.staying > 0 {
 		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
+		c.footprint.stranded -= j.footprint.stranded
 		r.backlog--
 	}
+	r.setSpare(j, 0)
 	p.forgetClient(c)
+}
+
+func (r *room) setSpare(j *job, bytes int) {
+	change := bytes - j.footprint.spare
+	j.footprint.spare, j.client.footprint.spare, r.spare.total = bytes, j.client.footprint.spare+change, r.spare.total+change
 }
 
 func (p *Pool) forgetClient(c *client) {
@@ -167,7 +181,7 @@ func (p *Pool) shedExcess() {
 		}
 	}
 	for r.overdue.Len() > 0 {
-		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && !p.awaitsRival(j) { // or else young has it still
+		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && j.footprint.spare == 0 && !p.awaitsRival(j) { // or else young has it still
 			p.keepOrShed(j)
 		}
 	}
@@ -191,6 +205,10 @@ func (p *Pool) keepOrShed(j *job) {
 	case p.awaitsRival(j):
 		p.lookAgainLater(j)
 		return
+	case r.maySpare(j):
+		r.setSpare(j, j.footprint.all)
+		p.lookAgainLater(j)
+		return
 	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
 		p.end(j, errFull)
 		return
@@ -200,7 +218,26 @@ func (p *Pool) keepOrShed(j *job) {
 	}
 	j.footprint.staying, j.isOverdue = j.footprint.all, false
 	c.footprint.staying, r.staying.total = c.footprint.staying+j.footprint.staying, r.staying.total+j.footprint.staying
+	if j.isStranded() {
+		j.footprint.stranded, c.footprint.stranded = j.footprint.all, c.footprint.stranded+j.footprint.all
+	}
+	r.setSpare(j, 0)
 	r.backlog++
+}
+
+// isStranded reports whether a job waits for a group, or for a nonce that does, here or perhaps at another gateway.
+func (j *job) isStranded() bool {
+	if j.state == awaitingNonce {
+		j = j.sender.first()
+	}
+	return j.state == awaitingNonce || j.hasWaitedForGroup() || j.state == resting && j.nature.restsFor == forLaneGroup
+}
+
+// maySpare reports whether a job lacks room only because of its client's stranded ones, and there is spare room for it.
+// It is asked again in each backlogAge, so no stranded job keeps any of that.
+func (r *room) maySpare(j *job) bool {
+	own := &j.client.footprint
+	return !j.isStranded() && (j.footprint.spare > 0 || own.stranded > 0 && r.staying.admits(own.staying-own.stranded) && r.spare.admits(own.spare))
 }
 
 func (p *Pool) lookAgainLater(j *job) {
