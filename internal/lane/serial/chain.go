@@ -179,10 +179,9 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 	cost += took
 	j.client.cost += (cost - j.client.cost) / 32
 	l.queue.Charge(j.client.id, int64(cost-j.cost))
-	if !isHeld {
-		l.pace(j.client, cost)
+	if j.cost = cost; !isHeld {
+		l.pace(j)
 	}
-	j.cost = cost
 	return took
 }
 

@@ -40,7 +40,7 @@ const (
 	holdShare = 2
 	holdBurst = 100 * time.Millisecond
 
-	// If a light run was made within the last lightFor, a slow client is passed over for twice its run, and longestPause at most.
+	// If a light run was made within the last lightFor, a slow client is passed over for twice its run. Beyond longestPause, once its run will do.
 	lightFor     = 100 * time.Millisecond
 	longestPause = 20 * time.Millisecond
 )
@@ -187,14 +187,17 @@ func (l *Lane) rest(j *job, until time.Duration) {
 
 // pace follows a client's run. A light job needs the loop several times: for its run, to be sent and
 // to be reported. It would wait for another slow run each time, unless the slow clients paused after each.
-func (l *Lane) pace(c *client, took time.Duration) {
-	switch now := l.clock.Now(); {
+//
+// The pause goes by how long the run really kept the loop, and not by what it was charged. On a
+// machine that is short of cores that is several times as long, and the pause would be over before the run.
+func (l *Lane) pace(j *job) {
+	switch c, took, now := j.client, j.runTime(), l.clock.Now(); {
 	case c.cost <= fair.SlowRun:
 		l.clients.lightUntil = now + lightFor
-	case took > fair.SlowRun && !c.isPaused && now < l.clients.lightUntil:
+	case j.cost > fair.SlowRun && !c.isPaused && now < l.clients.lightUntil:
 		c.isPaused = true
 		l.queue.Pause(c.id)
-		l.clock.After(took+min(2*took, longestPause), func() { // the clock has not moved since the run began
+		l.clock.After(took+min(2*took, max(took, longestPause)), func() { // the clock has not moved since the run began
 			c.isPaused = false
 			l.queue.Resume(c.id)
 		})
