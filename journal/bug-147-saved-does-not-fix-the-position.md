@@ -22,3 +22,10 @@ It could be kept out of the log instead, if every attempt had to be exact. But t
 `TestATransactionRunsAtTheFirstPositionThatItHolds`, in `gateway/txpool`, shows it, and is expected to fail.
 
 ## Review
+A second developer attacked the argument, and it holds. Its three choices are all that there are, since what a transaction does at N is fixed by the state at N. These ways around it were worked through, and not built.
+
+- **To let later entries go on, and undo them if the one at N turns out to conflict.** Their receipts would then not be final, or would wait, which is the first choice.
+- **To claim whole contracts.** A call's target can follow the state too, so only a claim on everything is sure.
+- **To call a transaction saved only once it is known not to be void.** That changes a word. The transaction holds a position before, and the log must run it from then on, or a crash would lose it.
+
+That only exact attempts are no way out has since been measured: a [crowded](bug-196-one-client-fills-the-log.md#cost) log takes only those, and a busy key then carries a few hundred a second at round trips of 1 ms.

@@ -18,3 +18,6 @@ The refusal is true, so P4 holds, and it says to try again. One that is saved is
 `TestWhatNeedsAGroupThatIsDownIsOnlyDelayed`, in `gateway/txpool`, shows it, and is expected to fail.
 
 ## Review
+A second developer attacked the argument, and it holds. To stop reading a client's connection in place of refusing only moves the queue to the client, and holds up its other calls. A queue on disk is larger, and no less finite.
+
+Two things near it could be mended, and were. What waits for a group no longer has the same client's [other transactions refused](bug-213-a-copy-is-shed-while-its-original-is-at-the-lane.md#fix) when they are slow, nor [everybody's](bug-196-one-client-fills-the-log.md) when it fills the log.

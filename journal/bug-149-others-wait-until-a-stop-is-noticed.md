@@ -18,3 +18,8 @@ That was not built: each heavy entry would then cost groups that have no part in
 `TestNoOutcomeWaitsForALeadThatHasJustHung`, in `platform/peers`, shows it, and is expected to fail.
 
 ## Review
+A second developer found the argument too wide. Where the entry has another participant, that one runs it anyway, so to ask it early would cost no group a run that it has no part in. That is the usual case, since a waiting transaction shares a key with the entry.
+
+It was worked through, and not built. The other participant has the outcome by itself only if the entry is exact. Otherwise it asks the lead for the inputs, and waits for the same second. So a gateway that asked it early would pass the test, whose hosts need no inputs, and leave the bug.
+Hosts would have to collect inputs without the lead after the shorter time too, and recompute those that only the lead's group has. They would do that whenever a lead is merely busy for so long, which adds work just when there is too much.
+And the wait would be shorter, not gone. To have the gateway run the entry itself would end it for heavy ones, but waiting for hosts is what keeps those from outrunning them.

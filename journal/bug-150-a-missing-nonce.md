@@ -18,3 +18,7 @@ So it waits for a minute while it sees such trouble. To ask the other gateways w
 In `gateway/txpool`, `TestAPausedGatewayHoldsUpNoLaterNonce` and `TestAGapIsRefusedAsSoonWhileAGroupIsDown` show it, and are expected to fail. `TestALaterNonceGoesOnOnceTheMissingOneIsSentElsewhere` shows the way out.
 
 ## Review
+A second developer attacked both halves. The first holds: no node but the paused one has the bytes.
+
+The second is a choice and no impossibility, as the page says. Gateways could ask each other, or tell the leader, which senders they keep waiting. But a gateway that does not answer may have the nonce, so the minute would stay for that case,
+and a nonce that one has just refused for lack of room is at none, while its client is about to send it again. Its later nonces would be refused in an outage, where now they wait. That is worse than a late answer to a client that has left a nonce out, so it was not built.

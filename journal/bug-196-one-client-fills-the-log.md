@@ -30,6 +30,9 @@ So the invariant is: **what can wait in the log for a group does not grow while 
 - `attempt/finish`: `TestACrowdedLogTakesOnlyARunThatItsEntryWouldRepeat`.
 - The simulation's full log is now crowded for a second afterwards. Unless predictions are being spoiled, no entry that it takes then may be void.
 
+The tester's case was run again on real processes, with 32 addresses and two gateways. The voids stopped at 2,094, which is the bound, and the next 1,800 such calls waited at their gateways. Nobody was refused, before or after a restart of the sequencer and the gateways.
+A chain of 300 nonces took 0.57 s, where it takes 0.03 s below the bound. Once the group was back, every saved one ran once. The sequencer peaked at 1.6 GB.
+
 ## Cost
 
 - **Speed, while the log is crowded:** the writers of a busy key, and a sender's nonces, take turns of a round trip or two. On the scripted network, with round trips of 1 ms, 200 mints and 50 nonces took 0.8 s.

@@ -62,3 +62,6 @@ final for the transaction and not for its submission, and then no "try again" ca
 
 A third tester tried `Pool.unanswered` on real processes. The log was full, and its sequencer was killed with a submission unanswered. That send got "unknown", and so did the same bytes a second later at the same gateway.
 Another gateway refused them, which is the part that is open. The test fails without the change. A paused lane was not tried.
+
+A second developer looked for something that tells the two histories apart and that a node can see. When the connection was opened does not, since a client may use an old one for its next try. The kernel's time of arrival would show bytes that
+have waited in a paused gateway's socket, but not those in a proxy or behind a cut, and the gateway could be paused just after it has looked. So the argument holds.
