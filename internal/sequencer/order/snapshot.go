@@ -63,6 +63,8 @@ type attemptImage struct {
 type gatewayImage struct {
 	HeardMs  int64
 	LaneOnly bool
+	AwayMs   int64
+	Fitful   bool
 }
 
 // Snapshot returns a function, safe to call from any goroutine, that encodes the

@@ -110,12 +110,14 @@ func (z *attemptImage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.HeardMs)
 	o = msgp.AppendBool(o, z.LaneOnly)
+	o = msgp.AppendInt64(o, z.AwayMs)
+	o = msgp.AppendBool(o, z.Fitful)
 	return
 }
 
@@ -127,8 +129,8 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
@@ -141,13 +143,23 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LaneOnly")
 		return
 	}
+	z.AwayMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AwayMs")
+		return
+	}
+	z.Fitful, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitful")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z gatewayImage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
+func (z *gatewayImage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -212,10 +224,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
 	for za0005, za0006 := range z.Gateways {
 		o = msgp.AppendString(o, za0005)
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt64(o, za0006.HeardMs)
-		o = msgp.AppendBool(o, za0006.LaneOnly)
+		o, err = za0006.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Gateways", za0005)
+			return
+		}
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
@@ -403,39 +416,24 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = za0006.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways", za0005)
-					return
-				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
-					return
-				}
-				za0006.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0005, "HeardMs")
-					return
-				}
-				za0006.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0005, "LaneOnly")
 					return
 				}
 				z.Gateways[za0005] = za0006
 			}
 		case "Placements":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0009) {
-				z.Placements = (z.Placements)[:zb0009]
+			if cap(z.Placements) >= int(zb0008) {
+				z.Placements = (z.Placements)[:zb0008]
 			} else {
-				z.Placements = make([]entry.Placement, zb0009)
+				z.Placements = make([]entry.Placement, zb0008)
 			}
 			for za0007 := range z.Placements {
 				bts, err = z.Placements[za0007].UnmarshalMsg(bts)
@@ -445,16 +443,16 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0010) {
-				z.Moves = (z.Moves)[:zb0010]
+			if cap(z.Moves) >= int(zb0009) {
+				z.Moves = (z.Moves)[:zb0009]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0010)
+				z.Moves = make([]protocol.MoveState, zb0009)
 			}
 			for za0008 := range z.Moves {
 				bts, err = z.Moves[za0008].UnmarshalMsg(bts)
@@ -470,20 +468,20 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Cursors":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cursors")
 				return
 			}
 			if z.Cursors == nil {
-				z.Cursors = make(map[string]protocol.FilterCursor, zb0011)
+				z.Cursors = make(map[string]protocol.FilterCursor, zb0010)
 			} else if len(z.Cursors) > 0 {
 				clear(z.Cursors)
 			}
-			for zb0011 > 0 {
+			for zb0010 > 0 {
 				var za0010 protocol.FilterCursor
-				zb0011--
+				zb0010--
 				var za0009 string
 				za0009, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
@@ -523,7 +521,7 @@ func (z *image) Msgsize() (s int) {
 	if z.Gateways != nil {
 		for za0005, za0006 := range z.Gateways {
 			_ = za0006
-			s += msgp.StringPrefixSize + len(za0005) + 1 + msgp.Int64Size + msgp.BoolSize
+			s += msgp.StringPrefixSize + len(za0005) + za0006.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize

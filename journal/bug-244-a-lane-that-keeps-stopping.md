@@ -1,0 +1,33 @@
+# Bug 244: a lane that kept stopping stayed named
+
+**Open in part:** a lane whose pauses are all under 150 ms still stays. It costs time, and no answer is wrong or missing.
+
+## How it showed
+A tester of the core saw one wait of 5.2 s (L1) under a lane that was paused again and again. A developer of the pool repeated it with the check of the promises: a lane node was paused for 280 ms at a time, with breaks of 2 ms, beside four busy loops.
+87 sends waited for over 5 s, and the longest for 7.4 s. A lane that is dead costs 0.4 s.
+
+## Cause
+The sequencers name another lane after 0.3 s of silence, and a gateway leaves one that has not answered an offer for 0.4 s. This one always spoke just in time. But a transaction needs the lane several times, and each took a whole pause.
+One that reads its block missed it after each. With longer pauses the lane was replaced, and named again at its next word.
+
+## Fix
+A node that runs sends a request every 100 ms at least. The rules add up each node's gaps of over 150 ms, and take off the shorter ones. At a second it is *fitful*, until the sum is nothing again.
+`nameLane` prefers a steady gateway to a fitful lane node. One long stop counts for only 300 ms, so a lane that has restarted is named at once, as before. If every node keeps stopping, as when the leader does, the lane stays.
+The sequencers decide this and not each gateway, so that two lanes do not work side by side ([bug 185](bug-185-a-healthy-lane-is-passed.md)).
+
+With the same faults on real processes, no send then waited for more than 1.8 s.
+
+## What is left
+With pauses of 130 ms and breaks of 1 ms, four sends still waited for over 5 s, and the longest for 7.0 s. Such gaps are too near those of an idle node.
+Every node could send a request twice as often, so that 75 ms would count as long. That was not built: on a busy machine, or under a leader that stalls briefly, a healthy lane would be replaced too.
+
+## Tests
+In `gateway/txpool/fitful_lane_test.go`, on a clock of their own. `TestALaneThatKeepsStoppingIsReplacedUntilItIsSteady` fails without the fix, and `TestTheLaneStaysIfEveryNodeKeepsStopping` without the rule for that case.
+`TestALaneThatKeepsStoppingBrieflyIsReplacedToo` is expected to fail.
+
+## Cost
+A gateway does the lane's work for up to two seconds after the lane node has become steady.
+
+**Rules and format:** this changes which lane the log names, and a sequencer's snapshot has two more fields for each node. The golden files were recorded again.
+
+## Review
