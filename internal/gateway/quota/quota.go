@@ -103,6 +103,14 @@ func (m *Meter) Admit(client string, tx *evm.Tx, predicted *evm.Result) (charge 
 	return m.admit(client, tx.To, predictedUse(tx, predicted))
 }
 
+// AdmitOnceLoaded is Admit for a meter that is Run. Until that has read the teams, it knows no sponsor and not the anonymous team's present quota.
+func (m *Meter) AdmitOnceLoaded(client string, tx *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), _ *protocol.Refusal) {
+	if client != "" && !m.Loaded() {
+		return nil, protocol.Postponed
+	}
+	return m.Admit(client, tx, predicted)
+}
+
 func (m *Meter) admit(client string, to *common.Address, expected use) (func(*entry.Outcome), *protocol.Refusal) {
 	if client == "" {
 		return func(*entry.Outcome) {}, nil

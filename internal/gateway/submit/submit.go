@@ -59,7 +59,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
 	}
 	if meter != nil {
-		config.Admit, config.Extend, config.MayLead, config.Payer = meter.Admit, meter.Extend, meter.MayLead, meter.Payer
+		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
 	}
 	p.pool = txpool.New(config, &p.world.Clock, p.world)
 	p.world.lane = lane.Start(ctx, env, c, p.report)

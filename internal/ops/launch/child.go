@@ -53,6 +53,7 @@ func (p Process) LogTail(lines int) string {
 
 // A child is one life of a node. A nil child is one that never ran.
 type child struct {
+	node   cluster.Node
 	cmd    *exec.Cmd
 	ended  chan struct{}
 	doomed atomic.Bool
@@ -90,7 +91,7 @@ func (l *Launcher) spawn(n cluster.Node) error {
 	if err := l.spawner.start(cmd); err != nil {
 		return err
 	}
-	c := &child{cmd: cmd, ended: make(chan struct{})}
+	c := &child{node: n, cmd: cmd, ended: make(chan struct{})}
 	l.children[n.Name] = c
 	go func() {
 		_ = cmd.Wait() // ProcessState says how it went

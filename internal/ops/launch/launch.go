@@ -9,6 +9,7 @@ package launch
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -111,7 +112,7 @@ func (l *Launcher) do(action Action, target string) ([]Process, error) {
 	if l.stopped {
 		return nil, errors.New("the network is stopping")
 	}
-	nodes, err := l.nodes()
+	nodes, err := l.nodes(action)
 	if err != nil {
 		return nil, err
 	}
@@ -161,13 +162,19 @@ func (l *Launcher) apply(action Action, n cluster.Node) error {
 }
 
 // nodes reads the file anew each time, so that a node added to it can be started.
-func (l *Launcher) nodes() ([]cluster.Node, error) {
+// One that has been removed or moved does not exit, so while it runs it is there for any other action.
+func (l *Launcher) nodes(action Action) ([]cluster.Node, error) {
 	file, err := cluster.Load(l.config.ClusterFile)
 	if err != nil {
 		return nil, err
 	}
 	machine := l.config.Machine
 	nodes := slices.DeleteFunc(file.Nodes, func(n cluster.Node) bool { return machine != "" && n.Machine() != machine })
+	for _, name := range slices.Sorted(maps.Keys(l.children)) {
+		if c := l.children[name]; action != Start && c.alive() && !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Name == name }) {
+			nodes = append(nodes, c.node)
+		}
+	}
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("%s has no node on the machine %q", l.config.ClusterFile, machine)
 	}

@@ -90,6 +90,9 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 		return err
 	}
 	fmt.Fprintf(e.out, "Removed %s. Its folder is no longer needed.\n", name)
+	if e.dev == nil {
+		fmt.Fprintln(e.out, "  It does not exit: stop it, as the next node on its machine may be given its ports.")
+	}
 	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.Version >= e.File.Version }); len(late) > 0 {
 		fmt.Fprintf(e.out, "These nodes did not confirm that, and may accept its certificate until they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
