@@ -17,3 +17,9 @@ A minority of wrong clocks, or a jump of under 30 s, has no such effect. No outc
 `TestTheLogsTimeReturnsOnceEveryClockIsRightAgain` shows it, and is expected to fail.
 
 ## Review
+A second developer looked for a fix, by reading, and found none.
+- **More clocks.** Hosts and gateways could be asked too. That changes which majority must be wrong, and machines that share a time server are wrong together. It would also let nodes that clients reach sway the log's time.
+- **The machine's uptime, kept in the memo,** would show a step across a restart of the process. It would not show which side of the step is right, so the step must still be followed after 30 s.
+- **A quicker return** is possible, and the page passes over it too lightly: a time that ran at half speed would be right after twice the error. But every auction, vesting and rate of interest would then run at half speed meanwhile, and so would blocks.
+  That is a choice between two wrong times, and no fix. The test's error of a year would last two.
+- **Going back** on the operator's word breaks B3, and contracts that subtract an earlier timestamp from the present one would revert.

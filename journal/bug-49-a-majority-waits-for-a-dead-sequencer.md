@@ -73,6 +73,17 @@ One small write to memory after each sync of the Raft log; not measured. A seque
 **The first proof** let a peer vouch from its own memo, across its own restart, so that all could restart together. The lives on one machine shared a *lineage*, which they announced under challenges.
 It was broken four times: bugs [117](bug-117-a-memo-that-was-left-behind.md), [133](bug-133-a-voter-came-and-went.md), [139](bug-139-vouched-for-among-other-voters.md) and 132. The last could not be mended, and it was deleted.
 
+**Binding a sequencer's name to one machine,** by a machine id in the log, would make the memo a proof by itself, since no life could run elsewhere. Processes that all restart together could then go on. It was not kept:
+
+- *The id must be unique, and nothing can check that.* Machines that are cloned from one image share theirs, and so may containers. The only name that is surely one memory's own is drawn at random into that memory, and a restart of the machine loses it.
+  The rule was tried in the simulation of consensus as it would act with equal ids: a memo that the disk bears out needs no vouchers. `TestProcessesThatAllRestartTogetherGoOn` then passed.
+  But four tests had a committed record replaced, among them `TestAMemoProvesNothingOfADiskThatHasForgotten`, with one old disk of three. Keeping the peers' counts in the memo as well is the first proof again, and bug 132.
+- *Even with unique ids, the binding has to change* when a machine is replaced. If a majority may move on its own, the machines that it left never hear of that, and their memos still prove the old disks: bug 132 again.
+  So a majority could move only on the operator's word. That swaps this wait for a commoner one: after every container has been made anew, with all sequencers up.
+
+**A lease** would avoid both: a life without a proof waits some seconds before it takes part, so a memo that is younger than that shows that none has. It was not built.
+Safety would rest on a clock, which a virtual machine that is paused can stop. Every other start would wait, and only restarts within those seconds would gain.
+
 The checksum of the last record of the Raft log's files was rejected as the memo. It would pass a folder whose snapshot had been put back, and the simulation could not cover it.
 
 ## Review

@@ -15,3 +15,10 @@ and would stop a dev network whose whole folder is put back on purpose.
 
 ## Test
 `TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard`, which is expected to fail.
+
+## Review
+A second developer attacked the argument, by reading, and it holds: where the machines have restarted too, nothing in reach differs from a healthy network.
+- **Waiting for a witness,** such as a majority of the relays or one host of each group, only moves the case. The lost records may have been seen by one gateway alone. And the log could not start while a group is down, against P5.
+- **The memo as a witness** is the one thing that would narrow it. It should hold the newest batch's proof, and not the commit index, so that the log stops and goes on again as it does for any other witness.
+  That would notice disks that are put back while some sequencer's machine keeps running and every other witness is away. But it can't tell that from a whole network that is put back, or run again from a copy of its folder, on purpose.
+  That network would be stopped until its machines were restarted. The test above has no memos, and would still fail. It was not built.
