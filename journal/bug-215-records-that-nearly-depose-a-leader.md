@@ -17,10 +17,12 @@ Both only time elections.
 
 ## Tests
 `TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne`, in `consensus`, fails without the first part. `TestASlowLeaderThatIsBorneHandsOverPastItsBacklog`, with real processes, fails without the second.
-In the tester's case, small transactions now get their receipts.
+It takes about 18 s. Without the copy of the hand-over that passes the backlog it took 41 s in one run, and still passed, so no test demands that copy.
+In the tester's case, the first small transaction now gets its receipt in 1.4 s, and the next in 10 ms.
 
 `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced` could fail by chance in two ways. A stall that stretched its first records made the next leader be borne, which this fix mends.
 And a stall at its end could give the slow one the lead back. It now goes on in that case, and still fails if that one leads after each of three transactions in a row.
+Both tests with real processes passed 21 times of 21, three at a time on four cores that four other processes kept busy.
 
 ## Cost
 See bug 186. A leader that is borne is replaced after two to four seconds, and not at once.
