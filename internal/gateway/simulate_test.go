@@ -140,3 +140,18 @@ func TestADiffLeavesOutAnAccountThatDoesNotExist(t *testing.T) {
 		u.equal(side, diff.Get(side+".@keys"), fmt.Sprintf(`["%s"]`, strings.ToLower(u.address.Hex())))
 	}
 }
+
+func TestALogInATraceHasItsReceiptsIndex(t *testing.T) {
+	u := newUser(t)
+	receipt := u.send(u.deploy(program.New().Op(vm.PUSH0, vm.PUSH0, vm.LOG0, vm.PUSH0, vm.PUSH0, vm.LOG0)), nil)
+	trace := u.call("debug_traceTransaction", receipt.Get("transactionHash").Str, object{"tracer": "callTracer", "tracerConfig": object{"withLog": true}})
+	u.equal("logs", trace.Get("logs.#"), 2)
+	u.equal("indexes", trace.Get("logs.#.index"), receipt.Get("logs.#.logIndex"))
+}
+
+func TestANullFieldOfACallIsAnAbsentOne(t *testing.T) {
+	u := newUser(t)
+	caller := u.deploy(program.New().Op(vm.CALLER, vm.PUSH0, vm.MSTORE).Return(0, 32))
+	block := object{"feeRecipient": nil, "prevRandao": nil, "beaconRoot": nil}
+	u.equal("the caller", u.call("eth_call", object{"from": nil, "to": caller}, "latest", nil, block).Str, common.Hash{})
+}

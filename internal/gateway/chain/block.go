@@ -1,14 +1,20 @@
 package chain
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -64,7 +70,7 @@ func (c *Chain) Block(ctx context.Context, head Head, number uint64) (*Block, er
 	}
 	request := &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true}
 	if isOld(head, number) { // all clients share the loads of recent blocks, but this one is the caller's own
-		block, err := c.loadInTurn(ctx, head, request)
+		block, err := c.loadInTurn(ctx, head, request, 0)
 		if err == nil {
 			c.blocks.Add(number, block)
 		}
@@ -89,10 +95,39 @@ func (c *Chain) Block(ctx context.Context, head Head, number uint64) (*Block, er
 
 // FullBlock is Block with the signed bytes.
 func (c *Chain) FullBlock(ctx context.Context, head Head, number uint64) (*Block, error) {
+	return c.FullBlockWithin(ctx, head, number, limits.ListBytes)
+}
+
+// ErrLargeBlock means that a block's signed bytes must be fetched in parts, by WithRaw.
+var ErrLargeBlock = errors.New("the block's transactions are too large to be fetched together")
+
+// FullBlockWithin is FullBlock for one that has at most so many signed bytes, and room for them in the context's reply.
+func (c *Chain) FullBlockWithin(ctx context.Context, head Head, number uint64, rawBytes int) (*Block, error) {
 	if number > head.Block {
 		return nil, nil
 	}
-	return c.loadInTurn(ctx, head, &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true, Raw: true})
+	block, err := c.loadInTurn(ctx, head, &protocol.BlockRequest{Seq: head.Seq, Number: number, List: true, Raw: true}, rawBytes)
+	if limit, _ := errors.AsType[share.LimitError](err); limit.Bytes > 0 || rpc.CodeOf(err) == rpc.Invalid { // as relays and history say of a long list
+		err = ErrLargeBlock
+	}
+	return block, err
+}
+
+// WithRaw returns a copy of some of a block's transactions, with their signed bytes. It finds each by its hash.
+func (c *Chain) WithRaw(ctx context.Context, transactions []protocol.Summary) ([]protocol.Summary, error) {
+	transactions = slices.Clone(transactions)
+	return transactions, each(ctx, len(transactions), func(ctx context.Context, i int) error {
+		s := &transactions[i]
+		if len(s.Raw) > 0 { // a system transaction
+			return nil
+		}
+		attempts, err := c.Attempts(ctx, s.Hash)
+		if len(attempts) == 0 {
+			return cmp.Or(err, fmt.Errorf("transaction %v of block %d can't be found", s.Hash, s.Place.Block))
+		}
+		s.Raw = attempts[0].Raw
+		return nil
+	})
 }
 
 func isOld(head Head, number uint64) bool { return number+cachedBlocks <= head.Block }

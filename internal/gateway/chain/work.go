@@ -89,7 +89,7 @@ func (c *Chain) searchHistory(ctx context.Context, request *protocol.LogsRequest
 }
 
 // loadInTurn loads a block for one client, at its turn.
-func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.BlockRequest) (*Block, error) {
+func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.BlockRequest, mostRawBytes int) (*Block, error) {
 	end, err := c.work.Begin(ctx, identity.Of(ctx), blocks{isOld(head, request.Number)})
 	if err != nil {
 		return nil, err
@@ -103,6 +103,9 @@ func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.Blo
 		return nil, err
 	}
 	end(RequestCost + time.Duration(len(reply.Entries))*entryCost + time.Duration(rawBytesOf(reply))*byteCost)
+	if rawBytesOf(reply) > mostRawBytes {
+		return nil, ErrLargeBlock
+	}
 	return c.complete(ctx, request.Seq, reply)
 }
 

@@ -136,6 +136,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		}
 	}
 	return jsonrpc.API{
+		Patience:  pollPatience,
 		Reads:     reads,
 		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
 		Subscribe: b.subscribe,

@@ -1,14 +1,20 @@
 package ethapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -65,24 +71,71 @@ func headerOf(h *types.Header, hash common.Hash, last entry.Position) header {
 // smallBlock is how many transactions a reply may hold without counting as large.
 const smallBlock = 16
 
-// block returns the block that r names, or nil; if full, with the signed bytes.
-func (b *backend) block(ctx context.Context, r blockRef, full bool) (*chain.Block, error) {
+// partTransactions is how many of a large block's transactions are held at a time.
+const partTransactions = 32
+
+// block returns the block that r names, without the signed bytes, or nil.
+func (b *backend) block(ctx context.Context, r blockRef) (*chain.Block, error) {
+	head, number, err := b.number(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return b.chain.Block(ctx, head, number)
+}
+
+// inParts gives do all a block's transactions with their signed bytes, in order. Nothing bounds those, so if
+// they are over wholeBytes, or have no room in the reply, it gives a few at a time. do must then make room for what it keeps.
+func (b *backend) inParts(ctx context.Context, head chain.Head, number uint64, wholeBytes int, do func(part []protocol.Summary, isWhole bool) error) error {
+	found, err := b.chain.FullBlockWithin(ctx, head, number, wholeBytes)
+	if found != nil {
+		return do(found.Transactions, true)
+	} else if !errors.Is(err, chain.ErrLargeBlock) {
+		return cmp.Or(err, errNoBlock)
+	}
+	if found, err = b.chain.Block(ctx, head, number); found == nil {
+		return cmp.Or(err, errNoBlock)
+	}
+	size := min(max(b.limits.ReplyBytes/16/evm.MaxTxBytes, 1), partTransactions)
+	if err := share.Reserve(ctx, size*evm.MaxTxBytes); err != nil {
+		return err
+	}
+	for part := range slices.Chunk(found.Transactions, size) {
+		if part, err = b.chain.WithRaw(ctx, part); err == nil {
+			err = do(part, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// incidentalBytes bounds the signed bytes that are held together for a reply that does not have them.
+func (b *backend) incidentalBytes() int { return b.limits.ReplyBytes / 8 }
+
+// fullBlock is block, and also gives the transactions to do, as inParts does.
+func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, do func(part []protocol.Summary, isWhole bool) error) (*chain.Block, error) {
 	head, number, err := b.number(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	found, err := b.chain.Block(ctx, head, number)
-	if found == nil || !full || found.First > found.Last { // system transactions always have theirs
-		return found, err
-	}
-	found, err = b.chain.FullBlock(ctx, head, number)
-	if err == nil && len(found.Transactions) > smallBlock {
-		err = b.awaitRoom(ctx)
-	}
-	if err != nil {
+	if found == nil {
 		return nil, err
 	}
-	return found, nil
+	if found.First > found.Last { // system transactions always have their bytes
+		return found, do(found.Transactions, true)
+	}
+	needsRoom := len(found.Transactions) > smallBlock
+	return found, b.inParts(ctx, head, number, wholeBytes, func(part []protocol.Summary, isWhole bool) error {
+		if needsRoom {
+			if err := b.awaitRoom(ctx); err != nil {
+				return err
+			}
+			needsRoom = false
+		}
+		return do(part, isWhole)
+	})
 }
 
 func (e eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {
@@ -91,20 +144,32 @@ func (e eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {
 }
 
 func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*block, error) {
-	withBodies := full != nil && *full
-	found, err := e.block(ctx, r, withBodies)
-	if found == nil {
-		return nil, err
-	}
-	reply := &block{header: newHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: make([]any, len(found.Transactions))}
-	for i := range found.Transactions {
-		if tx := &found.Transactions[i]; !withBodies {
-			reply.Transactions[i] = &tx.Hash
-		} else if reply.Transactions[i], err = newTransaction(tx.Raw, tx.Sender, &tx.Place); err != nil {
-			return nil, err
+	var found *chain.Block
+	var err error
+	transactions := []any{}
+	if orZero(full) {
+		found, err = e.fullBlock(ctx, r, limits.ListBytes, func(part []protocol.Summary, isWhole bool) error {
+			for i := range part {
+				tx, err := newTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
+				if err == nil && !isWhole {
+					err = share.Reserve(ctx, 2*len(part[i].Raw))
+				}
+				if err != nil {
+					return err
+				}
+				transactions = append(transactions, tx)
+			}
+			return nil
+		})
+	} else if found, err = e.block(ctx, r); found != nil {
+		for i := range found.Transactions {
+			transactions = append(transactions, &found.Transactions[i].Hash)
 		}
 	}
-	return reply, nil
+	if found == nil || err != nil {
+		return nil, err
+	}
+	return &block{header: newHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: transactions}, nil
 }
 
 func (e eth) GetBlockByHash(ctx context.Context, hash common.Hash, full *bool) (*block, error) {
@@ -112,7 +177,7 @@ func (e eth) GetBlockByHash(ctx context.Context, hash common.Hash, full *bool) (
 }
 
 func (e eth) GetBlockTransactionCountByNumber(ctx context.Context, r blockRef) (*hexutil.Uint, error) {
-	found, err := e.block(ctx, r, false)
+	found, err := e.block(ctx, r)
 	if found == nil {
 		return nil, err
 	}
@@ -124,7 +189,7 @@ func (e eth) GetBlockTransactionCountByHash(ctx context.Context, hash common.Has
 }
 
 func (e eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef, index hexutil.Uint64) (*transaction, error) {
-	found, err := e.block(ctx, r, false)
+	found, err := e.block(ctx, r)
 	if found == nil || uint64(index) >= uint64(len(found.Transactions)) {
 		return nil, err
 	}
@@ -136,11 +201,19 @@ func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.
 }
 
 func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
-	found, err := e.block(ctx, r, true)
-	if found == nil {
+	all := []receipt{}
+	found, err := e.fullBlock(ctx, r, e.incidentalBytes(), func(part []protocol.Summary, _ bool) error {
+		receipts, err := e.receipts(ctx, part)
+		for _, r := range receipts { // the reply needs only the type of all those bytes, and must not keep the rest in memory
+			r.tx.Raw, r.tx.Data, r.tx.AccessList = []byte{r.tx.Raw[0]}, nil, nil
+		}
+		all = append(all, receipts...)
+		return err
+	})
+	if found == nil || err != nil {
 		return nil, err
 	}
-	return e.receipts(ctx, found.Transactions)
+	return all, nil
 }
 
 // receipts takes transactions with their signed bytes.
@@ -156,7 +229,7 @@ func (b *backend) receipts(ctx context.Context, transactions []protocol.Summary)
 		if err != nil {
 			return nil, err
 		}
-		receipts[i] = receipt{tx, &summary.Place, outcomes[i]}
+		receipts[i] = receipt{tx, new(summary.Place), outcomes[i]}
 	}
 	return receipts, nil
 }

@@ -33,7 +33,7 @@ const maxReasonBytes = 4 << 10
 // callArgs is an unsigned transaction. It may have any prices, as a signed one may, since gas is free.
 // As in go-ethereum, a call has its sender's nonce, whichever it names.
 type callArgs struct {
-	From           common.Address   `json:"from"`
+	From           *common.Address  `json:"from"`
 	To             *common.Address  `json:"to"`
 	Gas            *hexutil.Uint64  `json:"gas"`
 	Value          *hexutil.U256    `json:"value"`
@@ -44,6 +44,16 @@ type callArgs struct {
 	ChainID        *hexutil.Big     `json:"chainId"`
 	BlobHashes     []hexutil.Bytes  `json:"blobVersionedHashes"`
 	Blobs          []hexutil.Bytes  `json:"blobs"`
+}
+
+func (args *callArgs) from() common.Address { return orZero(args.From) }
+
+// orZero reads a field that may be null or absent.
+func orZero[T any](given *T) (value T) {
+	if given != nil {
+		return *given
+	}
+	return value
 }
 
 // A simulation runs one message, as often as it takes, on one state.
@@ -97,10 +107,10 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 	if block != nil && block.Time != nil {
 		s.env.Time = uint64(*block.Time)
 	}
-	if nonce := s.overrides[args.From].Nonce; nonce != nil {
+	if nonce := s.overrides[args.from()].Nonce; nonce != nil {
 		s.message.Nonce = uint64(*nonce)
 	} else if args.To == nil { // the nonce decides the contract's address
-		s.message.Nonce, err = b.nonce(ctx, head, at.Position, args.From, false)
+		s.message.Nonce, err = b.nonce(ctx, head, at.Position, args.from(), false)
 	}
 	return s, err
 }
@@ -113,7 +123,7 @@ func (args *callArgs) checkChain(chainID uint64) error {
 }
 
 func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
-	message := evm.Message{From: args.From, To: args.To, Gas: mostGas, AccessList: args.AccessList, Call: true}
+	message := evm.Message{From: args.from(), To: args.To, Gas: mostGas, AccessList: args.AccessList, Call: true}
 	switch {
 	case len(args.Authorizations) > 0:
 		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.SetCodeTxType)

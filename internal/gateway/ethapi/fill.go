@@ -39,7 +39,7 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 		nonce = new(hexutil.Uint64)
 		lookups.Go(func() (err error) {
 			defer survive(&err)
-			*nonce, err = e.GetTransactionCount(ctx, args.From, &blockRef{kind: pending})
+			*nonce, err = e.GetTransactionCount(ctx, args.from(), &blockRef{kind: pending})
 			return err
 		})
 	}

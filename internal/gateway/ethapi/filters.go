@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -25,6 +26,8 @@ const (
 	// pollBytes bounds the Size of the events and hashes of all a request's polls, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
 	// It would be offered the same events for ever or, behind a proxy that has taken them, miss them.
 	pollBytes = 9 << 19
+	// pollPatience is less than viem's time-out of 10 s. The events of a later reply might go to nobody.
+	pollPatience = 9 * time.Second
 	// maxIDBytes is longer than any ID that a gateway gives out.
 	maxIDBytes = 66
 )

@@ -51,11 +51,11 @@ type blockOverrides struct {
 	GasLimit     *hexutil.Uint64 `json:"gasLimit"`
 	BaseFee      *hexutil.Big    `json:"baseFeePerGas"`
 	BlobBaseFee  *hexutil.Big    `json:"blobBaseFee"`
-	FeeRecipient common.Address  `json:"feeRecipient"`
-	PrevRandao   common.Hash     `json:"prevRandao"`
+	FeeRecipient *common.Address `json:"feeRecipient"`
+	PrevRandao   *common.Hash    `json:"prevRandao"`
 	Withdrawals  []struct{}      `json:"withdrawals"`
 	Difficulty   *hexutil.Big    `json:"difficulty"`
-	BeaconRoot   common.Hash     `json:"beaconRoot"`
+	BeaconRoot   *common.Hash    `json:"beaconRoot"`
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -85,8 +85,8 @@ func (o *blockOverrides) check() error {
 		return given != nil && given.ToInt().Cmp(constant) != 0
 	}
 	if o.GasLimit != nil && *o.GasLimit != entry.BlockGasLimit || differs(o.BaseFee, common.Big0) || differs(o.BlobBaseFee, common.Big1) ||
-		o.FeeRecipient != (common.Address{}) || o.PrevRandao != (common.Hash{}) || len(o.Withdrawals) > 0 ||
-		differs(o.Difficulty, common.Big0) || o.BeaconRoot != (common.Hash{}) {
+		orZero(o.FeeRecipient) != (common.Address{}) || orZero(o.PrevRandao) != (common.Hash{}) || len(o.Withdrawals) > 0 ||
+		differs(o.Difficulty, common.Big0) || orZero(o.BeaconRoot) != (common.Hash{}) {
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "of a block only the number and the time can be overridden")
 	}
 	return nil

@@ -62,6 +62,8 @@ func (r receipt) append(b []byte) []byte {
 	return append(appendBytes(append(b, `],"logsBloom":`...), bloom[:]), '}')
 }
 
+func logIndex(txIndex, n uint32) uint64 { return uint64(txIndex)<<16 | uint64(n) }
+
 func typeOf(raw []byte) uint64 {
 	if raw[0] > 0x7f { // an RLP list
 		return types.LegacyTxType
@@ -99,7 +101,7 @@ func appendOrigin(b []byte, r *protocol.Record) []byte {
 
 // appendLog ends an object that already holds the origin.
 func appendLog(b []byte, log *entry.Log, txIndex, n uint32) []byte {
-	b = appendQuantity(append(b, `,"logIndex":`...), uint64(txIndex)<<16|uint64(n))
+	b = appendQuantity(append(b, `,"logIndex":`...), logIndex(txIndex, n))
 	b = appendBytes(append(b, `,"address":`...), log.Address[:])
 	b = append(b, `,"topics":[`...)
 	for i := range log.Topics {

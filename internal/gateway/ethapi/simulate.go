@@ -194,7 +194,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	case err != nil:
 		return err
 	case errors.Is(result.Err, evm.ErrInsufficientFunds):
-		return jsonrpc.Errorf(codeLacksFunds, "%v: address %v", result.Err, args.From)
+		return jsonrpc.Errorf(codeLacksFunds, "%v: address %v", result.Err, args.from())
 	case errors.Is(result.Err, evm.ErrIntrinsicGas), errors.Is(result.Err, evm.ErrFloorDataGas):
 		return jsonrpc.Errorf(codeIntrinsicGas, "%v", result.Err)
 	}
@@ -205,7 +205,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 		return err
 	}
 	s.changes.apply(&message, result)
-	s.report(tx, args.From, result)
+	s.report(tx, args.from(), result)
 	return nil
 }
 
@@ -216,9 +216,9 @@ func (s *simulator) message(ctx context.Context, args *txArgs) (message evm.Mess
 	if message, err = args.message(s.gas); err != nil {
 		return message, err
 	}
-	if known := s.changes[args.From].Nonce; known != nil {
+	if known := s.changes[args.from()].Nonce; known != nil {
 		message.Nonce = uint64(*known)
-	} else if message.Nonce, err = s.nonce(ctx, s.head, s.base.Position, args.From, false); err != nil {
+	} else if message.Nonce, err = s.nonce(ctx, s.head, s.base.Position, args.from(), false); err != nil {
 		return message, err
 	}
 	if !s.args.Validation {
@@ -226,7 +226,7 @@ func (s *simulator) message(ctx context.Context, args *txArgs) (message evm.Mess
 	}
 	message.Gas = min(message.Gas, evm.MaxTxGas)
 	wrongNonce := func(code int, what error) error {
-		return jsonrpc.Errorf(code, "%v: address %v, tx: %d state: %d", what, args.From, *args.Nonce, message.Nonce)
+		return jsonrpc.Errorf(code, "%v: address %v, tx: %d state: %d", what, args.from(), *args.Nonce, message.Nonce)
 	}
 	switch {
 	case args.Gas != nil && uint64(*args.Gas) > evm.MaxTxGas:

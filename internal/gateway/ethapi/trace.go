@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // registers callTracer and its like
@@ -281,9 +282,20 @@ func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*trac
 		if err != nil {
 			return nil, err
 		}
-		return boundCalls(tracer, config), nil
+		return boundCalls(numberLogs(tracer, origin), config), nil
 	case "4byteTracer", prestateTracer:
 		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
 	}
 	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, prestateTracer, 4byteTracer and, with no name, the opcode tracer")
+}
+
+// numberLogs gives a tracer each log with the index that it has in its receipt.
+func numberLogs(tracer *tracers.Tracer, origin *tracers.Context) *tracers.Tracer {
+	if onLog := tracer.OnLog; onLog != nil {
+		tracer.OnLog = func(log *types.Log) { // it is a copy
+			log.Index = uint(logIndex(uint32(origin.TxIndex), uint32(log.Index)))
+			onLog(log)
+		}
+	}
+	return tracer
 }

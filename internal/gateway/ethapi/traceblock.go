@@ -1,7 +1,6 @@
 package ethapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +14,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 const (
@@ -42,11 +42,22 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 	if err != nil {
 		return nil, err
 	}
-	found, err := d.chain.FullBlock(ctx, head, number)
-	if found == nil {
-		return nil, cmp.Or(err, errNoBlock)
+	all := []transactionTrace{}
+	var bytes atomic.Int64
+	err = d.inParts(ctx, head, number, d.incidentalBytes(), func(part []protocol.Summary, _ bool) error {
+		traces, err := d.traceAll(ctx, part, config, &bytes)
+		all = append(all, traces...)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	replays, err := d.replaysOf(ctx, found, config)
+	return all, nil
+}
+
+// traceAll traces some of a block's transactions. bytes counts all the block's traces.
+func (d debug) traceAll(ctx context.Context, transactions []protocol.Summary, config *traceConfig, bytes *atomic.Int64) ([]transactionTrace, error) {
+	replays, err := d.replaysOf(ctx, transactions, config)
 	if err != nil {
 		return nil, err
 	}
@@ -54,9 +65,8 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 		return nil, err
 	}
 	traces := make([]transactionTrace, len(replays))
-	var bytes atomic.Int64
 	err = inParallel(ctx, len(replays), tracedAtOnce, func(ctx context.Context, i int) (err error) {
-		traces[i].TxHash = found.Transactions[i].Hash
+		traces[i].TxHash = transactions[i].Hash
 		if traces[i].Result, err = d.trace(ctx, replays[i]); bytes.Add(int64(len(traces[i].Result))) > limits.ListBytes {
 			return jsonrpc.Errorf(jsonrpc.LimitExceeded, "the block's traces have more than %d bytes: trace its transactions one by one", limits.ListBytes)
 		}
@@ -75,15 +85,15 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 type blockState struct{}
 
 // replaysOf fetches the state for each of a block's transactions, at the client's turn.
-func (b *backend) replaysOf(ctx context.Context, block *chain.Block, config *traceConfig) ([]*replay, error) {
+func (b *backend) replaysOf(ctx context.Context, transactions []protocol.Summary, config *traceConfig) ([]*replay, error) {
 	end, err := b.work.Begin(ctx, identity.Of(ctx), blockState{})
 	if err != nil {
 		return nil, err
 	}
-	replays := make([]*replay, len(block.Transactions))
+	replays := make([]*replay, len(transactions))
 	defer end(time.Duration(len(replays)) * replayRequests * chain.RequestCost)
 	return replays, inParallel(ctx, len(replays), fetchedAtOnce, func(ctx context.Context, i int) (err error) {
-		replays[i], err = b.replayOf(ctx, &block.Transactions[i], config)
+		replays[i], err = b.replayOf(ctx, &transactions[i], config)
 		return err
 	})
 }

@@ -24,8 +24,9 @@ const (
 	renewTime = leaseTime / 5
 	// settleWait is how long the end of a lease holds up its connection. After that it goes on in the background.
 	settleWait = time.Second
-	// busyBlocks is how long a poll waits for another whose lease lives. That may be waiting in a batch for this very poll.
-	busyBlocks = 70
+	// busyBlocks is how long a poll waits for another whose lease lives. That may be waiting in a batch for this very poll,
+	// and must still be in time for its client afterwards.
+	busyBlocks = 50
 	// longestPause bounds the time between two looks at another poll's lease.
 	longestPause = 100 * time.Millisecond
 )

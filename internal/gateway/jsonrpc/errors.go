@@ -1,14 +1,20 @@
 package jsonrpc
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // Error codes of JSON-RPC 2.0 and EIP-1474.
@@ -56,6 +62,23 @@ func passing(err error) error {
 		return err
 	}
 	return Errorf(Internal, "%v", err)
+}
+
+// gaveUp has the words of the errors with which a read ends after it has waited in vain for other nodes.
+var gaveUp = []string{context.DeadlineExceeded.Error(), peers.HistoryAway}
+
+// timeOutIn returns the error to give in place of a reply that has one of those, with no code of its own. Subsquid
+// exits on any error but one that says that the request timed out.
+func timeOutIn(reply []byte) error {
+	if len(reply) > 4<<10 || !bytes.Contains(reply, []byte(`"error"`)) {
+		return nil
+	}
+	failure := gjson.GetBytes(reply, "error")
+	message := failure.Get("message").Str
+	if failure.Get("code").Int() != Failed || !slices.ContainsFunc(gaveUp, func(words string) bool { return strings.Contains(message, words) }) {
+		return nil
+	}
+	return Errorf(TimedOut, "request timed out: %s", message)
 }
 
 const nullID = "null"

@@ -54,7 +54,7 @@ type exchange struct {
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
-	return &exchange{Server: s, name: name, from: from, socket: k, endTurn: func() {}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	return &exchange{Server: s, name: name, from: from, socket: k, endTurn: func() {}, pledges: pledges{patience: s.api.Patience, arrived: s.pauses.arrival(time.Now())}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.
@@ -352,6 +352,10 @@ func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) 
 	if ctx.Err() == context.DeadlineExceeded && gjson.GetBytes(reply.Bytes(), "error").Exists() {
 		_ = room.Resize(0) // shrinking never fails
 		return nil, Errorf(TimedOut, "request timed out")
+	}
+	if err := timeOutIn(reply.Bytes()); err != nil {
+		_ = room.Resize(0)
+		return nil, err
 	}
 	return bytes.TrimSpace(reply.Bytes()), e.keep(room, reply.Len())
 }

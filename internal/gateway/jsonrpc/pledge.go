@@ -2,10 +2,17 @@ package jsonrpc
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/tidwall/gjson"
 )
+
+// finishTime is the part of API.Patience that is kept for finishing a reply which has been begun.
+const finishTime = time.Second
+
+var errTooLate = errors.New("request timed out, and has had no effect: try again")
 
 // A Pledge is an effect of a call that is to last only if the call's result is written to its client.
 type Pledge interface {
@@ -48,6 +55,10 @@ type pledgeSlot struct {
 type pledges struct {
 	mu     sync.Mutex
 	byCall map[int]heldPledge
+
+	patience time.Duration // see API.Patience
+	arrived  time.Time     // the request did, at the earliest
+	waited   time.Duration // from then until the reply was begun
 }
 
 type heldPledge struct {
@@ -86,7 +97,13 @@ func (ps *pledges) drop() (failures map[int][]byte) {
 	var settling sync.WaitGroup
 	defer settling.Wait()
 	failures = map[int][]byte{}
-	for at, err := range ps.broken(Pledge.Check) {
+	errs := ps.broken(Pledge.Check)
+	if ps.waited = time.Since(ps.arrived); ps.isLate(ps.waited + finishTime) {
+		for at := range ps.byCall {
+			errs[at] = errTooLate
+		}
+	}
+	for at, err := range errs {
 		p := ps.byCall[at]
 		delete(ps.byCall, at)
 		settling.Go(func() { p.Settle(false) })
@@ -95,8 +112,13 @@ func (ps *pledges) drop() (failures map[int][]byte) {
 	return failures
 }
 
-// hold reports whether the reply may be finished.
-func (ps *pledges) hold() bool { return len(ps.broken(Pledge.Finish)) == 0 }
+// hold reports whether the reply may be finished. The time that its client has taken to read does not count, or a slow reader would never get on.
+func (ps *pledges) hold() bool {
+	asked := time.Now()
+	return len(ps.broken(Pledge.Finish)) == 0 && !ps.isLate(ps.waited+time.Since(asked))
+}
+
+func (ps *pledges) isLate(waited time.Duration) bool { return ps.patience > 0 && waited > ps.patience }
 
 func (ps *pledges) any() bool { return len(ps.byCall) > 0 }
 

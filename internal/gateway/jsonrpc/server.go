@@ -48,6 +48,9 @@ type API struct {
 	Reads     *rpc.Server
 	Sends     map[string]Send
 	Subscribe func(ctx context.Context, params []gjson.Result) (Feed, error)
+	// Patience is how long a client is sure to wait for a reply, or 0 if it waits for ever. It may then give up without
+	// a sign, as behind a proxy or on a WebSocket. So no Pledge holds once the gateway has kept its client waiting for longer.
+	Patience time.Duration
 	// Work is charged for the large parts of replies. It may be nil.
 	Work *share.Work
 	// Pages answers the GET requests that are not WebSocket upgrades. It may be nil.
@@ -73,6 +76,7 @@ type Server struct {
 	sends, sockets, subscriptions *share.Pool
 	reads                         *runningReads
 	resends                       *resends
+	pauses                        pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
 
@@ -142,6 +146,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 
 // Serve answers clients until the context ends, which cuts off the calls in flight. To avoid that, call Drain first.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	go s.pauses.watch(ctx)
 	s.http.ReadHeaderTimeout = s.stall
 	defer s.abortCalls()
 	defer context.AfterFunc(ctx, func() { s.http.Close() })()

@@ -36,15 +36,16 @@ func AskHistory[Request, Reply any](ctx context.Context, n *Network, method *rpc
 	// Ask gives the last node's reason when it notices the end of the context by itself.
 	reply, err := rpc.Wait(ctx, func(done func(*Reply, error)) { Go(asking, n.History(), method, request, historyPatience, done) })
 	if code := rpc.CodeOf(err); err != nil && code != rpc.Invalid && code != rpc.Pruned && ctx.Err() == nil {
-		err = rpc.Errorf(rpc.Pruned, "%s: %v", historyAway, err)
+		err = rpc.Errorf(rpc.Pruned, "%s: %v", HistoryAway, err)
 	}
 	return reply, err
 }
 
-const historyAway = "history is unavailable for now"
+// HistoryAway is in the message of an error for which IsHistoryAway holds.
+const HistoryAway = "history is unavailable for now"
 
 // IsHistoryAway tells the rpc.Pruned that will pass from the one that is for good.
-func IsHistoryAway(err error) bool { return err != nil && strings.Contains(err.Error(), historyAway) }
+func IsHistoryAway(err error) bool { return err != nil && strings.Contains(err.Error(), HistoryAway) }
 
 // ReadThrough has one history node read some blocks from its store.
 // It returns the block up to which they were whole, which is before the last only with an error.

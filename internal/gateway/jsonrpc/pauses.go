@@ -1,0 +1,58 @@
+package jsonrpc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	pulseEvery = 250 * time.Millisecond
+	// A longer gap between two pulses than shortestPause is a pause of the process. What piled up in its sockets is read within afterPause.
+	shortestPause = 2 * time.Second
+	afterPause    = time.Second
+)
+
+// pauses knows how long a request may have lain in its socket while the gateway did not run.
+type pauses struct {
+	mu           sync.Mutex
+	pulsed       time.Time // zero unless watch runs
+	began, ended time.Time // the last pause did
+}
+
+func (p *pauses) watch(ctx context.Context) {
+	for p.pulse(time.Now()); wait.For(ctx, pulseEvery); {
+		p.pulse(time.Now())
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pulsed = time.Time{}
+}
+
+func (p *pauses) pulse(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isWaking(now) {
+		p.began, p.ended = p.pulsed, now
+	}
+	p.pulsed = now
+}
+
+func (p *pauses) isWaking(now time.Time) bool {
+	return !p.pulsed.IsZero() && now.Sub(p.pulsed) > shortestPause
+}
+
+// arrival returns when a request that is read now has come, at the earliest.
+func (p *pauses) arrival(now time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.isWaking(now):
+		return p.pulsed
+	case now.Sub(p.ended) < afterPause:
+		return p.began
+	}
+	return now
+}

@@ -1,0 +1,24 @@
+# Bug 235: a poll gave its events to a client that had given up on it
+
+## How it showed
+A tester of clients ran viem's `watchContractEvent` behind HAProxy and on a WebSocket. After a stall of 16 s, of the sequencers or between a gateway and the hosts, most watchers had silently missed events (E2). After one of 6 s none had.
+
+## Cause
+A poll could wait for 30 s. viem gives up after 10 s and polls again, and neither HAProxy nor a WebSocket tells the gateway. When the stall ended, the oldest poll took the events, and wrote them to nobody.
+
+## Fix
+A poll moves its filter only if its reply is begun within 8 s of its request's arrival, and the gateway has kept its client waiting for no more than 9 s in all (`API.Patience`). Otherwise it fails with -32603, or its connection is closed, and the next poll has the events.
+That goes by the whole request, so it holds in a batch too. The time that a client takes to read a reply does not count.
+
+A request may also lie in a socket while the gateway is frozen. So a gateway notices its own pauses, and takes what it reads in the second after one to be as old as that pause (`jsonrpc/pauses.go`).
+
+What a gateway can't see remains [bug 86](bug-86-a-reply-that-is-lost.md): a client with a shorter time-out, or a request or reply that is held up on its way.
+
+## Tests
+`TestAPollThatItsClientHasGivenUpOnTakesNoEvents`, in `lab/cases/reads`, pauses a host and a gateway, and fails without the fix for each. `jsonrpc/late_test.go` has the bounds, on a fake clock.
+
+## Cost
+Availability. A poll that has events fails if it takes over 8 s, where it had 30, also for a client that would have waited. So does one that shares a batch with a call that takes as long.
+A poll waits 5 s for another of its filter, and not 7, so that the other is still in time if both are in one batch. No format or message changed.
+
+## Review

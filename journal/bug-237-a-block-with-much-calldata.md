@@ -1,0 +1,20 @@
+# Bug 237: a block with much calldata had no receipts or traces
+
+## How it showed
+A tester of clients sent transactions of 130 kB while their group was paused, and 320 landed in one block. Its receipts and traces were "response too large" for good (H3), though they have under 400 kB.
+
+## Cause
+Both are made from the signed bytes. A gateway fetched all of those at once, and counted them twice against `replyBytes`. Relays and history refuse to list over 48 MiB of them, so no setting helped beyond that.
+
+## Fix
+If a block's signed bytes are over an eighth of `replyBytes`, have no room in the reply, or are refused, the gateway takes 32 transactions at a time, by their hashes (`inParts`). A receipt keeps none of those bytes.
+
+A block with its full transactions does hold them all, so from 32 MiB on it is still too large: that is [bug 91](bug-91-a-block-that-fits-in-no-reply.md). It is fetched in parts too, so raising `replyBytes` now helps at any size.
+
+## Tests
+`TestABlocksCalldataDoesNotCountAgainstItsReceiptsOrTraces`, in `lab/cases/reads`, fails without the fix. The tester's program now gets the receipts and traces.
+
+## Cost
+Such a block takes a lookup for each transaction. No format or message changed.
+
+## Review
