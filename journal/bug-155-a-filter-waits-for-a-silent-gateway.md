@@ -42,3 +42,11 @@ A tester compared the old check with the new by reading, and ran the test. Whate
 The test keeps its seven earlier cases. The one that was excused now gives changes, and with an empty answer it must fail.
 
 One corner is not stricter. Suppose that a poll has waited for over 3 s beside one outage or one fault of the lane, and then a gateway has a fault that is no longer an excuse. That wait now overlaps two faults, so its bound is 5 s, as beside any other second fault.
+
+A second developer attacked the argument, and found no way round it. The four answers are all that a poll can have, and these do not make the two runs differ:
+
+- **To have a frozen gateway fence itself by its clock,** so that it never writes once its lease is old. That settles what it will do, but not whether it had written already.
+- **To ask the client's connection.** Only the frozen machine has it, and a proxy is no node.
+- **To say "filter not found".** That is the second answer, since the client's new filter begins after those events.
+
+Since [bug 219](bug-219-a-silent-keeper-knew-of-the-write.md), a filter whose holder has died in that moment also waits for a silent keeper. The check of the promises does not excuse that wait.

@@ -31,3 +31,6 @@ While some client has over 32 subscriptions at a gateway, that gateway may ask t
 A tester kept 150 subscriptions to logs and heads for two clients, on real processes, and kept replacing them, 1,064 in all. Three times the crowd was emptied and filled again.
 Meanwhile groups and sequencers were paused and killed, one sequencer was wiped, and the gateway was paused. Of 138,000 messages none was missing, repeated or out of order, and no connection was closed.
 The first test fails without the crowd. The waits were not measured again.
+
+A second developer looked at what is left, and built nothing. A fixed number of crowds, with clients spread over them, would bound the hosts' work, but one client could still share a crowd with any other, and each crowd fetches the events again.
+Crowds by size, such as up to 256 and up to 2,048, help only those with fewer subscriptions than the greedy client. Neither ends the wait, and it is two seconds at most.

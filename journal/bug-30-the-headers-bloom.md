@@ -62,3 +62,14 @@ So Ponder stands in the way of all ones, and its newest release, 0.17.7, has the
 
 ## Cost
 None: nothing changed. A receipt's bloom is exact, and [Differences](../docs/differences.md) begins with the warning.
+
+## Review
+A second developer went through the four demands, and looked for ways to decide a block's one bit, whether it has a log, sooner than its end. These were reasoned, and not built.
+
+- **Let each entry claim whether it logs,** and be void otherwise. A block with no such claim is then known to be zero, and one is known to have a log once any entry has logged. But a receipt without logs, and every later hash,
+  still waits for a block whose claiming entries are all unsettled. One heavy entry would hold up the network, as in the first way.
+- **Give logging entries blocks of their own, and begin each with one that is certain to log.** The sequencers don't run entries, so they would have to trust a prediction, and one wrong prediction makes a block that stops Ponder for good.
+  A busy contract's entries are never certain when they are ordered.
+- **Leave a block's bloom all ones, and show Ponder a log only if it asks by hash without a filter.** That is an invented log, and other readers ask the same way.
+
+So the argument stands while Ponder keeps its check.

@@ -26,3 +26,11 @@ A developer of the gateway went through it again, also by reasoning only, and fo
 
 ## Cost
 None: nothing changed.
+
+## Review
+A second developer attacked the argument, and found it sound for a reply that is lost, and for a death just after the write. But it had covered two cases that a gateway can tell apart, and both are fixed:
+a write that only a silent keeper has heard of ([bug 219](bug-219-a-silent-keeper-knew-of-the-write.md)), and a poll that outlives its client's time-out ([bug 235](bug-235-a-poll-outlived-its-client.md)), which a tester found. These fail, by reasoning:
+
+- **To note the write on the gateway's disk.** The note and the write are still two steps, and the disk may not come back.
+- **To let the kernel send the last bytes to the client and to a keeper in one call.** A process that is killed would then have done both or neither. But a machine that loses power may have sent either.
+- **To end the filter whenever its gateway dies in that moment.** viem then makes a new one, and misses events in place of getting some twice.

@@ -63,6 +63,9 @@ func Check(raw []byte, chainID uint64) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
+	if signed.GasFeeCap().BitLen() > 128 { // Foundry could not read its block. On Ethereum no balance would cover it
+		return nil, errors.New("max fee per gas higher than 2^128-1")
+	}
 	sender, err := types.Sender(signer, signed) // cached by now
 	if err != nil {
 		return nil, err

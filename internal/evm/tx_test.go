@@ -61,6 +61,8 @@ func TestCheckRefuses(t *testing.T) {
 		"insufficient gas for floor data":       signed(&types.LegacyTx{To: &a, Gas: 21016, Data: []byte{1}}),
 		"gas limit too high":                    signed(&types.LegacyTx{To: &a, Gas: MaxTxGas + 1}),
 		"max initcode size exceeded":            signed(&types.LegacyTx{Gas: MaxTxGas, Data: make([]byte, 49153)}),
+		"max fee per gas higher than 2^128-1":   signed(&types.DynamicFeeTx{To: &a, Gas: 21000, GasFeeCap: new(big.Int).Lsh(common.Big1, 128)}),
+		"higher than 2^128-1":                   signed(&types.LegacyTx{To: &a, Gas: 21000, GasPrice: new(big.Int).Lsh(common.Big1, 128)}),
 		"nonce has max value":                   signed(&types.LegacyTx{To: &a, Gas: 21000, Nonce: math.MaxUint64}),
 		"max priority fee per gas higher than ": signed(&types.DynamicFeeTx{To: &a, Gas: 21000, GasTipCap: big.NewInt(1)}),
 	} {

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/lab/hostile"
+	"weft.dev/weft/lab/known"
 )
 
 // greedy signs the user's next transaction with all the gas that it may have.
@@ -70,6 +71,15 @@ func TestTracesStopAtTheirBound(t *testing.T) {
 	receipt := u.succeed(nil, wide["data"].(hexutil.Bytes))
 	traces := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, object{"tracer": "callTracer"})
 	u.equal("traces of the block that failed", traces.Get(`#(error%"trace too large*")#.txHash`), `["`+receipt.Get("transactionHash").Str+`"]`)
+}
+
+// Ponder and Subsquid need a result for each of a block's transactions.
+func TestEveryTransactionOfABlockHasACallTrace(t *testing.T) {
+	known.Bug(t, 245)
+	u := newUser(t)
+	receipt := u.succeed(nil, hostile.Call(common.Address{1}, 500, 1<<20))
+	traces := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, object{"tracer": "callTracer"})
+	u.equal("errors", traces.Get("#.error"), "[]")
 }
 
 // JSON makes six bytes of each of the reason's zeros.

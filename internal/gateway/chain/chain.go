@@ -160,6 +160,12 @@ func (c *Chain) Attempts(ctx context.Context, hash common.Hash) ([]*entry.Entry,
 		return nil, err
 	}
 	return c.network.FindVia(head.Seq, hash, func(old bool, ask peers.Lookup) (*protocol.EntriesReply, error) {
+		if old { // history may be away, and a recent system transaction is no user's
+			reply, err := peers.Ask(ctx, c.network.Relays(), protocol.Locate, &protocol.FindRequest{Seq: head.Seq, Hash: hash}, peers.Patience)
+			if err == nil && reply.Found {
+				return new(protocol.EntriesReply), nil
+			}
+		}
 		return LookUp(ctx, c.lookups, old, ask)
 	})
 }

@@ -59,3 +59,31 @@ func TestAReceiptOfMuchGasWaitsForOtherReceiptsButForNoSearch(t *testing.T) {
 		t.Errorf("after an hour of receipts: %v", err)
 	}
 }
+
+// The network has no history to ask, so a search there would be an error.
+func TestARecentSystemTransactionIsNotLookedForInHistory(t *testing.T) {
+	system := entry.Opening(1000).Hash
+	nodes := nodetest.New(t, cluster.Shape{Gateways: 1})
+	serving := make(chan struct{})
+	nodes.Start("sequencer-0", func(ctx context.Context, env *node.Env) error {
+		protocol.Latest.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.Head, error) {
+			return &protocol.Head{Block: 1000, Position: 20}, nil
+		})
+		protocol.Find.Handle(env.Server, func(context.Context, *protocol.FindRequest) (*protocol.EntriesReply, error) {
+			return &protocol.EntriesReply{PrunedThrough: 500}, nil
+		})
+		protocol.Locate.Handle(env.Server, func(_ context.Context, request *protocol.FindRequest) (*protocol.LocateReply, error) {
+			return &protocol.LocateReply{Found: request.Hash == system, Block: 1000, PrunedThrough: 500}, nil
+		})
+		close(serving)
+		<-ctx.Done()
+		return nil
+	})
+	<-serving
+	c := New(nodes.Dial("gateway-0"), share.NewWork(1))
+	for hash, wantErr := range map[common.Hash]bool{system: false, {1}: true} {
+		if attempts, err := c.Attempts(t.Context(), hash); len(attempts) > 0 || (err != nil) != wantErr {
+			t.Errorf("%v has %d attempts: %v", hash, len(attempts), err)
+		}
+	}
+}
