@@ -11,7 +11,7 @@
 - **It can't be undone.** Receipts and contracts have seen that time, and promise B3 says that it never goes back.
 - **A quicker return would not help.** Even a time that stood still would need as long as the error, and blocks would stop with it, since each second has ten.
 
-A minority of wrong clocks, or a jump of under 30 s, has no such effect. No outcome depends on a clock, and pruning goes on.
+A minority of wrong clocks (since the fix of [bug 240](bug-240-a-minority-of-clocks-moves-the-time.md)), or a jump of under 30 s, has no such effect. No outcome depends on a clock, and pruning goes on.
 
 ## Tests
 `TestTheLogsTimeReturnsOnceEveryClockIsRightAgain` shows it, and is expected to fail.

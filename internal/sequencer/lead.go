@@ -322,7 +322,7 @@ func (s *sequencer) stepDown() {
 // returns when it should be called again at the latest.
 func (s *sequencer) propose(now time.Time) time.Duration {
 	l := s.lead
-	stamp := s.clock.Stamp(s.moment(now))
+	stamp := s.clock.Stamp(s.moment(now), s.raft.ID, s.status.Members.Voters)
 	untilBlock := entry.BlockInterval - stamp%entry.BlockInterval
 	if !s.inbox.waiting() {
 		if stamp/entry.BlockInterval == l.stamped/entry.BlockInterval {

@@ -2,7 +2,7 @@
 // never be taken back, so no single wall clock is trusted with it:
 //
 //  1. Each sequencer ignores a step of its own wall clock until the step has lasted. Its monotonic clock carries on meanwhile.
-//  2. Sequencers tell each other that time in every message, and the leader goes by the median.
+//  2. Sequencers tell each other that time in every message, and the leader goes by the latest that a majority of the voters has reached.
 //  3. If the log is ahead all the same, its time runs a little slow until it is right. It never stands still.
 //
 // The package reads no clock itself, and none of this is among the log's rules: followers take the stamps as they are.
@@ -67,24 +67,33 @@ func (c *Clock) Hear(now Moment, from uint64, theirs time.Duration) {
 // Lead starts from the log's last stamp. A leader has just heard a majority, so it needs no other preparation.
 func (c *Clock) Lead(now Moment, last time.Duration) { c.log = offset{last - now.Uptime, now.Uptime} }
 
-// Stamp returns the time for the leader's next record.
-func (c *Clock) Stamp(now Moment) time.Duration {
+// Stamp returns the time for the leader's next record. The voters are all that there are, heard or not, and self is this one.
+func (c *Clock) Stamp(now Moment, self uint64, voters []uint64) time.Duration {
 	slowest := c.log.by - (now.Uptime-c.log.since)/slew
-	c.log = offset{max(c.agreed(now), slowest), now.Uptime}
+	c.log = offset{max(c.agreed(now, self, voters), slowest), now.Uptime}
 	return now.Uptime + c.log.by
 }
 
-// agreed returns the offset of the median clock. Of two in the middle it takes the earlier,
-// because a log that is behind catches up at once, and one that is ahead hardly ever.
-func (c *Clock) agreed(now Moment) time.Duration {
+// agreed returns the offset of the latest time that a majority of the voters has reached. If all are heard, that is the median.
+// One that is not heard counts as behind, because a log that is behind catches up at once, and one that is ahead hardly ever.
+// So a minority of clocks never moves the log ahead, whoever else is away.
+func (c *Clock) agreed(now Moment, self uint64, voters []uint64) time.Duration {
 	c.Read(now)
-	all := append(make([]time.Duration, 0, 8), c.own)
-	for _, o := range c.peers {
-		all = append(all, o.by)
+	heard := make([]time.Duration, 0, 8)
+	for _, id := range voters {
+		if id == self {
+			heard = append(heard, c.own)
+		} else if o, ok := c.peers[id]; ok {
+			heard = append(heard, o.by)
+		}
 	}
-	slices.Sort(all)
-	if median := all[(len(all)-1)/2]; (median - c.own).Abs() > tolerance {
-		return median
+	majority := len(voters)/2 + 1
+	if len(heard) < majority {
+		return c.log.by // the log's time runs on as it did
+	}
+	slices.Sort(heard)
+	if reached := heard[len(heard)-majority]; (reached - c.own).Abs() > tolerance {
+		return reached
 	}
 	return c.own // which has none of the messages' jitter
 }

@@ -16,14 +16,15 @@ type group struct {
 	t      *testing.T
 	uptime time.Duration
 	errors []time.Duration
-	clocks []*Clock
+	clocks []*Clock // of those that are heard
+	voters []uint64
 	stamp  time.Duration
 }
 
 func newGroup(t *testing.T, logAhead time.Duration, errors ...time.Duration) *group {
 	g := &group{t: t, errors: errors, stamp: epoch + logAhead}
 	for i := range errors {
-		g.clocks = append(g.clocks, New(g.now(i)))
+		g.clocks, g.voters = append(g.clocks, New(g.now(i))), append(g.voters, uint64(i))
 	}
 	g.clocks[0].Lead(g.now(0), g.stamp)
 	return g
@@ -37,9 +38,9 @@ func (g *group) run(d, wantAhead time.Duration) {
 	for range d / step {
 		g.uptime += step
 		for i, c := range g.clocks[1:] {
-			g.clocks[0].Hear(g.now(0), uint64(i), c.Read(g.now(i+1)))
+			g.clocks[0].Hear(g.now(0), uint64(i+1), c.Read(g.now(i+1)))
 		}
-		stamp := g.clocks[0].Stamp(g.now(0))
+		stamp := g.clocks[0].Stamp(g.now(0), 0, g.voters)
 		if stamp-g.stamp < step*98/100 {
 			g.t.Fatalf("after %v the log's time moved by %v in %v", g.uptime, stamp-g.stamp, step)
 		}
@@ -94,7 +95,24 @@ func TestALeaderThatWasPausedStillKnowsThatItsClockIsWrong(t *testing.T) {
 	g := newGroup(t, 0, year, 0, 0)
 	g.run(time.Second, 0)
 	g.uptime += time.Hour
-	if ahead := g.clocks[0].Stamp(g.now(0)) - epoch - g.uptime; ahead != 0 {
+	if ahead := g.clocks[0].Stamp(g.now(0), 0, g.voters) - epoch - g.uptime; ahead != 0 {
 		t.Errorf("the log is %v ahead", ahead)
 	}
+}
+
+// The last clocks are right, and their sequencers go away.
+func TestAMinorityOfClocksThatAreAheadChangesNothingWhileOthersAreAway(t *testing.T) {
+	for _, errors := range [][]time.Duration{{year, year, 0, 0, 0}, {0, year, year, 0, 0}, {year, year, year, 0, 0, 0, 0}} {
+		g := newGroup(t, 0, errors...)
+		for left := len(errors); left > 0; left-- {
+			g.clocks = g.clocks[:left]
+			g.run(3*forgetAfter, 0)
+		}
+	}
+}
+
+func TestALearnersClockDoesNotCount(t *testing.T) {
+	g := newGroup(t, 0, 0, 0, year, year, year)
+	g.voters = g.voters[:3]
+	g.run(time.Minute, 0)
 }
