@@ -16,6 +16,7 @@ What a gateway can't see remains [bug 86](bug-86-a-reply-that-is-lost.md): a cli
 
 ## Tests
 `TestAPollThatItsClientHasGivenUpOnTakesNoEvents`, in `lab/cases/reads`, pauses a host and a gateway, and fails without the fix for each. `jsonrpc/late_test.go` has the bounds, on a fake clock.
+In the tester's two cases, each run once more, no watcher missed an event.
 
 ## Cost
 Availability. A poll that has events fails if it takes over 8 s, where it had 30, also for a client that would have waited. So does one that shares a batch with a call that takes as long.

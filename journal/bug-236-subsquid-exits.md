@@ -10,7 +10,7 @@ A read that gave up on other nodes before its own 30 s had the default code, -32
 Such an error now has the code -32002, and begins with "request timed out" (`timeOutIn`). So does "history is unavailable for now". An error that has a code of its own is not changed.
 
 ## Tests
-`TestAReadThatGaveUpOnOtherNodesSaysThatItTimedOut`, in `internal/gateway/jsonrpc`.
+`TestAReadThatGaveUpOnOtherNodesSaysThatItTimedOut`, in `internal/gateway/jsonrpc`. In the tester's case, run once more, Subsquid went on.
 
 ## Cost
 Those errors have another code. The old words follow the new.

@@ -12,7 +12,7 @@ If a block's signed bytes are over an eighth of `replyBytes`, have no room in th
 A block with its full transactions does hold them all, so from 32 MiB on it is still too large: that is [bug 91](bug-91-a-block-that-fits-in-no-reply.md). It is fetched in parts too, so raising `replyBytes` now helps at any size.
 
 ## Tests
-`TestABlocksCalldataDoesNotCountAgainstItsReceiptsOrTraces`, in `lab/cases/reads`, fails without the fix. The tester's program now gets the receipts and traces.
+`TestABlocksCalldataDoesNotCountAgainstItsReceiptsOrTraces`, in `lab/cases/reads`, fails without the fix. The tester's program now gets the receipts and traces, also of a block of 92 MiB.
 
 ## Cost
 Such a block takes a lookup for each transaction. No format or message changed.

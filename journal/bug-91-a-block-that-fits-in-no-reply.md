@@ -50,3 +50,9 @@ One `eth_getLogs` may take all of `replyBytes`, which is charged as before. No f
 
 ## Review
 A tester who had not written the fix read which ranges count as one block, by number, hash, tag and position. No longer range escapes the bounds, and `replyBytes` holds for those that do. Nothing was found.
+
+A second developer looked at streaming, and did not build it. In its place `replyBytes` was raised to 4 GiB, which gives a client the same reply. A block of 156,000 logs then had 59 MB, and Node.js had parsed it after 1.1 to 1.6 s.
+At that rate Ponder's 10 s, and Node's longest string of 512 MiB, are both reached at 1 to 1.4 million logs, which 36 transactions can make. So streaming would raise the bound about eightfold, as the setting does, and not remove it.
+No block that large came about in that trial, on four cores with one gateway.
+
+A block's full transactions have the same limit, at 32 MiB of calldata: see [bug 237](bug-237-a-block-with-much-calldata.md).
