@@ -46,3 +46,5 @@ What "Cost" says of an idle gateway and of a short stall is still open. On the s
 Another tester ran the first case on real processes, with the cheap calls at the gateway that had seen the outage, and at one that had not. The longest waits were 46 and 56 ms, in one run each.
 So the remainder did not show there, and those runs say little about the fix. By reading only: one failed question before a quiet time passes for an outage, which spares only what is in the log already.
 A flood that outlasts an outage is unbraked for a time that grows with both its rate and the outage's length.
+
+A second developer read "What is left", and has no better fix. To tell a backlog from a flood, a gateway needs what the entries that a group has yet to run will cost, and since when they have come. It knows that only of its own. Nothing more was built.

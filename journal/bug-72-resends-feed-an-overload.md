@@ -98,3 +98,13 @@ A second tester tried the resends that are put off, on real processes. One socke
 Each call got one answer, with its own id and hash, and every transaction had its receipt within a second of the group's return. The test fails if none is put off.
 The same client's transactions for a healthy group, which had timed out once, got their receipts at the next try. But the socket is not told of an outcome that another call has received, here one over HTTP.
 Those resends then had to fall within the allowance, and 11 of 30 had not after 12 s. That delays only a client that is beyond its allowance, and only a second copy of a receipt. It has been fixed since: [bug 221](bug-221-a-resend-was-not-told.md).
+
+A second developer asked whether the bug is still there, since its test had passed, and passed again. **It is.** That test offers 14,000 a second. These two runs offered the 24,000 that first showed the bug, on four cores that the generator shared.
+
+| Resends | Receipts in the first 52 s | The backlog, of about 300,000 at its peak |
+|---|---|---|
+| no | 395,000 | was gone 38 s after the overload |
+| after 2 s | 281,000 | fell to 80,000 in 45 s. It then shrank by only a few hundred a second, and 68,000 were left when the run was ended, 86 s after the overload |
+
+So the first aim is met and the second is not. That tail is no lack of cores: new transactions meanwhile took a few milliseconds. By reading only, it comes from the allowance. A sender's next nonce that the pool had no room for gets in only within that,
+and the resends of its later nonces, which the pool has and which wait for it, use the allowance up. To serve first those that the pool does not have is the next thing to try.
