@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -80,6 +81,9 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		next.Nodes = recovery.Nodes
+		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
+			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
+		}
 		if err := writeRecovered(path, unfinished, &next); err != nil {
 			return fmt.Errorf(`the old log is ended, but %s is not ready: run "weft recover" again: %w`, out, err)
 		}

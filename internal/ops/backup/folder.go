@@ -7,6 +7,7 @@
 //	ledger          nonces, code and placements as of the end of some segment: see package ledger
 //	cluster.json    the cluster file, with the nodes that the network had lately
 //	groups          each host's group again, with a checksum
+//	store-inside    history's store lies inside the network's own folder
 //	teams           the teams, with their quotas, their accounts and the digests of their keys
 //	history         a copy of the segments, unless the network keeps them in S3
 //	seeded          which sequencers have been restored since a recovery

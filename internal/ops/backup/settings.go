@@ -49,7 +49,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := k.saveCluster(&file); err != nil {
+	if err := errors.Join(k.saveInside(k.edited), k.saveCluster(&file)); err != nil {
 		return err
 	}
 	teams := savedTeams{Time: time.Now(), Log: k.id.Log}
