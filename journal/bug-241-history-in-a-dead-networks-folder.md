@@ -14,7 +14,7 @@ By then the backup has all that the new log begins with, so a kill at any point 
 If the move fails, as across file systems, the new network uses the old place as before, and the command says not to delete it. A store that the operator has named by its whole path is never moved, and neither is one that another network has by now.
 
 ## Tests
-`TestARecoveredDevNetworkOutlivesTheOldFolder`, on real processes, fails without the fix. `TestARecoveryLeavesAnotherNetworksStoreWhereItIs` has a new network in the old folder.
+`TestARecoveredDevNetworkOutlivesTheOldFolder`, on real processes, fails without the fix, and the tester's case now gives the logs. `TestARecoveryLeavesAnotherNetworksStoreWhereItIs` has a new network in the old folder.
 
 ## Cost
 One more small file in a dev network's backup.

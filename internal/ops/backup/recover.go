@@ -155,6 +155,7 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 		if err != nil {
 			return err
 		}
+		r.addStoresOf(ctx, id, folder{given.FS, given.Dir})
 		for _, from := range folders {
 			if !holdsLog(from) {
 				r.hearHost(from)

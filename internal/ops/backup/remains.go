@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
@@ -65,6 +67,24 @@ func nodeFolders(f folder) (found []folder, _ error) {
 		return nil, fmt.Errorf("%s is not the folder of a relay, a sequencer or a host, nor of a machine that has one", f.path)
 	}
 	return found, nil
+}
+
+// addStoresOf takes in the stores of a machine's history nodes. Nobody has named those, so one of another log is no error.
+func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder) {
+	names, _ := machine.in("nodes").list() // a node's own folder has none
+	slices.Sort(names)
+	for _, name := range names {
+		own := machine.in("nodes").in(name).in(history.OwnStore)
+		if !own.exists() {
+			continue
+		}
+		store := objects.Folder(own.fs, own.path)
+		if err := id.checkRelated(ctx, store); err != nil {
+			r.Log.Warn("going without a survivor's store of history", "why", err)
+		} else {
+			r.stores = append(r.stores, store)
+		}
+	}
 }
 
 // checkMounted refuses an empty directory in a place where a node that has run always has files. Only the operator knows whether its disk is lost.

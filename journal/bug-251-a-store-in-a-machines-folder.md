@@ -1,0 +1,18 @@
+# Bug 251: a recovery passed over the store of history in a machine's folder
+
+## How it showed
+A tester of the operator's tools read it, and a test then showed it. A surviving machine with a host and a history node was given to `weft recover --log`. The recovery ended where the backup did, though that store had more, and did not mention it.
+
+## Cause
+In a machine's folder only relays, sequencers and hosts were looked for. A store had to be named with `--history` as well.
+
+## Fix
+The stores of that machine's history nodes are read too (`addStoresOf`, in `ops/backup/remains.go`). One without this network's label gives a warning. A machine with a history node alone is still refused, and needs `--history`.
+
+## Tests
+`TestARecoveryReadsTheStoreInAMachinesFolder` fails without the fix. It was not run on separate processes.
+
+## Cost
+The recovery reads through what it takes from those stores.
+
+## Review
