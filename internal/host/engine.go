@@ -88,7 +88,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		host: h, store: s,
 		code:      lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		follower:  follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
-		readiness: readiness{changed: make(signal, 1)},
+		readiness: readiness{changed: make(signal, 1), saved: entry.Forever},
 		longRuns:  make(longRuns, longRunsAtOnce),
 		unstored:  make(signal, 1), storeNow: make(signal, 1),
 		fetcher:  fetcher{wake: make(signal, 1), old: make(chan struct{}, oldAtOnce), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
@@ -110,6 +110,7 @@ func (e *engine) run() error {
 	e.loops.Go(e.storeResults)
 	e.loops.Go(e.forget)
 	e.loops.Go(e.showReadiness)
+	e.loops.Go(e.confirmEnd)
 	defer e.dismissWatchers(func(entry.Position, time.Time) bool { return true })
 	return e.loops.Wait()
 }

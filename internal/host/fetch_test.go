@@ -83,6 +83,9 @@ func (s *stage) start(t *testing.T, log ...*entry.Entry) *stage {
 }
 
 func (s *stage) playRelay(server *rpc.Server) {
+	protocol.Latest.Handle(server, func(context.Context, *protocol.None) (*protocol.Head, error) {
+		return &protocol.Head{Position: 100}, nil
+	})
 	protocol.Follow.Handle(server, func(_ context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
 		reply := &protocol.FollowReply{Watermark: 100, Last: 100}
 		if request.After == 0 {

@@ -48,6 +48,9 @@ func (r *Rig) Censor(name string) *Censor {
 	protocol.Settlements.Handle(server, func(ctx context.Context, request *protocol.SettlementsRequest) (*protocol.SettlementsReply, error) {
 		return protocol.Settlements.Call(ctx, relay.Peer, request)
 	})
+	protocol.Latest.Handle(server, func(ctx context.Context, request *protocol.None) (*protocol.Head, error) {
+		return protocol.Latest.Call(ctx, relay.Peer, request)
+	})
 	protocol.Code.Handle(server, func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
 		return protocol.Code.Call(ctx, relay.Peer, request)
 	})

@@ -18,9 +18,9 @@ type network struct {
 	client *testnet.Client
 }
 
-func start(t *testing.T, config devnet.Config) *network {
+func start(t *testing.T, config devnet.Config, options ...testnet.Option) *network {
 	t.Helper()
-	n := testnet.Start(t, config, testnet.NodesMayExit)
+	n := testnet.Start(t, config, append(options, testnet.NodesMayExit)...)
 	return &network{n, n.Client(0).Within(15 * time.Second)}
 }
 

@@ -1,0 +1,21 @@
+# Bug 248: a host that started beside a cut-off relay said that it was ready
+
+## How it showed
+A tester of the operator's tools cut a machine with a host and a relay off from the rest, and replaced that host's disk. For 2.5 s its `/readyz` said that it was ready, though it was 40 s behind.
+A script that waits for that, as the guide says, went on to the disk of the group's other host. Without history, and after a cut longer than the retention, the group's state was lost for good.
+
+## Cause
+A host took the end of any relay's log for the end of the log. A relay that is cut off, or is catching up itself, gives that at once.
+
+## Fix
+Once a host has first reached a relay's end, it asks the sequencers where the log ends, which only a leader with a quorum answers (`confirmEnd`, in `host/ready.go`). It is not ready until it has executed that far.
+So **a host that says that it is ready has all that was saved before it began to follow the log.** That is asked again whenever it begins anew, as on a copied store. Only readiness waits: what the host answers to other nodes is as before.
+
+## Tests
+`TestAHostBesideARelayThatIsCutOffIsNotReady`, in `lab/cases/hosts`, has real processes, and fails without the fix. The tester's script was run again.
+Two stand-ins for the sequencer, in the tests of `internal/host`, now answer that question too. No demand of theirs changed.
+
+## Cost
+A host that starts is ready a round trip later, and not at all until it reaches a leading sequencer itself. It says so.
+
+## Review

@@ -1,0 +1,31 @@
+//go:build slow
+
+package hosts_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// An operator who is told that it is ready goes on to replace the disk of the group's other host.
+func TestAHostBesideARelayThatIsCutOffIsNotReady(t *testing.T) {
+	const name, relay = "host-0-1", "relay-0"
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 2, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
+	n.deploy(counterCode)
+	n.Do(launch.Kill, name)
+	mend := n.Links.Part([]string{name, relay}, slices.Concat(n.Role(cluster.Sequencer), n.Role(cluster.Gateway), n.Role(cluster.History), []string{"host-0-0"}))
+	n.deploy(counterCode)
+	n.Do(launch.Wipe, name)
+	n.Do(launch.Start, name)
+	if n.Ready(name, 10*time.Second) {
+		t.Errorf("%s is ready, though it lacks a saved transaction", name)
+	}
+	mend()
+	n.AwaitReady(name)
+}
