@@ -1,6 +1,6 @@
 # Bug 72: resends feed an overload
 
-**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. They still have to be read, so a large enough backlog makes the rate collapse.
+**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off at full speed. But resends still have to be read, so a large enough backlog makes the rate collapse.
 
 ## How it showed
 
@@ -16,6 +16,7 @@ Clients give up after 2 s and send again. Once the backlog is large, receipts st
 | Transactions that waited for their client's stake were run again every 320 ms | They queue: see [bug 87](bug-87-a-stake-taken-out-of-turn.md) |
 | Each call registered with its context on the pool's loop, and a step's time-outs were encoded ahead of its questions to hosts | A connection registers once, and answers have goroutines of their own (`submit/callers.go`) |
 | Each resend was parsed, hashed, taken through the pool's loop and timed out there. One that the pool had no room for became a new job each time | Beyond its client's allowance it is put off, at a fifth of that cost: see below |
+| Resends of transactions that the pool had used up the allowance, and kept out the earlier nonces that those waited for | Those that the pool has shed go first: see below |
 | **Each call has to be read and answered** | About 5 µs. **This is what is left** |
 
 Clients with a fixed time-out call at a rate that goes with the number in flight, whatever they are told. Once the gateway reads more slowly than that, calls queue in front of it for longer than the time-out.
@@ -27,6 +28,18 @@ Then every receipt comes too late to count, so the rate is nothing, and stays so
 10,000 at once, 2,000 a second, and one for each receipt. Beyond that it is not parsed, and gets "unknown" when its time-out is over, or after 5 s. The pool says when an outcome has come that a call may have missed, and that send is then served at its next try.
 
 So what resends cost the pool goes with its receipts, and not with its backlog. This neither submits nor refuses anything, and "unknown" promises nothing, so no answer can become wrong.
+
+### The tail of a backlog
+
+A second developer found that an idle network did not work its backlog off (see the review). In that tail the pool held 50,000 transactions, and all but a few hundred waited for an earlier nonce.
+The pool had shed those nonces during the overload. They could get in again only within the allowance, most of which went to resends of the 50,000.
+
+The gateway now knows whether the pool has a transaction: from its last answer, or because the pool names each that it drops while nobody waits for it (`txpool.Config.Dropped`).
+
+- One that was shed may overdraw the allowance by a second 10,000. One that the pool has is served only while the allowance is in credit. It goes on without that, and its end is told.
+- One that was refused between two calls, as behind a gap in its nonces, is served once, as if its client had heard the refusal. So only a full pool adds to those that need the allowance, and otherwise they grow fewer with each that is served.
+
+The allowance grows no faster than before, so resends cost an overloaded pool the same.
 
 ### What is left
 
@@ -66,6 +79,13 @@ With room of their own, a shorter run at 24,000 on four cores still gave only ab
 The aim was half of the rate without resends, and no backlog after a minute. The runs on five and five cores are those that first showed the bug. Over the whole run they carried 1,611 and 3,020 a second with resends, and 3,198 and 2,118 without.
 So the first aim is met on average, by the worst pair only just, and not in each 15 s. The machine's other work makes runs differ twofold. The second aim is not met. It takes 5,600 a second, which this machine did not carry without resends either.
 
+These runs are of the fix of the tail: 24,000 offered, on four cores that the generator shared.
+
+| Shed ones go first | Resends | Receipts a second, 50 to 59 s after the overload | The backlog, of about 300,000 at its peak |
+|---|---|---|---|
+| no | after 2 s | 1,300 | 52,000 were left when the run was ended, 94 s after the overload |
+| yes | after 2 s | 8,100 | was gone in 62.5 s, at 5,970 a second. All 419,100 receipts were checked |
+
 ## Attempts that failed
 
 - **Starting a send on its socket's own goroutine.** That took a call to 15 µs. One run gave 2,700 receipts a second, and another collapsed while other work had a third of the cores.
@@ -75,7 +95,7 @@ So the first aim is met on average, by the worst pair only just, and not in each
 
 ## Tests
 
-`jsonrpc/resends_test.go` counts the resends that are served, and `TestResendsBeyondTheirAllowanceAreNotServed` fails if none is put off. On the scripted network, in `internal/gateway/txpool`: `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
+`jsonrpc/resends_test.go` counts the resends that are served, and `TestResendsBeyondTheirAllowanceAreNotServed` fails if none is put off. The four tests in `jsonrpc/shed_test.go` fail without the fix of the tail. On the scripted network, in `internal/gateway/txpool`: `dropped_test.go`, `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
 
 `TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` is expected to fail, and is near the edge: it passed in its last run. That took 104 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
@@ -83,7 +103,7 @@ So the first aim is met on average, by the worst pair only just, and not in each
 
 Up to 64 MiB at a gateway, and a lock for each answer. The words of refusals have changed, so a client that looked for "is down" has to look for "is not answering in time".
 
-A resend that is put off can't get its receipt, or a refusal: the next one does, a time-out later. A transaction that the pool had no room for gets in again only within the allowance.
+A resend that is put off can't get its receipt, or a refusal: the next one does, a time-out later. A transaction that the pool had no room for gets in again only within the allowance, and while such ones use it all, the resends of those that the pool has are all put off.
 With the default limits the hashes take up to about 64 MiB, and the calls that wait as much again. Each send on a WebSocket takes two more locks and a few allocations.
 
 ## Review
@@ -107,4 +127,4 @@ A second developer asked whether the bug is still there, since its test had pass
 | after 2 s | 281,000 | fell to 80,000 in 45 s. It then shrank by only a few hundred a second, and 68,000 were left when the run was ended, 86 s after the overload |
 
 So the first aim is met and the second is not. That tail is no lack of cores: new transactions meanwhile took a few milliseconds. By reading only, it comes from the allowance. A sender's next nonce that the pool had no room for gets in only within that,
-and the resends of its later nonces, which the pool has and which wait for it, use the allowance up. To serve first those that the pool does not have is the next thing to try.
+and the resends of its later nonces, which the pool has and which wait for it, use the allowance up. That proved right, and is [fixed](#the-tail-of-a-backlog).

@@ -177,6 +177,7 @@ func unknownAfter(patience time.Duration, result txpool.Result, cause error) err
 	failure := unknown(result, cause)
 	if !result.Saved {
 		failure.Hash, failure.Patience = result.Tx.Hash, patience
+		failure.Shed = !errors.Is(cause, context.DeadlineExceeded)
 	}
 	return failure
 }

@@ -40,6 +40,7 @@ type Error struct {
 	// These are set if a send that is not saved may be repeated: its transaction, and how long it was willing to wait. See resends.
 	Hash     common.Hash   `json:"-"`
 	Patience time.Duration `json:"-"`
+	Shed     bool          `json:"-"` // the pool does not have it
 }
 
 // Errorf returns an Error without data.

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -36,6 +37,10 @@ const (
 // later than its time-out, so no receipt counts and the backlog stays for good. So a socket's send that was last answered "unknown"
 // is served again only within its client's allowance. Beyond that it is put off: it is not even parsed, and gets "unknown" at its time-out.
 // That answer promises nothing, so nothing here can make one wrong. A send whose outcome has come is served, whichever call got that: see Server.Ended.
+//
+// A transaction that the pool has goes on without its resends. One that the pool has shed needs them, and so do its sender's later nonces.
+// So those that were shed may overdraw the allowance by a second burst, and the others are served only while it is in credit.
+// Hence no resend that changes nothing keeps out one that does, and once the pool has room, those that were shed grow fewer with each that is served.
 type resends struct {
 	room             *share.Pool // for those that are put off, so that they keep out no new send
 	seed             maphash.Seed
@@ -52,12 +57,22 @@ type resends struct {
 type resendGeneration struct {
 	sends      map[uint64]unknownSend // by sendText.key
 	allowances map[string]*allowance
-	ended      map[common.Hash]bool
+	ended      map[common.Hash]ending
 }
+
+// An ending is how a transaction left the pool.
+type ending uint8
+
+const (
+	withOutcome ending = iota + 1
+	withRefusal        // or with any other error that is not for want of room
+	shed
+)
 
 type unknownSend struct {
 	hash     common.Hash
 	patience time.Duration
+	isShed   bool // the pool does not have it
 }
 
 type allowance struct {
@@ -119,7 +134,7 @@ func (r *resends) watched(send Send, client string, key uint64) Send {
 			r.age(time.Now())
 			r.forget(key)
 			if failure, ok := errors.AsType[*Error](err); ok && failure.Patience > 0 {
-				r.young.sends[key] = unknownSend{failure.Hash, failure.Patience}
+				r.young.sends[key] = unknownSend{failure.Hash, failure.Patience, failure.Shed}
 			} else if a := r.young.allowances[client]; a != nil && err == nil {
 				a.left += resendsPerReceipt
 			}
@@ -132,11 +147,29 @@ func (r *resends) watched(send Send, client string, key uint64) Send {
 // Ended says that a transaction has its outcome, which some call may have missed. Its resends are then served. It does not block.
 func (s *Server) Ended(hash common.Hash) { s.resends.end(hash) }
 
-func (r *resends) end(hash common.Hash) {
+// Dropped says that the pool has let go of a transaction without an outcome, which some call may have missed. If that was for want
+// of room, its resends go before those of transactions that the pool has. Otherwise the next is served. It does not block.
+func (s *Server) Dropped(hash common.Hash, isShed bool) {
+	if isShed {
+		s.resends.note(hash, shed)
+	} else {
+		s.resends.note(hash, withRefusal)
+	}
+}
+
+func (r *resends) end(hash common.Hash) { r.note(hash, withOutcome) }
+
+func (r *resends) note(hash common.Hash, how ending) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.age(time.Now())
-	r.young.ended[hash] = true
+	if r.endingOf(hash) != withOutcome {
+		r.young.ended[hash] = how
+	}
+}
+
+func (r *resends) endingOf(hash common.Hash) ending {
+	return cmp.Or(r.young.ended[hash], r.old.ended[hash])
 }
 
 func (r *resends) forget(key uint64) {
@@ -149,7 +182,7 @@ func (r *resends) age(now time.Time) {
 		if r.old = r.young; now.Sub(r.began) >= 2*resendLife {
 			r.old = resendGeneration{}
 		}
-		r.young, r.began = resendGeneration{map[uint64]unknownSend{}, map[string]*allowance{}, map[common.Hash]bool{}}, now
+		r.young, r.began = resendGeneration{map[uint64]unknownSend{}, map[string]*allowance{}, map[common.Hash]ending{}}, now
 	}
 }
 
@@ -165,9 +198,18 @@ func (r *resends) isExcess(client string, key uint64, now time.Time) (unknownSen
 		}
 		r.young.sends[key] = send
 	}
-	if r.young.ended[send.hash] || r.old.ended[send.hash] {
+	how := r.endingOf(send.hash)
+	if how == withRefusal || how == shed { // that holds only until a resend takes it to the pool again
+		delete(r.young.ended, send.hash)
+		delete(r.old.ended, send.hash)
+	}
+	switch how {
+	case withOutcome, withRefusal:
 		r.forget(key)
 		return send, false
+	case shed:
+		send.isShed = true
+		r.young.sends[key] = send
 	}
 	a := r.young.allowances[client]
 	if a == nil {
@@ -177,7 +219,11 @@ func (r *resends) isExcess(client string, key uint64, now time.Time) (unknownSen
 		r.young.allowances[client] = a
 	}
 	a.left, a.at = min(a.left+now.Sub(a.at).Seconds()*r.perSecond, r.burst), now
-	if a.left < 1 {
+	available := a.left
+	if send.isShed {
+		available += r.burst
+	}
+	if available < 1 {
 		return send, true
 	}
 	a.left--

@@ -46,17 +46,19 @@ type Pipeline struct {
 
 	callers map[<-chan struct{}]*caller // only the loop may use it
 	late    func(common.Hash)           // likewise
+	dropped func(common.Hash, bool)     // likewise
 	answers answers
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
 	c := cache.New(rand.Uint64(), runner.Codes())
-	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}}
+	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}, dropped: func(common.Hash, bool) {}}
 	p.stats, p.intake.loop = newStats(p), p.world.Loop
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
+		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) },
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
@@ -85,6 +87,11 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 // OnLate has tell called as txpool.Config.Late describes. It must not block.
 func (p *Pipeline) OnLate(tell func(common.Hash)) {
 	p.world.Post(func() { p.late = tell })
+}
+
+// OnDropped has tell called as txpool.Config.Dropped describes. It must not block.
+func (p *Pipeline) OnDropped(tell func(hash common.Hash, isShed bool)) {
+	p.world.Post(func() { p.dropped = tell })
 }
 
 func (p *Pipeline) report(report *protocol.ReportRequest) {

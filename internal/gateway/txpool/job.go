@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -318,6 +319,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		if p.config.Late != nil {
 			p.config.Late(j.tx.Hash)
 		}
+		j.mayMissClient = false // so that it does not count as dropped
 	}
 	p.watchGroups(place.Groups)
 	p.noteAttempt(j)
@@ -327,6 +329,9 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 // end forgets a job. Its requests, if it has any left, get the error.
 func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
+	if j.mayMissClient && p.config.Dropped != nil {
+		p.config.Dropped(j.tx.Hash, errors.Is(err, errFull))
+	}
 	p.setState(j, ended)
 	j.settle(j.owedFor(nil, nil))
 	delete(p.jobs, j.tag)

@@ -246,6 +246,7 @@ type gateway struct {
 	sponsors map[common.Address]*sponsor // they are asked in its place
 	charged  []*entry.Outcome
 	onTask   func(*txpool.Task) // if set, it sees each once that is done
+	onDrop   func(hash common.Hash, isShed bool)
 }
 
 func (d *node) startGateway(waiting int) {
@@ -258,6 +259,11 @@ func (d *node) startGateway(waiting int) {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
 		Payer: func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
+		Dropped: func(hash common.Hash, isShed bool) {
+			if g.onDrop != nil {
+				g.onDrop(hash, isShed)
+			}
+		},
 	}, &g.clock, g)
 	d.hearers, d.n.gateways = append(d.hearers, g.Hear), append(d.n.gateways, g)
 	g.adoptOrphans()

@@ -83,6 +83,9 @@ type Config struct {
 	Ended func(common.Hash, *Timeline)
 	// Late, if set, is told of each transaction whose outcome some client may have missed, whoever took it there.
 	Late func(common.Hash)
+	// Dropped, if set, is told of each transaction that leaves without an outcome after a request for it was given up or repeated.
+	// isShed means that there was no room for it, nor a core to refuse it.
+	Dropped func(hash common.Hash, isShed bool)
 }
 
 // Counts are totals since the pool began.
