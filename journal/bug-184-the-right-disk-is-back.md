@@ -40,3 +40,9 @@ A tester who had not written the fix of the first case found no loss from it.
 - With real processes: the first case passes. An old disk is still refused at its second start. The second case was shown, which was not yet fixed.
 - After an old disk, an empty folder and the old disk again, `give-up` took the old disk, on the operator's word. That does not come from this fix, but this page had said otherwise.
 - The test in the simulation fails without the fix. Only by reading: that a life promises nothing before its survey ends, and that the memo which it passes on has no vouchers.
+
+A second tester found no loss from the fix of the second case.
+- With real processes, only a dead sequencer and one other had the last transactions. That other was started on six old copies of its disk, each twice, in a random order. They were from several terms, and two were taken while it had a record that was never committed.
+  `give-up` refused all 24 times: with the machine's memo kept, and after a restart of the machine at which the right disk was tried first. It then took the right disk, and nothing was lost.
+- `TestADiskWhoseEndWasReplacedIsNotTakenForOld` fails without the fix. The test with real processes has lost its way out, and is stricter for it.
+- Only by reading: a disk that passes by `mayHaveDropped` gets no vouchers, and changes no survey unless somebody is given up. So a loss still takes an operator's word that is false.

@@ -35,7 +35,7 @@ Two rules keep the lead from going round. The heir must be reached by as many ga
 Two new methods, `Echo` and `TimeLinks`. A release without them is never compared with. A leader makes four small calls a second to each voter, and each of those one back.
 While a leader's answers are slow, each follower sends up to 64 kB to each other voter every three seconds or so.
 
-A leader stays if its probe takes under 0.1 s, or under four times another's. It also stays if only its links to the gateways are slow.
+A leader stays if its probe takes under 0.1 s, or under four times another's. It also stays if only its links to the gateways are slow, and may hand over to one whose links to them are.
 
 ## Attempts that failed
 Two of a poll's four round trips were taken out. With the leader 150 ms away, the median poll took 3.9 s against 4.0 s, so that was dropped: the lead had to move.
@@ -43,3 +43,14 @@ Two of a poll's four round trips were taken out. With the leader 150 ms away, th
 Plain pings between the followers were considered in place of the probe. But their links carry no records, so they would always seem the quicker ones, and where all links are narrow a large record would be begun again by one leader after another.
 
 ## Review
+A tester who had not written it could not make the lead go round, or stop the log, by the hand-over. This was on real processes, with the fix of [bug 253](bug-253-a-bare-majority-on-slow-links.md) for the first three points.
+
+- Three and five sequencers, with and without large transactions, met 32 settings of their links, of 12 s each. Half were random for each pair, from 50 kB a second and up to 100 ms. Every call of a counter ran once and in order, and no read was stale.
+  There were at most two hand-overs in a setting, and the longest wait was 3.6 s.
+- A leader that was put 150 ms away handed over once, and no call waited over 1.6 s. It was much the same if the heir was restarted at once. With all of them 40 ms apart, nobody handed over.
+- With 60 busy loops on the networks' four cores for a minute, there was no hand-over and no election.
+- **It can hand over to a worse one,** since it does not time the links to gateways and hosts. The leader was beside those, and 40 ms from the two others, which were 200 ms from them.
+  It handed over, and receipts took 0.42 s from then on. With 40 ms in place of the 200, they took 0.08 s. That is under the bound on waits, so it has no number.
+
+`TestALeaderThatHasBecomeDistantHandsOver` fails without the fix. Only read: the rest of 30 s, and that a copy of a hand-over which overtakes records can at worst cost an election.
+Each connection was narrowed by itself, so a line that all of a machine's connections share was not tried.

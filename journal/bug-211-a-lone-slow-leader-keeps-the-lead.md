@@ -16,7 +16,7 @@ Only a message that holds up the heartbeats for 0.25 s counts its term, or keeps
 The invariant is that of bug 172: this only times elections.
 
 ## Tests
-`TestRecordsThatDeposeNobodyExcuseNoLaterLeader`, in `consensus`, and `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced`, in `lab/cases/log`, fail without the fix. In the tester's case, receipts now take 10 ms.
+`TestRecordsThatDeposeNobodyExcuseNoLaterLeader`, in `consensus`, and `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced`, in `lab/cases/log`, failed without the fix. Now only the first does, since such a leader also [hands over by itself](bug-186-a-distant-leader-keeps-the-lead.md#fix). In the tester's case, receipts now take 10 ms.
 Only repeated runs show the second part: before, 8 of 16 such transactions took 10 s or more, and now 15 of 15 took 5 or 6 s.
 
 ## Cost

@@ -10,7 +10,7 @@ Then the new leader's links fell to 60 kB a second. It kept the lead, and a smal
 And once records had really deposed a leader, the next was borne however much slower it became.
 
 ## Fix
-- A follower takes a term's count back if the record arrives while that leader still leads, unless it was bearing that leader already (`acquitLeader`, in `consensus/slowlinks.go`).
+- A follower takes a term's count back if the record arrives before it has asked for votes, unless it was bearing that leader already (`acquitLeader`, in `consensus/slowlinks.go`).
 - A leader that is borne hands over by itself if its links are far narrower than another's. That is the fix of [bug 186](bug-186-a-distant-leader-keeps-the-lead.md#fix).
 
 Both only time elections.
@@ -21,10 +21,15 @@ It takes about 18 s. Without the copy of the hand-over that passes the backlog i
 In the tester's case, the first small transaction now gets its receipt in 1.4 s, and the next in 10 ms.
 
 `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced` could fail by chance in two ways. A stall that stretched its first records made the next leader be borne, which this fix mends.
-And a stall at its end could give the slow one the lead back. It now goes on in that case, and still fails if that one leads after each of three transactions in a row.
-Both tests with real processes passed 21 times of 21, three at a time on four cores that four other processes kept busy.
+And a stall at its end could give the slow one the lead back. Its last check was changed to allow for that, and then put back, as the new one was less strict: see the review.
+With the changed check, both tests with real processes passed 21 times of 21, three at a time on four cores that four other processes kept busy.
 
 ## Cost
 See bug 186. A leader that is borne is replaced after two to four seconds, and not at once.
 
 ## Review
+A tester who had not written it found [bug 253](bug-253-a-bare-majority-on-slow-links.md) in the first part, since fixed. [Bug 186](bug-186-a-distant-leader-keeps-the-lead.md#review) has what was tried on the second.
+
+- With real processes, a lone leader on links of 60 kB a second lost the lead beside large transactions, of three sequencers and of five. No small one waited over 0.4 s.
+- The changed check of `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced` was [not as strict](../docs/review.md#a-changed-check-of-a-slow-leader), and the old one is back.
+- This fix's two tests were not run without it.

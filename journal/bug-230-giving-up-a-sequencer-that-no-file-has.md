@@ -17,3 +17,6 @@ It first takes the newest list that any sequencer has (`useNewestList`, in `ops/
 The command takes a moment longer while a sequencer does not answer.
 
 ## Review
+A tester who had not written it found nothing. With real processes, the file lacked a sequencer that had been added, and all lost power.
+The command worked when one sequencer had missed the change, when one had an old disk, and when one was dead and named too. It refused while one that was not named was paused or dead. Each time the counter was right, and `weft node remove` then worked.
+The test fails without the fix. Not tried: a file that names none of the present sequencers.

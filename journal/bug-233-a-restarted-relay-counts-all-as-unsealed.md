@@ -22,3 +22,6 @@ To save the last answer on the disk was considered. A sequencer with a new disk 
 Such a relay reports sealing as behind up to a retention later than one that has heard from history.
 
 ## Review
+A tester who had not written it found nothing. With real processes, 40 MB retained and a backlog of 16 MiB, two of three history nodes were killed, and then all three sequencers were killed and restarted in turn, twice. Transactions ran.
+Once a real backlog had been sent they were refused, and still were after another such restart. When history returned they ran again.
+The test fails without the fix. Only read: a sequencer with a new disk, and the rule for a disk that is nearly full.

@@ -20,3 +20,6 @@ While a bare majority is up, one clock that is *behind* is enough to hold the lo
 With three sequencers that was already so. No format or message changed.
 
 ## Review
+A tester who had not written it found nothing. Under the check of the promises, with real processes, the first case keeps B3. So do five sequencers of which the leader is two hours ahead, one is two hours behind, and two others are down for 15 s.
+The first test fails if the majority is counted among the clocks that are heard. The older tests only had the voters passed in, and ask what they did.
+Only read: a change of voters. Each stamp goes by one list of them, and a new voter that is not heard counts as behind, so the invariant holds for that list.

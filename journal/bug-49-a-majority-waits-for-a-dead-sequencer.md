@@ -115,3 +115,10 @@ A tester who had not written it found no way to lose a record or to elect two le
 - Two processes of one name at once, a machine's memory that is put back, and giving up a sequencer that is only paused or cut off are outside the promises, and were not tried. The command now says the last of these itself.
   A developer then showed in the simulation that it must. Of three, one is cut off and given up by another, which has moved to a new machine and saves records with the third. The mover returns to its old machine and disk,
   the one that was cut off vouches for it, and those records are lost. If that one was off instead, and is started again, the mover waits.
+
+### Of the arguments that the rest can't be fixed safely
+A tester who had not written them read them, and ran nothing for this.
+- **For a loss of power the argument holds, and is a proof.** The two stories leave the same disks and memories, and one of them is within the promises. Only something outside the sequencers that can't be put back could tell them apart.
+- **The argument against binding a name to a machine holds.** A name that is drawn at random into the machine's memory, and bound anew at each boot, would answer its first point. It fails on the second: machines that a majority has left never hear of the new binding.
+- **For processes that all restart together it is a choice, not a proof,** as the page says. Each known way loses records if a majority returns to old disks, or rests on a clock. To wait is the right choice, since one command ends a wait.
+- Nothing shows that the three cases in which a peer fails to vouch have no fix. They are open because none has been made.

@@ -52,6 +52,7 @@ func (n *Node) tickElection() {
 		return
 	}
 	e.standIn = heartbeatTicks + n.Rand.IntN(jitterTicks) // asking for pre-votes disturbs nobody
+	n.slowLinks.stood = true
 	if n.recovery.done && slices.Contains(n.members.Voters, n.ID) {
 		must(n.raft.Campaign())
 	}

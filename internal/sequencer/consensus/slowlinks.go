@@ -12,14 +12,15 @@ const slowMemoryTicks = 300
 //
 // If only the leader's links are slow, an election is the cure, so at first a follower stands as usual. Once as many
 // leaders in a row as make a quorum have been slow, no minority is to blame. It then takes the leader's bytes for
-// heartbeats, and tells the leader that they arrive. A term counts only if it ended while a message had held up
-// the heartbeats for loyalTicks, or if its leader was borne. A message that deposes nobody does not show that an election is no cure.
+// heartbeats, and tells the leader that they arrive. A term counts if a message has held up the heartbeats for loyalTicks,
+// unless that came whole before this node stood, and its leader was not borne. A message that causes no election does not show that one is no cure.
 // A leader that is borne, and far slower than the others, hands over by itself: see links.go in package sequencer.
 //
 // This only puts off elections and resignations. It acknowledges no record, and confirms no read.
 type slowLinks struct {
 	leaders int    // terms whose leaders were slow
 	term    uint64 // the last of them
+	stood   bool   // this node has asked for votes since it counted that term
 	tick    int    // when a slow message was last arriving, from anyone
 	toldAt  int
 
@@ -61,8 +62,9 @@ func (n *Node) bears(term uint64) bool {
 }
 
 // acquitLeader takes a term's count back once the message has come whole, if the leader has outlasted it without being borne.
+// If this node has stood meanwhile, the sender may have resigned long ago: with a bare majority up, the term does not change until the message is through.
 func (n *Node) acquitLeader(term uint64) {
-	if slow := &n.slowLinks; slow.term == term && !n.bears(term) {
+	if slow := &n.slowLinks; slow.term == term && !slow.stood && !n.bears(term) {
 		slow.term, slow.leaders = 0, slow.leaders-1
 	}
 }
@@ -72,7 +74,7 @@ func (n *Node) countSlowLeader() {
 	slow, e := &n.slowLinks, &n.election
 	heardAt := slow.heardAt[e.leader]
 	if e.leader != raft.None && slow.term != e.term && slow.underWay > heardAt && n.ticks-heardAt >= loyalTicks {
-		slow.term, slow.leaders, slow.tick = e.term, slow.leaders+1, n.ticks
+		slow.term, slow.leaders, slow.tick, slow.stood = e.term, slow.leaders+1, n.ticks, false
 	}
 }
 

@@ -165,3 +165,32 @@ func TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne(t *testing.T) {
 		t.Error("the first leader that is too slow keeps the lead")
 	}
 }
+
+// Nobody can be elected until the record is through, and so it comes whole in the term of a leader that has resigned.
+func TestASlowLeaderIsBorneByABareMajority(t *testing.T) {
+	for seed := range uint64(50) {
+		size := 3 + 2*int(seed%2)
+		w := newWorld(t, seed, size)
+		first, followers := w.roles()
+		for _, m := range followers[:size/2] {
+			m.Node = nil
+		}
+		up := append(followers[size/2:], first)
+		for deposed := 0; ; deposed++ {
+			w.progress(up...)
+			leader := up[slices.IndexFunc(up, func(m *machine) bool { return m.Leading() })]
+			term := leader.Status().Term
+			if w.trickle(leader, 5*quorumTicks) {
+				break
+			} else if deposed == 10 {
+				t.Fatalf("seed %d: one slow leader after another resigns", seed)
+			}
+			for _, m := range up {
+				if m != leader { // what waited behind the record
+					m.Step(Message{From: leader.id, To: m.id, Raft: &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &leader.id, To: &m.id, Term: &term}})
+				}
+			}
+			w.heal()
+		}
+	}
+}

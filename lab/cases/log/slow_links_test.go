@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -35,6 +36,24 @@ func TestALargeTransactionIsSavedOverSlowLinks(t *testing.T) {
 	}
 }
 
+// Each large transaction outlasts the leader, and nobody can be elected until it is through.
+func TestLargeTransactionsAreSavedByABareMajorityOverSlowLinks(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}}, testnet.WithLinks)
+	n.mustSend(counterCall(0, 0))
+	_, followers := n.roles()
+	n.Do(launch.Kill, followers[0])
+	n.Links.Narrow(n.Role(cluster.Sequencer), n.Role(cluster.Sequencer), 100_000)
+	for range 3 {
+		_, err := n.sendUntil(0, time.Minute, sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000)))
+		if err != nil {
+			t.Fatalf("%v\n%s", err, n.Metrics(followers[1], "term"))
+		}
+	}
+	if count := n.mustSend(counterCall(0, 1)).count(); count != 2 {
+		t.Errorf("the counter is at %d", count)
+	}
+}
+
 // At first each large transaction takes 80 ms on every link, which deposes nobody.
 func TestALeaderWhoseLinksAloneBecomeSlowIsReplaced(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}}, testnet.WithLinks)
@@ -46,13 +65,11 @@ func TestALeaderWhoseLinksAloneBecomeSlowIsReplaced(t *testing.T) {
 	n.mustSend(large())
 	leader, followers := n.roles()
 	n.Links.Narrow([]string{leader}, followers, 60_000)
-	for sent, kept := 0, 0; sent < 3 || kept > 0; sent++ { // a stall of the machine may give it the lead back, and then it must lose it again
+	for range 3 {
 		n.mustSend(large())
-		if now, _ := n.roles(); now != leader {
-			kept = 0
-		} else if kept++; kept == 3 {
-			t.Fatalf("%s has kept the lead", leader)
-		}
+	}
+	if now, _ := n.roles(); now == leader {
+		t.Errorf("%s has kept the lead", leader)
 	}
 }
 
