@@ -48,6 +48,8 @@ type want struct {
 type fetched struct {
 	*entry.Entry
 	note *entry.Settlement
+	// spared says that the relay has pruned its block, and so has compared that with history's.
+	spared bool
 }
 
 func (f *fetcher) forget() {
@@ -217,7 +219,7 @@ func (e *engine) askRelays(positions []entry.Position) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, en := range reply.Entries {
-		f.entries[en.Position] = &fetched{en, notes[en.Position]}
+		f.entries[en.Position] = &fetched{en, notes[en.Position], reply.PrunedThrough > 0 && en.Block <= reply.PrunedThrough}
 		if w := f.wanted[en.Position]; w != nil {
 			delete(f.wanted, en.Position)
 			e.use(f.entries[en.Position], w)

@@ -25,14 +25,15 @@ type stage struct {
 	*engine
 	t *testing.T
 
-	relayed  map[entry.Position]*entry.Entry // the relay has pruned all others
-	ours     []*entry.Entry
-	settled  atomic.Pointer[entry.Settlement] // a look-up finds it, but it comes with no entry
-	sealed   atomic.Bool                      // history has every outcome
-	cut      atomic.Pointer[entry.Entry]      // the relay has put this in the place of the one that it had
-	hung     bool                             // group 1 answers only pings; otherwise it has pruned everything
-	askedFor sync.Map                         // the positions that group 1 was asked for
-	asked    atomic.Int64                     // and how often
+	relayed       map[entry.Position]*entry.Entry // the relay has pruned all others
+	ours          []*entry.Entry
+	settled       atomic.Pointer[entry.Settlement] // a look-up finds it, but it comes with no entry
+	sealed        atomic.Bool                      // history has every outcome
+	cut           atomic.Pointer[entry.Entry]      // the relay has put this in the place of the one that it had
+	prunedThrough uint64                           // the last block that the relay has pruned; it has spared those of its entries
+	hung          bool                             // group 1 answers only pings; otherwise it has pruned everything
+	askedFor      sync.Map                         // the positions that group 1 was asked for
+	asked         atomic.Int64                     // and how often
 }
 
 var (
@@ -96,7 +97,7 @@ func (s *stage) playRelay(server *rpc.Server) {
 		return reply, nil
 	})
 	protocol.Entries.Handle(server, func(_ context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
-		reply := new(protocol.EntriesReply)
+		reply := &protocol.EntriesReply{PrunedThrough: s.prunedThrough}
 		for _, p := range request.Positions {
 			if s.relayed[p] == nil {
 				return nil, rpc.Errorf(rpc.Pruned, "position %d has been pruned", p)

@@ -139,7 +139,7 @@ func (e *engine) rescue(need schedule.Need, en *fetched) {
 			e.change(func() { e.graph.Learn(outcome) })
 		}
 	}
-	if e.lacking(need) && e.mayEndLongChain(en) {
+	if e.lacking(need) && en.mayEndLongChain() {
 		e.askHistory(need.Position)
 	}
 	if e.lacking(need) {
@@ -148,10 +148,10 @@ func (e *engine) rescue(need schedule.Need, en *fetched) {
 }
 
 // mayEndLongChain reports whether an entry takes inputs from others that the log does not state, and is so old that the relays have only spared it.
-// To follow such a chain to its start takes two round trips for each link. The clock only decides which way is tried first.
-func (e *engine) mayEndLongChain(en *fetched) bool {
+// To follow such a chain to its start takes two round trips for each link. Age alone is not enough: of a block that is not pruned, history may have a fork's wrong side.
+func (en *fetched) mayEndLongChain() bool {
 	stated := en.Exact() || en.note != nil && len(en.note.Inputs) > 0
-	return !stated && time.Since(time.Unix(int64(en.Time), 0)) > e.env.Cluster.Retention()
+	return !stated && en.spared
 }
 
 // askHistory learns an outcome from history, if that gives it soon. After a failure it does nothing for a while, so that a chain does not wait at every link.

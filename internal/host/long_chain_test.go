@@ -15,12 +15,31 @@ func TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd(t *testing.T) {
 			for p := entry.Position(2); p < links; p++ {
 				log = append(log, link(p, p-1, 1))
 			}
-			s := new(stage)
+			s := &stage{prunedThrough: 1}
 			s.sealed.Store(sealed)
 			s.start(t, append(log, link(links, links-1, 0))...)
 			s.expectRight(links, false)
 			if _, followed := s.askedFor.Load(entry.Position(1)); followed == sealed {
 				t.Errorf("the host has asked for %d links", s.asked.Load())
+			}
+		})
+	}
+}
+
+// However old an entry is, only a block that the relay has pruned has been compared with history's.
+func TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned(t *testing.T) {
+	for name, pruned := range map[string]uint64{"nothing is pruned": 0, "the block before is": 4} {
+		t.Run(name, func(t *testing.T) {
+			log := []*entry.Entry{link(1, 0, 1), link(2, 1, 1), link(3, 2, 0)}
+			for _, e := range log {
+				e.Block = 5
+			}
+			s := &stage{prunedThrough: pruned}
+			s.sealed.Store(true)
+			s.start(t, log...)
+			s.expectRight(3, false)
+			if _, followed := s.askedFor.Load(entry.Position(1)); !followed {
+				t.Error("the host has taken history's word")
 			}
 		})
 	}

@@ -298,6 +298,10 @@ func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
 	if _, err := ask(r, r.standalone, protocol.Follow, &protocol.FollowRequest{Group: 0, After: durable}); rpc.CodeOf(err) != rpc.Pruned {
 		t.Errorf("a live group's old entries: %v", err)
 	}
+	spared := &protocol.EntriesRequest{Positions: positions(r.log.Of(stopped, durable))[:1]}
+	if reply, err := ask(r, r.standalone, protocol.Entries, spared); err != nil || reply.Entries[0].Block > reply.PrunedThrough {
+		t.Errorf("a spared entry is not said to be of a pruned block: %v, %v", reply, err)
+	}
 }
 
 func TestARelayNeverJoinsTwoLogs(t *testing.T) {

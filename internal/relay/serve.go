@@ -103,11 +103,12 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 	}
 	defer r.lookups.Release(1)
 	var spared entry.Position
+	reply, size := &protocol.EntriesReply{}, 0
 	_ = r.withArchive(func(a *logstore.Archive) error { // memory serves without one
 		spared = a.Spared()
+		reply.PrunedThrough, _ = a.Pruned()
 		return nil
 	})
-	reply, size := &protocol.EntriesReply{}, 0
 	positions, listed := slices.Clone(request.Positions), map[entry.Position]bool{0: true}
 	list := func(p entry.Position) {
 		if !listed[p] && len(positions) < maxSources && size < limits.PageBytes && p > spared && r.recent.entry(p) != nil {

@@ -117,7 +117,7 @@ type HoldsReply struct {
 type EntriesReply struct {
 	Entries []*entry.Entry
 	Settled []entry.Settlement // with Sources
-	// PrunedThrough is the last block that Find could not search, or 0.
+	// PrunedThrough is the last block that the relay has pruned, or 0. Find could not search those, and what Entries gives of them was spared.
 	PrunedThrough uint64
 }
 
