@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,7 +25,7 @@ func (b *Backup) saveInside(file *cluster.File) error {
 }
 
 // Rehome gives a recovered network a store inside its new folder, if the old one had it inside its own: whoever deletes a dead network's folder must lose nothing.
-// It comes after a recovery, and changes that network's cluster file. If it fails, the file still names the old place, which works as long as that is kept.
+// It comes after a recovery, and changes that network's cluster file. If it fails, the file names the old place, which works as long as that is kept.
 //
 // The store is moved and not copied, so that a later recovery still finds all that any of these logs has sealed in the one place that the backup names.
 func (b *Backup) Rehome(ctx context.Context, next *cluster.File, dir string) error {
@@ -41,6 +42,9 @@ func (b *Backup) Rehome(ctx context.Context, next *cluster.File, dir string) err
 	}
 	// Unless the recovery has taken it over, the store is lost, or another network's by now. A restore then makes a new one.
 	if old := b.Cluster.HistoryStore(); id.checkLabel(ctx, objects.Folder(b.FS, old)) == nil {
+		if _, err := os.Readlink(old); err == nil && !isSame(old, home) {
+			return b.followLink(next, old)
+		}
 		if err := moveStore(old, home); err != nil {
 			return err
 		}
@@ -54,21 +58,27 @@ func (b *Backup) Rehome(ctx context.Context, next *cluster.File, dir string) err
 	return nil
 }
 
-// moveStore leaves a link behind, for other copies of the backup. A store that is behind a link already stays where it is.
-func moveStore(from, to string) error {
-	old, err := os.Stat(from)
+// followLink names a store by the place that a link leads to, and always fails, so that the operator is told to keep that place.
+// The link may be the operator's own, or that of a recovery which was killed just after its move.
+func (b *Backup) followLink(next *cluster.File, link string) error {
+	target, err := filepath.EvalSymlinks(link)
 	if err != nil {
 		return err
 	}
-	if there, err := os.Stat(to); err == nil && os.SameFile(old, there) {
+	next.History.Store = target
+	return errors.Join(fmt.Errorf("%s is a link", link), b.saveCluster(next))
+}
+
+func isSame(a, b string) bool {
+	first, err := os.Stat(a)
+	second, other := os.Stat(b)
+	return err == nil && other == nil && os.SameFile(first, second)
+}
+
+// moveStore leaves a link behind, for other copies of the backup.
+func moveStore(from, to string) error {
+	if isSame(from, to) {
 		return nil
-	}
-	if _, err := os.Readlink(from); err == nil {
-		target, err := filepath.EvalSymlinks(from)
-		if err != nil {
-			return err
-		}
-		return os.Symlink(target, to)
 	}
 	if err := os.Rename(from, to); err != nil {
 		return err

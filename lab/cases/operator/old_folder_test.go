@@ -5,6 +5,7 @@ package operator_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func TestARecoveredDevNetworkOutlivesTheOldFolder(t *testing.T) {
 		n.Must(os.RemoveAll(abandoned))
 		n.Stop() // so that nothing is left in memory
 		n.launch(devnet.Config{Dir: out})
-		n.AwaitReady("role:history")
+		n.AwaitReady("role:history,role:gateway")
 		for _, receipt := range receipts {
 			if now := n.differs(receipt); now != "" {
 				t.Fatalf("the receipt at position %s is %s", receipt.Get("position"), now)
@@ -62,6 +63,30 @@ func TestARecoveryLeavesAnotherNetworksStoreWhereItIs(t *testing.T) {
 	if info, err := os.Lstat(filepath.Join(config.Dir, devnet.HistoryFolder)); err != nil || !info.IsDir() {
 		t.Fatalf("the other network's store is no longer in its folder: %v", err)
 	}
+	n.restoreAndStart(backup, out)
+	n.AwaitReady("role:history")
+	if now := n.differs(receipt); now != "" {
+		t.Errorf("the receipt is %s", now)
+	}
+}
+
+// A recovery that was killed just after its move has left a link to a folder which nobody means to keep.
+func TestARecoverySaysWhereAStoreBehindALinkStays(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 2 * time.Second})
+	backup, out := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	receipt := n.count(n.deployCounter())
+	n.awaitSealed(receipt)
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Stop()
+	link, moved := filepath.Join(n.Dir, devnet.HistoryFolder), filepath.Join(t.TempDir(), "moved")
+	n.Must(os.Rename(link, moved))
+	n.Must(os.Symlink(moved, link))
+
+	if said := n.Weft("recover", "--from", backup, "--out", out); !strings.Contains(said, moved+", so don't delete that") {
+		t.Error("it does not say which folder must be kept")
+	}
+	n.Must(os.Remove(link))
 	n.restoreAndStart(backup, out)
 	n.AwaitReady("role:history")
 	if now := n.differs(receipt); now != "" {
