@@ -20,3 +20,5 @@ None.
 A tester ran the first case again on separate processes, and it passed. So did two runs of random procedures under load, each with one recovery. The test fails without the fix, and no test was loosened.
 The tester then looked for whatever else of a lost log can outlast a recovery. A copy of the backup that is made over an earlier one brought the lost snapshots back: that is [bug 191](bug-191-a-backup-copied-over-an-earlier-copy.md).
 The ledger, the unsealed batches, merged indexes, the record of seeds and a second backup of the old log were only read about, and each is checked against its log or its end.
+
+With the lineage of [bug 209](bug-209-another-recoverys-segments.md), a tester ran the first case again on separate processes, and it passed.

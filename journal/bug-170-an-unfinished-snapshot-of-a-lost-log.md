@@ -20,3 +20,5 @@ None.
 ## Review
 A tester ran the first case again on separate processes, with a restore of one group. `work` was empty after the recovery, and the count was right. The test fails without the fix.
 A kill between the deletion and the new name was only read: the teams are saved in between, which syncs the folder. A copy over an earlier one can bring `work` back, and is now [refused](bug-191-a-backup-copied-over-an-earlier-copy.md).
+
+With the lineage of [bug 209](bug-209-another-recoverys-segments.md), a tester ran the case with a second recovery again on separate processes, and it passed.

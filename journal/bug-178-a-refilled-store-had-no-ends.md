@@ -22,3 +22,5 @@ A store that was refilled without a restart of its node did not get them: that i
 
 Two things were only read, and not shown. Nothing notices if a shared store, or the writer's, loses just its object in `ends`. And a store that is merged in from another recovery of a copy of the same backup is of a log that `ends` does not name, so its segments count.
 Both were shown later, as bugs [208](bug-208-a-store-that-lost-its-ends.md) and [209](bug-209-another-recoverys-segments.md).
+
+With the present fix, a tester ran the first case again on separate processes, and no receipt changed.

@@ -19,3 +19,5 @@ That of bug 209.
 ## Review
 This was of the first fix. A tester ran the first case again on separate processes, and a variant with ten minutes of retention. Both stores had their ends each time, and after the merge no receipt changed. The test fails without the fix.
 A store that loses only its ends is [bug 208](bug-208-a-store-that-lost-its-ends.md).
+
+With the present fix, a tester took both stores away under their running nodes, let them refill, and merged the lost log's store in. All 72 receipts were right, and the 60 lost ones null, also after a restart.

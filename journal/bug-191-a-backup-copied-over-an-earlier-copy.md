@@ -24,3 +24,5 @@ One more small file in a backup. An older backup gets it at its next round, and 
 ## Review
 A tester, with history in a bucket, started twelve recoveries of one backup and killed six of them, at times that were not aimed at the mark. The next recovery passed, and a fresh copy was restored.
 Five mixtures of a copy from before with one from after, in both orders and with `cp -a`, `-an` and `-au`, were all refused, three by the mark and two by the bucket's label. The test fails without the fix.
+
+With the lineage of [bug 209](bug-209-another-recoverys-segments.md), a tester made three more such mixtures, with a bucket, and all were refused.

@@ -25,3 +25,5 @@ nor with all of the store's `ends` deleted, nor with those put back and the thre
 Two more networks dropped history after a recovery, one within the old log and one beyond its end, lost their `ends`, and were recovered from a new backup. No receipt was wrong, and neither step added errors. In the second, every receipt had been dropped.
 
 The test fails with the rule switched off. Only read: a store with segments of one log, as in a network that was never recovered, is not subject to the rule. Buckets, several history nodes and kills during a recovery were not tried.
+
+The review of the present fix is on the page of [bug 209](bug-209-another-recoverys-segments.md).

@@ -32,6 +32,7 @@ Those replace five tests that wrote to `ends`. They have each of their cases, an
 
 ## Cost
 Format and protocol: the roster has 16 more bytes or so for each recovery, and `SegmentsReply` has lost a field. A network that was recovered before this change has no lineage in its log, so the earlier logs' blocks are a gap there until it is recovered again from the same backup.
+Meanwhile its history nodes are not ready, nothing is pruned, and their advice to drop those blocks should not be followed.
 Listings read one to three directories fewer.
 
 ## Failed attempts
@@ -39,3 +40,9 @@ The first fix ended an unnamed log where it contradicted the store's own segment
 To keep the lineage in the store, under its log's name, would have been right too. But a store that lost that one object would have lost all earlier logs with it.
 
 ## Review
+A tester, on separate processes, recovered four networks four times each, from backups that were picked at random among all earlier ones, so that the logs made a tree. Further recoveries were repeated, and 48 were killed at random moments.
+Every earlier store was merged into the backup before its restore, and into the running nodes' stores. In between, all nodes lost their labels at once, or the sequencers or the history nodes lost their disks in turn.
+After each recovery every kept receipt, its block and the events were right, and every other log's transaction was null. A network with a bucket was recovered three times, each from a new backup, and kept all 66 receipts.
+The cases of bugs 169, 170, 178, 190 and 191 were run again and passed, and that of 208 is in the test. [The replaced tests are as strict](../docs/review.md#the-tests-that-changed-with-the-lineage).
+
+A network that the code before this change had recovered was also started on the new code. Old receipts were errors, never null, and came back with the next recovery. Only read: every place that gives a node its log's name gives it the lineage too.

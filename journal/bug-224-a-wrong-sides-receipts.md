@@ -19,3 +19,6 @@ A gateway's other questions go to history only for what relays or hosts have pru
 None.
 
 ## Review
+A tester made a real fork on separate processes: every node but history went back to an old disk, and history returned with the other side, cut off from the sequencer. That side's transaction was null in all four runs.
+In another network two relays were paused or wiped in turn, twelve times, while 16,440 lookups crossed the edge of a retention of 2 s. Each gave its receipt. Both tests fail without the fix.
+The fix of bug 228 then brought the same cause back for hosts: that is [bug 250](bug-250-a-host-took-an-input-from-a-forks-wrong-side.md).

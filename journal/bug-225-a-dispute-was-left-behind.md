@@ -20,3 +20,6 @@ A backup that has copied a segment gets a later note at its next round. If the n
 The notes have other names, and `SegmentsReply` has a new field. To end a dispute, its note has to be deleted from every store at once.
 
 ## Review
+A tester put notes into stores by hand, on separate processes, since only a faulty node makes one. A note in the writer's store reached the other node. One in that other node reached a refilled store whose node was killed five times meanwhile.
+Those, and one that only a survivor had, outlasted a repeated recovery, and then one from a new backup. No disputed receipt was given, and the others were. The two tests fail without the copying.
+Only read: a node copies only from one that has something it lacks, so the writer does not get a later note from another node.

@@ -20,3 +20,5 @@ A shared store that is empty or away gives a warning as before: to have lost it 
 If the disk is lost, the operator has to delete the empty directory first, or leave that folder out.
 
 ## Review
+A tester gave the real command a machine's folder with an empty `nodes`, sequencer, `raft`, `relay` or host, and each was refused. An empty `table` lost nothing, and a host's empty `state` gave a warning. A folder that was restored but never started is accepted.
+If `nodes` is itself the root of a disk, its empty `lost+found` is refused too, by whoever can read it. The test fails without the fix.

@@ -18,3 +18,5 @@ If `groups` is lost or damaged itself, the recovery warns and goes on. A flipped
 One more small file in a backup.
 
 ## Review
+A tester changed a host's group in three ways, once with `--machines` too, and the real command refused each. So it did a damaged key. Without `groups` it warned and went on. A recovery that was repeated after one with `--machines` was not refused.
+The test fails without the fix. Only read: `--machines` gives every group as many hosts as group 0 has, whatever it had.

@@ -8,7 +8,7 @@ On their return they stayed down for 18 to 92 s, at a retention of 8 s and a rou
 A host asked history for an input only once the relays had pruned its entry. But they spare such a chain whole, so the host followed it to its start, at two round trips a link.
 
 ## Fix
-Before a host recomputes an entry that is older than the retention, and whose inputs the log does not state, it asks history for the outcome (`rescue`, in `host/inputs.go`). That is the answer which it already trusts for a pruned entry.
+Before a host recomputes an entry that the relays have only spared, since its block is pruned, and whose inputs the log does not state, it asks history for the outcome (`rescue`, in `host/inputs.go`). That is the answer which it already trusts for a pruned entry.
 It waits for a second at most, and after a failure goes without history for ten. Entries within the retention are treated as before, so a group that has just stopped makes nobody wait for history.
 
 ## Tests
@@ -18,3 +18,5 @@ It waits for a second at most, and after a failure goes without history for ten.
 While history hangs, such a recomputation takes up to a tenth longer. While it is down or has dropped those blocks, the wait is as it was.
 
 ## Review
+A tester ran the first case again on separate processes. The four groups came back in 0.3 to 0.4 s, with the right values. The test fails without the fix. A history node that hangs was only read about.
+The fix at first went by an entry's age, and so could take an input from a fork's wrong side: that is [bug 250](bug-250-a-host-took-an-input-from-a-forks-wrong-side.md).

@@ -25,3 +25,6 @@ Such a relay reports sealing as behind up to a retention later than one that has
 A tester who had not written it found nothing. With real processes, 40 MB retained and a backlog of 16 MiB, two of three history nodes were killed, and then all three sequencers were killed and restarted in turn, twice. Transactions ran.
 Once a real backlog had been sent they were refused, and still were after another such restart. When history returned they ran again.
 The test fails without the fix. Only read: a sequencer with a new disk, and the rule for a disk that is nearly full.
+
+Another tester ran the first case again on separate processes, and then with all three history nodes killed and all three sequencers killed in turn. Both times 8 of 8 transactions ran.
+Large transactions were then refused after 50 MB, once history had been away for the retention, and three more restarts did not lift that. The test fails without the fix.

@@ -16,3 +16,5 @@ The stores of that machine's history nodes are read too (`addStoresOf`, in `ops/
 The recovery reads through what it takes from those stores.
 
 ## Review
+A tester gave the real command a dev network's folder that had only a host and one history node's own store left. The recovered network had all 136 events, also those from after the backup.
+With that store an empty mount point, it warned and went on. Only read: a store with [a fork's wrong side](bug-108-history-keeps-what-it-sealed.md) is now taken in with its machine's folder, so name that machine's other nodes one by one then.
