@@ -29,3 +29,5 @@ Availability. A gateway can't tell its own cut from hosts that have all stopped.
 where they used to go on afterwards. That includes a network whose only group is down. No format or message changed.
 
 ## Review
+A tester had subscribers at five gateways, on real processes. For 45 s one gateway was cut off from all hosts, one only heard none, and one was cut off from one group. The first two closed their subscriptions, and said why. The third went on, as did all through a group's restart and a cut of 20 s.
+No subscription had a gap or a repeat, there or among the faults of [bug 212's review](bug-212-a-slow-gateway-holds-up-polls.md#review). The test of the fetch's watchdog fails without it. A long overload was not tried.

@@ -21,3 +21,4 @@ a new filter has its copies before it has a cursor, so a filter in use could los
 One small message to each gateway for each filter that is uninstalled.
 
 ## Review
+A tester only read this change, and saw that its test does not pass without it: it waits until it is stopped.

@@ -22,3 +22,5 @@ And each command updated the files, and stopped a dev network's processes, from 
 Protocol: the field of [bug 218](bug-218-a-change-of-nodes-spreads-a-damaged-file.md). A forced removal takes effect as soon as before, but the command returns up to 30 s later if gateways hang.
 
 ## Review
+A tester removed three of five gateways by three commands at once, added three, and removed three more at once, one of them with `--force`. Meanwhile 16 filters were polled 4,192 times, on real processes. Every command succeeded, no filter was lost, and no event was skipped or repeated.
+No command was killed half-way, and the tests were not run without the fix.

@@ -16,3 +16,4 @@ Such an error now has the code -32002, and begins with "request timed out" (`tim
 Those errors have another code. The old words follow the new.
 
 ## Review
+A tester ran Subsquid behind HAProxy again. It outlasted a gateway's cut of 12 s, and a stall of the sequencers of 16 s. Eight kinds of read were then tried with every host killed, with every sequencer killed, and at a gateway that was cut off. Each that failed said -32002, "request timed out". The test fails without the fix.

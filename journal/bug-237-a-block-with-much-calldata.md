@@ -18,3 +18,6 @@ A block with its full transactions does hold them all, so from 32 MiB on it is s
 Such a block takes a lookup for each transaction. No format or message changed.
 
 ## Review
+A tester gave one of two gateways a `replyBytes` of 7 MB, and compared their answers for five blocks of 13 to 41 transactions, most of 100 kB. Those had three types, creations, reverts and void attempts.
+Receipts and three kinds of trace were the same: while the blocks were recent, while sequencers, a group or history were killed, and once they were pruned. Two of 175 calls timed out, during those kills, and none was partial.
+A block of 224 transactions and 29 MB had the right receipts at the default limit. A block with its full transactions was only seen whole, so its fetch in parts was only read. The test fails without the fix.

@@ -16,3 +16,4 @@ The tracer is given each log with the receipt's index (`numberLogs`). One functi
 None.
 
 ## Review
+A tester ran the first case again, and compared 239 logs in the traces of five blocks with their receipts, beside reverts and void attempts. Every index agreed. The test fails without the fix.

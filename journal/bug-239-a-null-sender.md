@@ -16,3 +16,4 @@ They are pointers, and null is the same as absent.
 None.
 
 ## Review
+A tester sent `"from": null` to a real gateway, which took it. The test fails if `prevRandao` is no pointer. The other two fields were only read.

@@ -16,3 +16,4 @@ Before history is asked for a user's transaction, a relay is asked whether the h
 One more question to a relay for each hash that history is asked about.
 
 ## Review
+A tester ran the first case again. With history killed, a system transaction's receipt took 3 to 4 ms. Old users' transactions are still found by their hashes, as [bug 237's review](bug-237-a-block-with-much-calldata.md#review) needed. The test fails without the fix.

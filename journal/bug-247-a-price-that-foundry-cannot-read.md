@@ -16,3 +16,4 @@ A gateway refuses a price of 2¹²⁸ or more (`evm.Check`). What is in the log 
 Such a transaction is refused. Ethereum would take none either.
 
 ## Review
+A tester ran the first case again. A price of 2¹²⁸ is refused in types 0 and 2. Beside one of 2¹²⁸ − 1, `cast block`, `cast tx` and `cast run` work. The test fails without the fix.

@@ -54,7 +54,7 @@ type exchange struct {
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
-	return &exchange{Server: s, name: name, from: from, socket: k, endTurn: func() {}, pledges: pledges{patience: s.api.Patience, arrived: s.pauses.arrival(time.Now())}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	return &exchange{Server: s, name: name, from: from, socket: k, endTurn: func() {}, pledges: pledges{pauses: &s.pauses, patience: s.api.Patience, arrived: s.pauses.arrival(time.Now())}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.

@@ -32,7 +32,7 @@ func TestAPledgeLapsesOnceItsClientMayHaveGivenUp(t *testing.T) {
 		{write: 25, begun: true, finished: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			ps := pledges{patience: 9 * time.Second, arrived: time.Now(), byCall: map[int]heldPledge{0: {slowPledge{c.check * time.Second, c.finish * time.Second}, "1"}}}
+			ps := pledges{pauses: new(pauses), patience: 9 * time.Second, arrived: time.Now(), byCall: map[int]heldPledge{0: {slowPledge{c.check * time.Second, c.finish * time.Second}, "1"}}}
 			time.Sleep(c.call * time.Second)
 			begun := len(ps.drop()) == 0
 			time.Sleep(c.write * time.Second)
@@ -59,6 +59,58 @@ func TestARequestThatIsReadAfterAPauseMayBeAsOldAsThat(t *testing.T) {
 	p.pulse(at(15_250))
 	expect(15_300, 0)
 	expect(16_100, 16_100)
+}
+
+func TestPausesInQuickSuccessionAreOne(t *testing.T) {
+	var p pauses
+	at := func(ms int64) time.Time { return time.UnixMilli(1e9 + ms) }
+	p.pulse(at(0))
+	p.pulse(at(8_000))
+	beforePulse := p.arrival(at(12_000))
+	p.pulse(at(12_000))
+	if afterPulse := p.arrival(at(12_100)); !beforePulse.Equal(at(0)) || !afterPulse.Equal(at(0)) {
+		t.Errorf("requests are taken to have come at %v and %v", beforePulse.Sub(at(0)), afterPulse.Sub(at(0)))
+	}
+	p.pulse(at(13_000))
+	p.pulse(at(16_000))
+	if got := p.arrival(at(16_100)); !got.Equal(at(13_000)) {
+		t.Errorf("after a pause of its own, a request is taken to have come at %v", got.Sub(at(0)))
+	}
+}
+
+func TestAPledgeLapsesIfItsGatewayFreezesWhileItWritesTheReply(t *testing.T) {
+	for _, c := range []struct {
+		before, frozen, running time.Duration // in seconds: a pause before the request, and then two parts of the write
+		finished                bool
+	}{
+		{frozen: 12},
+		{frozen: 12, running: 2},
+		{frozen: 7, running: 4},
+		{frozen: 3, running: 2, finished: true},
+		{before: 12, running: 25, finished: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var p pauses
+			run := func(seconds time.Duration) {
+				for range seconds * time.Second / pulseEvery {
+					p.pulse(time.Now())
+					time.Sleep(pulseEvery)
+				}
+			}
+			run(1)
+			time.Sleep(c.before * time.Second)
+			run(2)
+			ps := pledges{pauses: &p, patience: 9 * time.Second, arrived: p.arrival(time.Now()), byCall: map[int]heldPledge{0: {slowPledge{}, "1"}}}
+			if len(ps.drop()) > 0 {
+				t.Fatalf("%+v: the reply was not begun", c)
+			}
+			time.Sleep(c.frozen * time.Second)
+			run(c.running)
+			if finished := ps.hold(); finished != c.finished {
+				t.Errorf("%+v: finished is %v", c, finished)
+			}
+		})
+	}
 }
 
 type failing map[string]error

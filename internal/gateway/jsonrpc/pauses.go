@@ -19,7 +19,7 @@ const (
 type pauses struct {
 	mu           sync.Mutex
 	pulsed       time.Time // zero unless watch runs
-	began, ended time.Time // the last pause did
+	began, ended time.Time // the last pause did. Those with less than afterPause between them are one
 }
 
 func (p *pauses) watch(ctx context.Context) {
@@ -35,7 +35,7 @@ func (p *pauses) pulse(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.isWaking(now) {
-		p.began, p.ended = p.pulsed, now
+		p.began, p.ended = p.unreadSince(p.pulsed), now
 	}
 	p.pulsed = now
 }
@@ -48,11 +48,23 @@ func (p *pauses) isWaking(now time.Time) bool {
 func (p *pauses) arrival(now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case p.isWaking(now):
-		return p.pulsed
-	case now.Sub(p.ended) < afterPause:
+	if p.isWaking(now) {
+		return p.unreadSince(p.pulsed)
+	}
+	return p.unreadSince(now)
+}
+
+// unreadSince returns how old a request may be that is still in its socket at a time when the gateway runs.
+func (p *pauses) unreadSince(t time.Time) time.Time {
+	if t.Sub(p.ended) < afterPause {
 		return p.began
 	}
-	return now
+	return t
+}
+
+// between reports whether the gateway has paused since some time.
+func (p *pauses) between(then, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.isWaking(now) || p.ended.After(then)
 }

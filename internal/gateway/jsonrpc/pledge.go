@@ -56,6 +56,7 @@ type pledges struct {
 	mu     sync.Mutex
 	byCall map[int]heldPledge
 
+	pauses   *pauses
 	patience time.Duration // see API.Patience
 	arrived  time.Time     // the request did, at the earliest
 	waited   time.Duration // from then until the reply was begun
@@ -113,9 +114,17 @@ func (ps *pledges) drop() (failures map[int][]byte) {
 }
 
 // hold reports whether the reply may be finished. The time that its client has taken to read does not count, or a slow reader would never get on.
+// But it does if the gateway has paused meanwhile, since the delay may then be the gateway's own.
 func (ps *pledges) hold() bool {
 	asked := time.Now()
-	return len(ps.broken(Pledge.Finish)) == 0 && !ps.isLate(ps.waited+time.Since(asked))
+	if len(ps.broken(Pledge.Finish)) > 0 {
+		return false
+	}
+	now, begun := time.Now(), ps.arrived.Add(ps.waited)
+	if ps.pauses.between(begun, now) {
+		asked = begun
+	}
+	return !ps.isLate(ps.waited + now.Sub(asked))
 }
 
 func (ps *pledges) isLate(waited time.Duration) bool { return ps.patience > 0 && waited > ps.patience }
