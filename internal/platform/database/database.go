@@ -48,6 +48,9 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 				if pebble.IsCorruptionError(err) {
 					damaged(err)
 				}
+				if errors.Is(err, syscall.ENOSPC) {
+					fullAt.Store(new(time.Now()))
+				}
 				slow.on.Store(true)
 				log.Error("the database can't flush or compact", "error", err)
 			},
@@ -61,6 +64,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 
 // Open opens a database, or makes one. It does not touch one whose format this binary does not know.
 // A blob file that is missing is reported as damage before Open returns, and the rest can be read.
+// A full disk is syscall.ENOSPC. After a failure nothing uses the folder, so it may be opened again.
 func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, error) {
 	if err := format.Claim(options.FS, dir, f); err != nil {
 		return nil, err
@@ -73,7 +77,10 @@ func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, err
 			return nil, err
 		}
 	}
-	return pebble.Open(dir, options)
+	if err := checkRoom(options.FS, dir); err != nil {
+		return nil, err
+	}
+	return openWithoutCompacting(dir, options)
 }
 
 // DiskBytes is the size of a database's files. Pebble 2.1's own sum leaves out the blob files that it found on opening.

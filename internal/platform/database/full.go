@@ -1,0 +1,121 @@
+package database
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// roomFile is written and removed before each opening. Pebble ignores one that a crash has left.
+	roomFile = "room"
+	// openingBytes is room for the small files of an opening, besides the catalog.
+	openingBytes = 64 << 10
+)
+
+// fullAt is when a database of this process last failed for lack of room.
+var fullAt atomic.Pointer[time.Time]
+
+// LacksRoom reports whether a database of this process is waiting for room on its disk. One that is tries several times a second.
+func LacksRoom() bool {
+	at := fullAt.Load()
+	return at != nil && time.Since(*at) < 3*time.Second
+}
+
+// checkRoom fails unless the disk has room for another catalog. Pebble writes one at each opening, and ends the process if it can't.
+func checkRoom(disk vfs.FS, dir string) error {
+	found, err := pebble.Peek(dir, disk)
+	if err != nil {
+		return err
+	}
+	size := int64(openingBytes)
+	if info, err := disk.Stat(found.ManifestFilename); found.ManifestFilename != "" && err == nil {
+		size += info.Size()
+	}
+	path := disk.PathJoin(dir, roomFile)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(make([]byte, size))
+		err = errors.Join(err, file.Close(), disk.Remove(path))
+	}
+	if err != nil {
+		return fmt.Errorf("can't write in %s: %w", dir, err)
+	}
+	return nil
+}
+
+// openWithoutCompacting lets no compaction begin until the database is open. Pebble 2.1 may begin one and then fail to open.
+// It neither stops nor awaits that one, which goes on with freed caches, in a folder that is no longer locked.
+func openWithoutCompacting(dir string, options *pebble.Options) (*pebble.DB, error) {
+	options = options.Clone()
+	held := &heldScheduler{CompactionScheduler: options.Experimental.CompactionScheduler}
+	options.Experimental.CompactionScheduler = held
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	held.released.Store(true)
+	if ok, grant := held.TrySchedule(); ok {
+		grant.Done() // the end of one compaction starts the one that waits
+	}
+	return db, nil
+}
+
+type heldScheduler struct {
+	pebble.CompactionScheduler
+	released atomic.Bool
+}
+
+func (s *heldScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.released.Load() {
+		return false, nil
+	}
+	return s.CompactionScheduler.TrySchedule()
+}
+
+// lastWriteBytes is the size of Pebble's buffer. Only the last write of a file is shorter.
+const lastWriteBytes = 4096
+
+// Create makes sure that a full disk does not fail a blob file's last write, on which Pebble 2.1 panics. It bears any other's failure.
+func (g *blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".blob") {
+		return file, err
+	}
+	f := &reservingFile{File: file}
+	if err := f.reserve(lastWriteBytes); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), file.Close(), g.FS.Remove(name))
+	}
+	return f, nil
+}
+
+// A reservingFile always has room reserved for its last write.
+type reservingFile struct {
+	vfs.File
+	written, reserved int64
+}
+
+func (f *reservingFile) Write(p []byte) (int, error) {
+	if end := f.written + int64(len(p)) + lastWriteBytes; len(p) >= lastWriteBytes && end > f.reserved {
+		if err := f.reserve(end + min(end/32, 1<<20)); err != nil { // with some more, to make few calls
+			return 0, err
+		}
+	}
+	n, err := f.File.Write(p)
+	f.written += int64(n)
+	return n, err
+}
+
+func (f *reservingFile) reserve(end int64) error {
+	if err := f.Preallocate(f.reserved, end-f.reserved); errors.Is(err, syscall.ENOSPC) { // some file systems can't reserve at all
+		return err
+	}
+	f.reserved = end
+	return nil
+}
