@@ -73,14 +73,14 @@ func Refresh(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
-		return err
-	}
 	dir := filepath.Dir(path)
 	if file.Version > 0 { // so the network has run
 		if err := forbidFounding(dir); err != nil {
 			return err
 		}
+	}
+	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
+		return err
 	}
 	for machine, nodes := range ByMachine(file.Nodes) {
 		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -274,9 +275,16 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 		}
 	}
 	if e.dev != nil {
-		return certs.Make(certs.Beside(e.path), e.File.Nodes)
+		err = certs.Make(certs.Beside(e.path), e.File.Nodes)
+	} else {
+		err = deploy.Refresh(e.path)
 	}
-	return deploy.Refresh(e.path)
+	// Only adding needs the authority's key. A folder without it may lack other nodes' keys too, and the change is made all the same.
+	if errors.Is(err, fs.ErrNotExist) && !certs.HasAuthority(certs.Beside(e.path)) {
+		fmt.Fprintf(e.out, "%s is up to date, but not the files beside it: %v\n  Run \"weft node list\" in the folder that has ca.key, to update those there.\n", e.path, err)
+		return nil
+	}
+	return err
 }
 
 // ask calls the leader until it answers or refuses.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/health"
@@ -22,9 +23,16 @@ const confirmTime = 3 * time.Second
 // ReplaceOperator makes a new certificate for the operator beside a cluster file, and revokes all the earlier ones.
 // It needs the authority's key, but not the old certificate.
 func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
+	return replaceOperator(ctx, path, time.Now, out)
+}
+
+func replaceOperator(ctx context.Context, path string, clock func() time.Time, out io.Writer) error {
 	dir := certs.Beside(path)
-	old, _ := certs.OperatorSerial(dir) // it may be lost
-	if err := certs.RenewOperator(dir, old); err != nil {
+	serial, err := nextSerial(ctx, path, clock, out)
+	if err != nil {
+		return fmt.Errorf("nothing is changed, and the old certificates still work: %w", err)
+	}
+	if err := certs.IssueOperator(dir, serial); err != nil {
 		return err
 	}
 	notRevoked := func(err error) error {
@@ -44,6 +52,39 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
 	return nil
+}
+
+// nextSerial returns a serial number above those of all earlier certificates, since only lower ones are revoked. Those are
+// the times of their making. The last may be lost and this clock behind, so the log and the authority are asked too.
+func nextSerial(ctx context.Context, path string, clock func() time.Time, out io.Writer) (uint64, error) {
+	file, err := cluster.Load(path)
+	if err != nil {
+		return 0, err
+	}
+	identity, founded, err := certs.AsAuthority(certs.Beside(path))
+	if err != nil {
+		return 0, err
+	}
+	e := &Editor{File: file, out: out, network: peers.NewStrict(file, certs.Operator, identity)}
+	defer e.Close()
+	roster, err := ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{})
+	if err != nil {
+		return 0, err
+	}
+	asking, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	head, err := e.network.Latest(asking)
+	if err != nil {
+		return 0, err
+	}
+	now := clock()
+	for _, past := range []time.Time{founded, time.Unix(int64(head.Time), 0)} {
+		if now.Before(past) {
+			now = past.Add(time.Minute) // both are rounded down, and the first certificate is made a moment after the authority
+		}
+	}
+	old, _ := certs.OperatorSerial(certs.Beside(path)) // it may be lost
+	return max(uint64(now.UnixNano()), old+1, roster.OldestOperator+1), nil
 }
 
 // unaware returns the nodes that do not confirm in time that their roster has a change.

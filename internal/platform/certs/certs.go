@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -96,13 +97,48 @@ func CheckGroup(own *tls.Config, self cluster.Node) error {
 // RenewOperator replaces the operator's key and certificate. The new serial number is the time, or if a
 // clock has gone back, the next after the given one. The old certificate works until the log has revoked it.
 func RenewOperator(dir string, after uint64) error {
+	return IssueOperator(dir, max(uint64(time.Now().UnixNano()), after+1))
+}
+
+// IssueOperator is RenewOperator with a serial number of the caller's choice.
+func IssueOperator(dir string, serial uint64) error {
 	ca, err := loadAuthority(dir, Operator)
 	if err != nil {
 		return err
 	}
+	return issue(dir, Operator, operatorLeaf(serial), &ca)
+}
+
+func operatorLeaf(serial uint64) *x509.Certificate {
 	certificate := leaf(Operator, cluster.Operator)
-	certificate.SerialNumber = new(big.Int).SetUint64(max(uint64(time.Now().UnixNano()), after+1))
-	return issue(dir, Operator, certificate, &ca)
+	certificate.SerialNumber = new(big.Int).SetUint64(serial)
+	return certificate
+}
+
+// AsAuthority returns the configuration of an operator who can't have been revoked, and the second in which the authority
+// was made. It needs the authority's key. The certificate's own key can't be revoked either, so it is never written.
+func AsAuthority(dir string) (*tls.Config, time.Time, error) {
+	ca, err := loadAuthority(dir, Operator)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	signed, err := x509.CreateCertificate(rand.Reader, operatorLeaf(math.MaxUint64), ca.Leaf, public, ca.PrivateKey)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	pool := x509.NewCertPool()
+	pool.AddCert(ca.Leaf)
+	return configOf(tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}, pool), ca.Leaf.NotBefore.AddDate(validYears, 0, 0), nil
+}
+
+// HasAuthority reports whether a folder has the key that signs certificates.
+func HasAuthority(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, authority+".key"))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // OperatorSerial returns the serial number of the operator's certificate in a folder.
@@ -147,6 +183,10 @@ func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 	if units := own.Leaf.Subject.OrganizationalUnit; len(units) != 1 || units[0] != string(role) {
 		return nil, fmt.Errorf("certificate of %s in %s is for the role %v, not %s", name, dir, units, role)
 	}
+	return configOf(own, pool), nil
+}
+
+func configOf(own tls.Certificate, pool *x509.CertPool) *tls.Config {
 	return &tls.Config{
 		Certificates: []tls.Certificate{own},
 		RootCAs:      pool,
@@ -157,7 +197,7 @@ func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, nil
+	}
 }
 
 func template(subject pkix.Name) *x509.Certificate {

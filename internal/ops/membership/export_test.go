@@ -1,0 +1,4 @@
+package membership
+
+// ReplaceOperatorAt is ReplaceOperator with another clock.
+var ReplaceOperatorAt = replaceOperator
