@@ -117,11 +117,7 @@ func placeAgain(file *cluster.File, machinesFile string, ports deploy.Ports) ([]
 		return nil, err
 	}
 	deploy.HistoryNodes(machines) // if no machine is meant for them, any may take them
-	shape := file.Shape()
-	for _, n := range file.WithRole(cluster.Host) { // groups may have been added
-		shape.Groups = max(shape.Groups, int(n.Group)+1)
-	}
-	return deploy.Place(machines, shape, ports)
+	return deploy.PlaceAgain(machines, file, ports)
 }
 
 func printRecovery(r *backup.Recovery, from, out string) {

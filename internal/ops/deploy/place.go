@@ -59,11 +59,40 @@ func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
+	return placeNodes(machines, shape.Nodes(), ports)
+}
+
+// PlaceAgain lays out as many nodes of each role as a network has, and as many hosts in each group, but no archive hosts.
+func PlaceAgain(machines []Machine, file *cluster.File, ports Ports) ([]cluster.Node, error) {
+	shape, replicas := file.Shape(), map[entry.Group]int{}
+	for _, n := range file.WithRole(cluster.Host) { // groups may have been added
+		if !n.Archive {
+			replicas[n.Group]++
+		}
+		shape.Groups, shape.Replicas = max(shape.Groups, int(n.Group)+1), max(shape.Replicas, replicas[n.Group], 1)
+	}
+	if err := shape.Validate(); err != nil {
+		return nil, err
+	}
+	var nodes []cluster.Node
+	placed := map[entry.Group]int{}
+	for _, n := range shape.Nodes() {
+		if n.Role == cluster.Host {
+			if placed[n.Group]++; placed[n.Group] > max(replicas[n.Group], 1) {
+				continue
+			}
+		}
+		nodes = append(nodes, n)
+	}
+	return placeNodes(machines, nodes, ports)
+}
+
+func placeNodes(machines []Machine, nodes []cluster.Node, ports Ports) ([]cluster.Node, error) {
 	sites := make([]*site, len(machines))
 	for i, m := range machines {
 		sites[i] = &site{Machine: m, nodes: map[cluster.Role]int{}, nextPort: ports.Base}
 	}
-	nodes, teams := shape.Nodes(), map[team][]*site{}
+	teams := map[team][]*site{}
 	for i := range nodes {
 		n := &nodes[i]
 		t := team{n.Role, n.Group}

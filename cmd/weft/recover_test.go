@@ -1,0 +1,34 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/deploy"
+)
+
+func TestARecoveryOnOtherMachinesKeepsEachGroupsReplicas(t *testing.T) {
+	machines := filepath.Join(t.TempDir(), "machines")
+	if err := os.WriteFile(machines, []byte("a\nb\nc\nd\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	file := &cluster.File{Groups: 2, Nodes: cluster.Shape{Sequencers: 3, Gateways: 1}.Nodes()}
+	for _, g := range []entry.Group{0, 0, 1, 1, 1, 2} {
+		file.Nodes = append(file.Nodes, cluster.Node{Role: cluster.Host, Group: g})
+	}
+	file.Nodes = append(file.Nodes, cluster.Node{Role: cluster.Host, Group: 1, Archive: true}, cluster.Node{Role: cluster.Host, Group: 3, Archive: true})
+	nodes, err := placeAgain(file, machines, deploy.Ports{Base: 7000, RPC: 8545})
+	got := map[entry.Group]int{}
+	for _, n := range nodes {
+		if n.Role == cluster.Host {
+			got[n.Group]++
+		}
+	}
+	if want := (map[entry.Group]int{0: 2, 1: 3, 2: 1, 3: 1}); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
+	}
+}
