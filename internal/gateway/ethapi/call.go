@@ -293,6 +293,9 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 	return enough, nil, nil
 }
 
+// maxAccessListRuns ends the search for a contract that touches something new with every list. The gas is still true of the list.
+const maxAccessListRuns = 16
+
 type accessListReply struct {
 	AccessList types.AccessList `json:"accessList"`
 	GasUsed    hexutil.Uint64   `json:"gasUsed"`
@@ -308,13 +311,18 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s.message.AccessList = accessList(&s.message, result.Accesses)
-	if result, err = s.run(ctx); err != nil {
-		return nil, err
+	// A list changes what gas is left, and so perhaps what is touched. As in go-ethereum, it grows until a run with it adds nothing.
+	var result *evm.Result
+	s.message.AccessList = accessList(&s.message, nil)
+	for runs := 1; ; runs++ {
+		if result, err = s.run(ctx); err != nil {
+			return nil, err
+		}
+		grown := accessList(&s.message, result.Accesses)
+		if len(grown) == len(s.message.AccessList) && grown.StorageKeys() == s.message.AccessList.StorageKeys() || runs == maxAccessListRuns {
+			break
+		}
+		s.message.AccessList = grown
 	}
 	reply := &accessListReply{AccessList: s.message.AccessList, GasUsed: hexutil.Uint64(result.GasUsed)}
 	if result.Err != nil {
@@ -323,7 +331,7 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 	return reply, nil
 }
 
-// accessList adds to the message's own. It leaves out the sender and the recipient, which are warm anyway, unless their storage is used.
+// accessList adds to the message's own. It leaves out what is warm anyway: precompiles, and the sender and the recipient unless their storage is used.
 func accessList(message *evm.Message, accesses []evm.Access) types.AccessList {
 	to := crypto.CreateAddress(message.From, message.Nonce)
 	if message.To != nil {
@@ -341,7 +349,7 @@ func accessList(message *evm.Message, accesses []evm.Access) types.AccessList {
 	}
 	list, rows, listed := types.AccessList{}, map[common.Address]int{}, map[entry.Key]bool{}
 	for _, key := range keys {
-		if key.Kind != entry.Storage && (key.Address == message.From || key.Address == to) {
+		if evm.IsPrecompile(key.Address) || key.Kind != entry.Storage && (key.Address == message.From || key.Address == to) {
 			continue
 		}
 		row, ok := rows[key.Address]
