@@ -159,8 +159,16 @@ func (t *tailer) fetch(ctx context.Context, after uint64, quiet func()) (*protoc
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return nil, fmt.Errorf("no relay gives the log: %v", failure)
+	return nil, &silence{after, failure}
 }
+
+// A silence is the failure to get the batch after one. It is over once a relay gives that.
+type silence struct {
+	after uint64
+	why   error
+}
+
+func (s *silence) Error() string { return fmt.Sprintf("no relay gives the log: %v", s.why) }
 
 // sources puts the present one first, unless that leads the sequencers: the leader has enough to do.
 func (t *tailer) sources() []*peers.Member {

@@ -88,7 +88,7 @@ type historian struct {
 	relaysBegin uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
 	lacking     string // what keeps this store from standing in for the others', apart from gaps and damage
 	writer      *running
-	failure     error // the last writer's, until something is sealed again
+	failure     error // the last writer's, until something is sealed again or, if it is a silence, that is over
 	failedAt    time.Time
 	failedEnd   uint64
 	relapses    int  // failures that have each come soon after another
@@ -177,6 +177,10 @@ func (h *historian) step(ctx context.Context) error {
 	h.lacking = h.lacks()
 	h.metrics.storeUp.Set(one(err == nil))
 	h.noteFailure()
+	// The next seal may be a minute away, and nothing but the log was lacking.
+	if s, ok := errors.AsType[*silence](h.failure); ok && h.relayGives(s.after) {
+		h.failure = nil
+	}
 	able := err == nil && h.couldWrite(ctx)
 	h.setAble(able)
 
@@ -220,13 +224,18 @@ func (h *historian) rests(doublings int) bool {
 func (h *historian) reachesLog(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
 	defer cancel()
-	request := &protocol.TailRequest{OrOldest: true}
+	var after uint64
 	if end := h.catalog.End().LastBlock; end > 0 {
 		if b, err := h.catalog.Block(ctx, end); err == nil { // otherwise the writer will say what is wrong
-			request.After = b.Seq
+			after = b.Seq
 		}
 	}
-	for _, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, request) {
+	return h.relayGives(after)
+}
+
+// relayGives reports whether one has a batch after the given one.
+func (h *historian) relayGives(after uint64) bool {
+	for _, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: after, OrOldest: true}) {
 		if len(reply.Batches) > 0 {
 			return true
 		}
