@@ -3739,9 +3739,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 29
+	// map header, size 30
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x1d, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x1e, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -3853,6 +3853,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "ReachesHosts"
+	o = append(o, 0xac, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.ReachesHosts)
 	// string "TeamsVersion"
 	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.TeamsVersion)
@@ -4147,6 +4150,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ReachesHosts":
+			z.ReachesHosts, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReachesHosts")
+				return
+			}
 		case "TeamsVersion":
 			z.TeamsVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -4355,7 +4364,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += z.Lane.Msgsize()
 	}
-	s += 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
+	s += 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
 		for za0006, za0007 := range z.States {
 			_ = za0007

@@ -50,6 +50,7 @@ type HealthReply struct {
 	Lane *LaneHealth // lanes, and gateways for their standby
 
 	// Gateways only.
+	ReachesHosts bool     // one answered when it last asked
 	TeamsVersion uint64   // see TeamChanged
 	Waits        []Bucket // of all its receipts so far, shortest first
 	InFlight     int
