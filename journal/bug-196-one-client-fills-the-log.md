@@ -48,3 +48,12 @@ A tester ran the first part on real processes, with one sequencer, two gateways 
 - With no group down, 3,900 such calls in bursts of 300 and 400 met no refusal.
 
 A restart of the gateway let the client in again. That, and the keys that went uncounted, led to the other two parts.
+
+A second tester ran the other two parts on real processes, three times, with a group down and about 2,100 voids of 128 KB from 64 addresses. No answer was wrong, and nothing was lost.
+- With three sequencers, the leader was killed, then wiped, then killed with the lane, and at last all sequencers, gateways and the lane were killed together. The log stayed crowded: no more of the attack's calls were saved, and the sequencers peaked at under 1.6 GB. So bug 171 stays fixed.
+- Meanwhile six contracts had 9,455 calls in that run, some of which read their block or came in chains of nonces. None was refused, though 40 met a dead gateway, and the longest wait was 1.5 s. Each had a count of its own. Once the group was back, every saved one ran once.
+- Six times a second group was paused amid 700 large calls for it. Others were still served.
+- **A busy contract on a healthy group is overloaded,** as the cost above says. Offered about 1,100 calls a second for 5 s, it answered each within 41 ms before the log was crowded. Then it ran about 200 a second, and calls had waited for up to 5.8 s when the watch ended.
+  At first over a third were refused, and so were a few heavy calls. With the fix of [bug 256](bug-256-others-waiting-transactions-leave-no-room.md) none was, but the rate was the same.
+
+The tests fail without the rule for a crowded log, and without the bound. None of the sequencer's tests for the bound fails without the last resort at twice its size.

@@ -50,3 +50,6 @@ Within three seconds the original had run, and those 16 had "nonce too low".
 
 Only read: spared jobs count toward the bound on all of a client's bytes, and rest for 320 ms between offers. They have no time limit of their own, and stay for as long as the lane keeps saying that it has the other.
 Rivals of many senders at once, and what their repeated offers cost in cores, were not tried.
+
+A second tester reviewed the spare room. Its three tests fail without it. On real processes, a client whose room *others* had filled got none: that is [bug 256](bug-256-others-waiting-transactions-leave-no-room.md).
+Only read: a job that gets ordinary room first, and comes to wait for a group later, is not counted as waiting for one. `overload` was not run again.

@@ -35,3 +35,5 @@ While light transactions come too, a client whose runs take over 20 ms gets less
 Every wait still grows as cores get scarce. A hold's run is still counted by its charge towards the half of the time that one client's holds may take; no wait has been traced to that.
 
 ## Review
+A tester saw the new test fail with either half of the fix taken out. On real processes, 16 calls of 11 million gas were kept waiting on one busy contract. Beside them 1,864 light ones, of which half read their block, took 49 ms at most.
+Those cores were not starved, and `overload` was not run again. [The review](../docs/review.md#the-tests-that-changed-with-bugs-196-216-217-and-221) has the verdict on the test that was replaced.

@@ -33,3 +33,5 @@ A writer of which nothing has been said is given up as soon as before. The word 
 To wait 100 ms more for every writer would be simpler. It was not built, since everything behind a dead gateway's entry would wait for that too.
 
 ## Review
+A tester checked that the system changed, and not the simulation: the commit adds one test to `lab/sim`, and touches nothing else there. With the extra 100 ms taken out, that seed and the exact test both fail.
+Seeds 1 to 1,000 passed at `ec0cdc6`. Only read: the hint reaches no batch and no snapshot, and the extra wait counts from the entry's placing, so repeated hints can't add up. The bug itself was not staged on real processes.

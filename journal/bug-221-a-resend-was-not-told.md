@@ -17,3 +17,5 @@ The pool names each transaction whose outcome a client may have missed (`txpool.
 A hash for each such transaction, for up to 20 s: about 40 MiB at most with the default limits. No format or message changed.
 
 ## Review
+A tester only read this fix, and ran the tests of `jsonrpc`: two of them fail if the server does not remember an ended hash. A call that gives up always marks its job, so the pool names every transaction that it then takes to an outcome.
+If a job was shed before that, and another gateway ran the transaction, this one is not told, and the resend stays within its client's allowance. Its answer is still only "unknown".

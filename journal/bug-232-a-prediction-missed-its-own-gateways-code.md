@@ -20,3 +20,6 @@ Another gateway still learns of the code only from the updates. What shows only 
 None. No format or message changed.
 
 ## Review
+A tester saw the test fail without the fix. On real processes, 300 contracts were each called as soon as their receipt had come, and no attempt was void.
+With each creation sent just behind another nonce, there were three voids in 300, whose cause was not traced. All 600 calls gave the right result. The updates were not held back.
+Only read: a creation that goes through the lane does not pass `Pool.learn`, so its gateway still learns of that code from the updates, as other gateways do.

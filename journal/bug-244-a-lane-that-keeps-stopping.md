@@ -31,3 +31,16 @@ A gateway does the lane's work for up to two seconds after the lane node has bec
 **Rules and format:** this changes which lane the log names, and a sequencer's snapshot has two more fields for each node. The golden files were recorded again.
 
 ## Review
+A tester ran five sequencers, two lanes and two gateways as real processes, with about 200 calls a second on two busy contracts, of which one reads its block. Each fault lasted for about ten seconds.
+
+| Paused again and again | Named | Longest wait |
+|---|---|---|
+| The lane, for 280 ms | The spare | 0.3 s |
+| Both lanes; the leader was killed meanwhile | A gateway | 0.8 s |
+| Both lanes and a gateway; the leader lost its disk meanwhile | The other gateway, with one return to a lane | 0.9 s |
+| The lane, for 280 ms with breaks of 120 ms, or of 300 ms | | 0.3 s |
+| The leader, for 145 ms or for 200 ms | The same lane throughout | 0.5 s |
+| The lane; all sequencers were killed and started meanwhile | The spare | 0.9 s |
+
+A flood of calls of 11 million gas did not move the lane either. No send failed, and each of the 19,287 had a count of its own, with none left out. The test fails without the fix.
+Only read: the choice does not depend on the order of a map, and both new fields are in the snapshot. Long round trips and a starved machine were not tried.

@@ -99,7 +99,7 @@ func (p *Pool) checkTotals() error {
 
 	r := &p.room
 	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers)}
-	kept.footprint = footprint{r.all.total, r.staying.total, r.spare.total, r.active.total, counted.footprint.stranded} // only clients count the last
+	kept.footprint = footprint{r.all.total, r.staying.total, r.spare.total, r.active.total, r.stranded}
 	for _, c := range r.clients {
 		kept.clientsFootprint.add(c.footprint)
 		if c.isPaused && c.footprint.active == 0 {

@@ -17,8 +17,8 @@ const (
 	backlogAge = time.Second
 	// youngBytes is the room for younger jobs, on top of the operator's room for the backlog.
 	youngBytes = 256 << 20
-	// Jobs that wait for a group may fill the backlog for as long as that is down. That must not have their
-	// client's other jobs refused as soon as those are slow (P5). So they get one part in spareShare on top, out of youngBytes.
+	// Jobs that wait for a group may fill the backlog for as long as that is down. That must not have
+	// any client's other jobs refused as soon as those are slow (P5). So they get one part in spareShare on top, out of youngBytes.
 	spareShare = 4
 	// activeBytes is the room for jobs that are under way. A client that has its share of that gets no core.
 	activeBytes = 16 << 20
@@ -42,6 +42,7 @@ type room struct {
 	clients map[string]*client
 	// all counts every job, staying those of the backlog, spare those beside it, and active those that have a run or an offer.
 	all, staying, spare, active tally
+	stranded                    int // all clients' together: see footprint
 
 	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
@@ -110,7 +111,7 @@ func (p *Pool) freeRoom(j *job) {
 	c.void -= j.voidBytes
 	if j.footprint.staying > 0 {
 		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
-		c.footprint.stranded -= j.footprint.stranded
+		c.footprint.stranded, r.stranded = c.footprint.stranded-j.footprint.stranded, r.stranded-j.footprint.stranded
 		r.backlog--
 	}
 	r.setSpare(j, 0)
@@ -220,6 +221,7 @@ func (p *Pool) keepOrShed(j *job) {
 	c.footprint.staying, r.staying.total = c.footprint.staying+j.footprint.staying, r.staying.total+j.footprint.staying
 	if j.isStranded() {
 		j.footprint.stranded, c.footprint.stranded = j.footprint.all, c.footprint.stranded+j.footprint.all
+		r.stranded += j.footprint.all
 	}
 	r.setSpare(j, 0)
 	r.backlog++
@@ -233,11 +235,11 @@ func (j *job) isStranded() bool {
 	return j.state == awaitingNonce || j.hasWaitedForGroup() || j.state == resting && j.nature.restsFor == forLaneGroup
 }
 
-// maySpare reports whether a job lacks room only because of its client's stranded ones, and there is spare room for it.
+// maySpare reports whether a job lacks room only because of stranded ones, whoever has sent those, and there is spare room for it.
 // It is asked again in each backlogAge, so no stranded job keeps any of that.
 func (r *room) maySpare(j *job) bool {
-	own := &j.client.footprint
-	return !j.isStranded() && (j.footprint.spare > 0 || own.stranded > 0 && r.staying.admits(own.staying-own.stranded) && r.spare.admits(own.spare))
+	own, moving := &j.client.footprint, tally{r.staying.total - r.stranded, r.staying.size}
+	return !j.isStranded() && (j.footprint.spare > 0 || moving.admits(own.staying-own.stranded) && r.spare.admits(own.spare))
 }
 
 func (p *Pool) lookAgainLater(j *job) {

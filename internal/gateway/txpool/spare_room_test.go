@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -87,6 +88,24 @@ func TestSpareRoomIsBoundedAndNotKeptByWhatComesToWaitForAGroup(t *testing.T) {
 			}
 		}
 	}
+	n.down[1] = false
+	n.isLeftEmpty()
+}
+
+func TestNorIsAnotherClientsTransactionShedForWhatWaitsForAGroup(t *testing.T) {
+	n, full, _ := startStranded(t)
+	for client := range 10 { // each takes half of what is left
+		var last *submission
+		for range 60 {
+			last = full.takeFrom(fmt.Sprint("client ", client), n.newAccount().into(1, 0))
+		}
+		last.isRefused(shedWithin, "group 1", "try again")
+	}
+	full.occupyCores()
+	slow := full.takeFrom("newcomer", n.newAccount().into(0, 0))
+	n.pass(2500 * ms)
+	full.holdAnswers[coreWork] = false
+	slow.runs(time.Second)
 	n.down[1] = false
 	n.isLeftEmpty()
 }
